@@ -40,12 +40,7 @@ type pump struct {
 
 // sleepers returns how many of the first hostile prefixes hold only baits. No
 // honest node tells of those, so they are news even to a node that has caught up.
-func (a *Army) sleepers() int {
-	if a.attack.Pumps() && a.attack.Dose == scenario.Bold {
-		return len(a.plan.HostilePrefixes) * 3 / 4
-	}
-	return 0
-}
+func (a *Army) sleepers() int { return a.attack.Sleepers(len(a.plan.HostilePrefixes)) }
 
 // front returns the one identity that frugal attackers show for a prefix.
 func (a *Army) front(hostilePrefix int) prefix.Host {

@@ -145,14 +145,14 @@ const (
 )
 
 // shares returns each node's part of its prefix at t, or zero if it is not live.
-// It also counts the live prefixes.
+// It also counts the live prefixes, less those that are over the cap of their AS.
 func (c *census) shares(t time.Duration, way sharing) (shares []float64, live int) {
 	nodes := c.world.Nodes
 	isLive := func(i int) bool { return i >= len(nodes) || !nodes[i].Unreachable && anyHolds(nodes[i].Up, t) }
 	// These count the live hosts and /24s of each prefix, the addresses of each /24, and the ports of each address.
 	hosts, subnets := make([]int32, len(c.beside)), make([]int32, len(c.beside))
 	addresses, ports := make([]int32, c.subnets), make([]int32, c.addresses)
-	live = c.elsewhere
+	live = c.elsewhere - c.world.OverCap
 	for i, m := range c.members {
 		if !isLive(i) {
 			continue
@@ -178,7 +178,7 @@ func (c *census) shares(t time.Duration, way sharing) (shares []float64, live in
 		even := 1 / float64(hosts[m.prefix])
 		shares[i] = [...]float64{bySubnet: nested, byHost: even, bothWays: (nested + even) / 2}[way] * (1 - nodes[i].Skipped)
 	}
-	return shares, live
+	return shares, max(live, 1)
 }
 
 // crowds returns, for each node, among how many it shares its prefix at worst.

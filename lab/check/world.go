@@ -87,6 +87,8 @@ type World struct {
 	Nodes []Node
 	// Fakes are the attackers' addresses, which decide what an honest node is due.
 	Fakes []prefix.Host
+	// OverCap is how many prefixes the quotas of ASes take off the count at the start.
+	OverCap int
 	// Splits names the faults that Exposure.Split counts through.
 	Splits []string
 	// Faults are the times when some fault is in force. Outages are those of

@@ -58,6 +58,9 @@ func (b *builder) tallyStart() {
 // Weight returns the share of a host's draws that the quota of its AS leaves it at the start.
 func (p *Plan) Weight(h prefix.Host) float64 { return p.startTally.Weight(p.Rules.ASOf(h), p.asCap) }
 
+// OverCap returns how many prefixes those quotas take off the count at the start.
+func (p *Plan) OverCap() int { return p.startTally.Count(math.Inf(1)) - p.Size }
+
 // AttackedPrefixes returns how many prefixes hold an attacker under Rules.
 func (p *Plan) AttackedPrefixes() int { return p.fakeTally.Count(p.asCap) }
 

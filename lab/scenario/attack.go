@@ -112,12 +112,21 @@ func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
 // Pumps reports whether any tactic feeds lies to the victims' crawls.
 func (a *Attack) Pumps() bool { return a.Uses(GhostPump) || a.Uses(PoisonPump) || a.Uses(CannonPump) }
 
-// HiddenFrom returns the share of the nodes to which whole hostile prefixes may give no answer.
-func (a *Attack) HiddenFrom() float64 {
-	if a.Pumps() || a.Uses(Drip) || a.Uses(Flicker) {
-		return a.Victims
+// Sleepers returns how many of so many hostile prefixes hold only baits, and take no seat.
+func (a *Attack) Sleepers(prefixes int) int {
+	if a.Pumps() && a.Dose == Bold {
+		return prefixes * 3 / 4
 	}
 	return 0
+}
+
+// Hidden returns how many of so many hostile prefixes may give the mean node no answer.
+func (a *Attack) Hidden(prefixes int) int {
+	hidden := a.Sleepers(prefixes)
+	if a.Uses(Drip) || a.Uses(Flicker) {
+		hidden += int(a.Victims * float64(prefixes-hidden))
+	}
+	return hidden
 }
 
 func defaultAttack() Attack {

@@ -51,7 +51,7 @@ func (s *siege) take(size int, duration time.Duration, isHostile func(prefix.Hos
 
 func TestACloudGetsUnder4PercentOfRoundsOfAnySizeFromTheFirstOn(t *testing.T) {
 	t.Parallel()
-	for _, honest := range []int{40, 200, 1000} {
+	for _, honest := range []int{40, 64, 200, 1000} {
 		for _, size := range []int{5, 20, 50, 200} {
 			t.Run(fmt.Sprint(honest, size), func(t *testing.T) {
 				t.Parallel()
@@ -179,4 +179,20 @@ func TestANewMapActsWithinATenureAndStopsNoSamples(t *testing.T) {
 	s.take(20, MaxAge, s.isHostile)
 	got := s.take(20, 2*time.Minute, s.isHostile)
 	got.wantAtMost(t, 4)
+}
+
+// Each honest provider has two prefixes, and the cap is just under two. Each attacker has an AS to itself.
+func TestTheLimitOnARoundGivesScatteredAttackersNothing(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{20, 50, 200} {
+		s := newSiege(t, 98, 1)
+		s.settle(Config{Rules: prefix.Rules{AS: byIndex(func(i int) int {
+			if i < s.hostile {
+				return s.prefixes + i
+			}
+			return i / 2
+		})}})
+		got := s.take(size, 5*time.Minute, s.isHostile)
+		got.wantAtMost(t, 12)
+	}
 }

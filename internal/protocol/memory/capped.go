@@ -42,13 +42,17 @@ func (p *Memory) Draw(cell Cell, lot uint64, hosts []prefix.Host) (prefix.Key, [
 	return key, all[:len(hosts)+len(kept)]
 }
 
+// A cap loses at most roundedDown in a round, since what honest providers lose there goes to attackers.
+// Rounding every cap up would give a cloud two peers among fewer than 50.
+const roundedDown = 0.25
+
 // PerRound returns the most peers of one AS that a round may hold. A round takes each prefix once, so
 // in a small network a large round would otherwise gather every prefix that a cloud has in the view.
 func (p *Memory) PerRound() int {
 	if p.quota == nil {
 		return math.MaxInt
 	}
-	return int(p.quota.Cap() * p.standsFor())
+	return int(math.Ceil(p.quota.Cap()*p.standsFor() - roundedDown))
 }
 
 // CappedAS returns a host's AS if that is over its cap, or else zero.

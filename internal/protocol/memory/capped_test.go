@@ -115,3 +115,24 @@ func TestAMapComesAndGoesWithoutTheLossOfAPrefix(t *testing.T) {
 		t.Errorf("without it, it counts %v", p.Population())
 	}
 }
+
+// A lower floor brings a lower cap, and so a lower count.
+func TestANetworkThatMeetsAFloorMeetsEveryLowerOne(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 50 {
+		providers := 9 + random.Uint32N(80)
+		p := newPool(Capacity)
+		p.UseMap(func(a netip.Addr) uint32 { return 1 + uint32(a.As4()[1])%providers })
+		for range 200 {
+			p.rumour(tenant(random.IntN(400), 0, 0))
+		}
+		for floor, met := p.Len(), false; floor > 0; floor-- {
+			p.SetRequired(float64(floor))
+			meets := p.Population() > float64(floor)-1e-6
+			if met && !meets {
+				t.Fatalf("%d providers count for %.1f under a floor of %d, and met a higher one", providers, p.Population(), floor)
+			}
+			met = meets
+		}
+	}
+}

@@ -60,6 +60,7 @@ Each is one run, on a machine that others shared. The simulated networks confirm
 |---|---|
 | Simulated: 630 prefixes visit 70 for 12 minutes, in a run of 70 | No node stopped serving; the worst drew 11.4% |
 | Simulated: 13 visit 30 for 75 minutes after a rolling restart, in 5 hours | No node stopped; 11.0% |
+| Simulated: 70 prefixes that are 100 by day, for 24 hours | No node stopped; 11.4% |
 | 16 young daemons among 1,000 prefixes, after crowds of 30 to 200% | With `confirmed` none refused. Without it 15 did, also after a restart |
 | 30 daemons, half of them of dc743fb, of which 16 are killed | One `network update`, and the other 14 all served within 10 s |
 

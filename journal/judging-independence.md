@@ -18,3 +18,11 @@ A fifth verdict, with the three bounds of [judging](../lab/docs/judging.md#indep
 | How many prefixes the ideal sampler draws from | All that the plan has (53a28ba) | Under `ghost-pump` and `sulk` three quarters of the hostile prefixes never answer, so a sound node showed 92%; under `flicker`, 96%. Hidden prefixes are left out, which makes the verdict lenient under `flicker`, where they answer half of the time |
 
 The last two were wrong guesses that I committed before the whole set of scenarios had run.
+
+## A second reading
+
+A reader who had not written it went through every change to the judge, and through the tests of the limits, for anything more lenient than before.
+
+- **Hidden prefixes.** The ideal sampler lost every hostile prefix under any pump. Only a bold one hides any, and then three quarters. Among 125 nodes that excused up to a tenth of the breadth in `poison-pump` and `cannon-pump`, where the bound is a fiftieth. The judge and the attackers now share one rule, and the four scenarios hold at 99.5 to 100.7%. `drip` and `flicker` are still judged leniently.
+- **Dues under an AS map** explain, and decide no verdict. But they were parts of the uncapped count, so beside a large cloud a starved node would have looked merely unlucky. They now add up.
+- **Not more lenient:** the stamps of replies, since a later handshake can no longer vouch for a round; the pace, which at 80 samples a second allows one round as before; and agreement, where a first streak now decides even against a long lead.

@@ -1,6 +1,6 @@
 # A node that gets an AS map at a restart refuses for days
 
-Fixed in 32f5efc. Found by a tester of the operator's tools.
+Fixed for a node whose floor is confirmed: see `TestAMapThatComesDuringAVisitStopsNobodyWhoseFloorIsConfirmed`. Any other needs `reset-reach`, as the runbook says. What follows is about the conversion of 32f5efc, which went with [the buckets](../as-quota.md). Found by a tester of the operator's tools.
 
 ## How it showed
 

@@ -16,7 +16,7 @@ A cap that at most doubles keeps the time served. The memory holds four hosts of
 
 ## Test
 
-`TestAStepOfTheCapKeepsTheTimeServed`.
+None is left. Under [the quota](../as-quota.md) the cap has no steps, and does not touch the time served.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A node that serves keeps its verdict until its draws disprove it, as under a hig
 
 ## Test
 
-`TestNewRulesConvertTheUsualSize` and `TestTheCapFollowsTheFloorWithoutHaltingTheNetwork` allow no refusal.
+`TestANewMapActsWithinATenureAndStopsNoSamples` and `TestANewFloorHaltsNoNodeThatHasAMap` allow no refusal.
 
 ## Cost
 

@@ -17,10 +17,10 @@ func TestANodeMustServeTheRateThatItsClientAsksFor(t *testing.T) {
 
 func TestAFastClientMayLackAQuarterOfASecond(t *testing.T) {
 	const period = 50 * time.Millisecond
-	for missed, enough := range map[time.Duration]bool{5: true, 6: false} {
+	for missed, enough := range map[int]bool{5: true, 6: false} {
 		p := pace{asked: 400}
 		for at := time.Duration(0); at < time.Minute; at += period {
-			if at < 20*sec || at >= 20*sec+missed*period {
+			if at < 20*sec || at >= 20*sec+time.Duration(missed)*period {
 				p.add(at, RoundSize)
 			}
 		}

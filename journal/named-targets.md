@@ -35,3 +35,14 @@ One new guess was wrong: that a learned address is always IPv4. The lab carries 
 - A stranger who gets in at one of a router's ports can still name another, and so have it called reachable. Nothing in the packet shows by which it came. The port is still the one that peers have voted for.
 - A Pull or a Query no longer counts as a stranger. Its sender has pinged or challenged first.
 - A host's address that has been replaced is shown for 20 s more.
+
+## A second reading
+
+- **A stranger at an open IPv6 address could have a closed IPv4 port called reachable,** by naming it. dc743fb kept the families apart. A target now counts only if a packet for it could have come that way (d957e160).
+- **One peer of an earlier release brought the first case back.** Ignoring its pings would leave a home with an open, changed port unsampled among such peers. So they let the node announce that port, and `status` waits for a caller that names it.
+- **The first case has no open address for the peers that exist.** The router's table gave the forwarded port's flows with all 14 to the neighbour.
+- **The advice for it did not work.** With the neighbour on another port, the node was still unsampled after 240 s. After a flush of the router's table it was sampled at the forwarded port in 19 s. The advice now says to restart the router.
+
+A ping names only the host to which it is sent, so it gives nothing away. A target opens an address, but never proposes one that is not the host's own. `sim nat` kept every promise at 400 nodes with the seeds 90417, 55203 and 7781. Daemons of dc743fb and of this release verified each other in both families.
+
+The changed tests are as strict. That of the proxy is stricter, since the old one hid even the peers that the node had called.

@@ -43,3 +43,23 @@ The first limit was 95%, to leave publishers more time. One modelled node among 
 But with churn a node counts by sampling, and is promised to serve only under 91%. So the limit is the 90% that holds for any floor. Attackers with a tenth of the prefixes can bring on the warning, but not by themselves the refusal.
 
 The first plan had `suggestedMinPrefixes` be zero there. The last release's timer script moves the floor toward that figure, so it would have lowered it by 2% a day for ever. It is the floor in force.
+
+## A second reading
+
+Two ways gave the lower floor to a node that counted both families, and fa044cc4 ends both. One was the first layout above. The other was the library's `SetNetworkFile` with an unsigned file, which is now refused. The daemon's `reload` already refused it.
+
+The runbook was then run on 17 daemons, 10 of them with IPv6, under a floor of 20 that had halted the other 7. Two of dc743fb and one of this release never moved.
+
+| Step | Moved nodes | Those that never moved |
+|---|---|---|
+| The move | Served, also with only IPv4, under a floor of 13 | Served, under 20 |
+| The timer's next run | Their usual size of 25, from both families, no longer counted | The same |
+| Five nodes are killed, then one unforced `network update` | Served again within 11 s, under 9 | The same |
+
+Three things stay:
+
+- The timer's first run after its node has moved can raise the floor by one step, towards the old usual size.
+- The floor of nodes that never move follows growth only once the other overtakes it. They rely on their usual size, which one of dc743fb drops when a loss is published.
+- A node that ignores publishers goes by `min-prefixes` even after it has moved, and may need a floor of its own.
+
+The test of every setting rightly leaves out the second floor, which reaches the daemon only in a signed text.

@@ -37,3 +37,7 @@ So `status` names the table beside the split at any node that is behind a NAT, h
 `TestOpenIPv6IsAWayInBehindAProvidersNAT` covers the other promise of that page.
 
 Routers that evict old flows were not tried, nor any but Linux.
+
+## A second reading
+
+Both tests on real routers passed again, and nothing was changed. The page's way to move a node was run without systemd: a stopped node's state, copied by `tar`, was sampled under its ID at a new address after 6 s.

@@ -67,11 +67,12 @@ func (s *Facts) whyUnreachable() string {
 
 // neighbour is a sentence for a node whose packets leave by another port. A router gives
 // an outside port to the first host that sends from it, even if it forwards that port to another.
+// The peers' packets then keep those flows alive.
 func (s *Facts) neighbour() string {
 	if s.Observed.IsZero() || s.Observed.Port == s.Port {
 		return ""
 	}
-	return fmt.Sprintf(" If another node behind the same router listens on port %d too, it takes this one's callers: give it another port.", s.Port)
+	return fmt.Sprintf(" If another node behind the same router listens on port %d too, it takes this one's callers: give it another port, and then restart the router.", s.Port)
 }
 
 func forwardTo(port uint16) string {

@@ -45,3 +45,13 @@ func TestANodeBehindARewritingNATIsCalledUnreachableOnlyAfterItsTrial(t *testing
 		}
 	}
 }
+
+func TestANeighbourIsSuspectedOnlyIfPacketsLeaveByAnotherPort(t *testing.T) {
+	for port, suspected := range map[uint16]bool{7946: false, 41_000: true} {
+		s := Facts{Port: 7946}
+		s.Observed = prefix.V4(0x0b320002, port)
+		if got := s.whyUnreachable(); strings.Contains(got, "another port, and then restart the router") != suspected {
+			t.Errorf("seen at port %d: %q", port, got)
+		}
+	}
+}

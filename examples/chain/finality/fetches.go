@@ -26,8 +26,9 @@ const (
 // Fetches are the blocks on their way. The zero value is ready, and safe for concurrent use.
 type Fetches struct {
 	mu sync.Mutex
-	// tried has when each was last asked for.
-	tried map[block.ID]time.Time
+	// tried has when each was last asked for. A liar that names a later block too soon holds up
+	// only a fetch for the wrong height.
+	tried map[block.Ref]time.Time
 	// slowness doubles usualTime so many times, for blocks that the validator can't do without.
 	slowness int
 }
@@ -37,14 +38,14 @@ type Fetches struct {
 func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(took time.Duration, err error)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	last, coming := f.tried[w.ID]
+	last, coming := f.tried[w.Ref]
 	if coming && now.Sub(last) < retryGap || len(f.tried) >= maxFetches {
 		return 0, nil
 	}
 	if f.tried == nil {
-		f.tried = map[block.ID]time.Time{}
+		f.tried = map[block.Ref]time.Time{}
 	}
-	f.tried[w.ID] = now
+	f.tried[w.Ref] = now
 	patient := w.needed && !coming
 	if limit = usualTime; patient {
 		limit <<= f.slowness
@@ -53,7 +54,7 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if !coming {
-			delete(f.tried, w.ID)
+			delete(f.tried, w.Ref)
 		}
 		switch longest := usualTime << f.slowness; {
 		case patient && errors.Is(err, context.DeadlineExceeded) && longest < MaxFetchTime:

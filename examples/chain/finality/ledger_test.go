@@ -161,6 +161,20 @@ func TestAVoteIsShownOnlyAfterItsSyncHasReturned(t *testing.T) {
 	}
 }
 
+// A signer on an old disk may have voted at this height before.
+func TestASignerThatIsShownToBeBehindOnlyCatchesUp(t *testing.T) {
+	for signers, behind := range map[int]bool{4: false, 5: true} {
+		r := newRig(t, seven[6], "")
+		lock := r.signedBy(seven[:5], stepOf(0, support), r.propose(nil).ID)
+		certificate := r.signedBy(seven[:signers], stepOf(1, commit), rivals[0])
+		o, err := r.Count(time.Time{}, r.Query(), [][]byte{reply{news: []signed{lock}}.encode(), reply{news: []signed{certificate}}.encode()})
+		must(t, err)
+		if own := r.shown.Load().own; (own == vote{}) != behind || (len(o.Wants) == 1) != behind {
+			t.Errorf("shown the commits of %d signers, it votes %v and wants %d blocks", signers, own, len(o.Wants))
+		}
+	}
+}
+
 func TestARestartKeepsASignersPledgeAndBothBlocks(t *testing.T) {
 	r := newRig(t, seven[6], "")
 	own, other := r.propose(nil), newRig(t, maker, "").propose(nil)

@@ -25,9 +25,11 @@ const (
 	withholding tactic = "withholding"
 	// hiding liars divide the signers, keep each lock secret, and show it to some of them in a later round.
 	hiding tactic = "hiding"
+	// forestalling liars name as their candidate the final blocks that the asker will need next, and send none.
+	forestalling tactic = "forestalling"
 )
 
-var tactics = []tactic{twoFaced, silent, balancing, scattering, hasty, withholding, hiding}
+var tactics = []tactic{twoFaced, silent, balancing, scattering, hasty, withholding, hiding, forestalling}
 
 // liars see every validator's state, and keep every vote and block that was ever shown.
 type liars struct {
@@ -72,7 +74,9 @@ func newLiars(n *network, tactic tactic, signers int) *liars {
 	return l
 }
 
-func (l *liars) withhold() bool { return l.tactic == hasty || l.tactic == withholding }
+func (l *liars) withhold() bool {
+	return l.tactic == hasty || l.tactic == withholding || l.tactic == forestalling
+}
 
 func (l *liars) parcel(id block.ID) []byte { return parcelOf(l.blocks[id]) }
 
@@ -178,6 +182,12 @@ func (l *liars) answer(asker *host) []byte {
 	case withholding:
 		r.candidate = l.rival(s, 0)
 		r.news = l.push(s, r.candidate, func(block.ID) bool { return true })
+	case forestalling:
+		next := s.height + 1
+		for slices.ContainsFunc(asker.transfers, func(x transfer) bool { return x.want.ID == l.network.final[next] }) {
+			next++
+		}
+		r.candidate = l.network.final[next]
 	case hiding:
 		round := s.own.step.round()
 		offer := vote{stepOf(round, support), l.rival(s, 2*round+asker.number%honestSigners/3)}

@@ -62,7 +62,11 @@ func (l *Ledger) Count(now time.Time, asked []byte, replies [][]byte) (o Outcome
 			}
 			return nil
 		}
-		o.Wants = s.learn(parsed)
+		// A validator that is proven to be behind only catches up. It fetches no candidate, and casts no
+		// vote, which on an old disk might be its second.
+		if o.Wants = s.learn(parsed); s.final != nil || slices.ContainsFunc(parsed, s.isEndedBy) {
+			return nil
+		}
 		rival, found := s.choose(parsed)
 		if l.handsOver(s) {
 			if _, err := l.propose(s, now, nil); err != nil {
@@ -80,6 +84,9 @@ func (l *Ledger) Count(now time.Time, asked []byte, replies [][]byte) (o Outcome
 	})
 	return o, err
 }
+
+// isEndedBy says whether a reply has a true certificate for this height.
+func (s *stand) isEndedBy(r reply) bool { return r.claimsFinal() && s.isNewProof(r.news[0]) }
 
 // learn takes the votes and proofs of a poll. It wants every proven block that it lacks, and not only
 // that of the highest lock, which a lying leader may never send.

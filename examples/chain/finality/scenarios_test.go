@@ -378,3 +378,17 @@ func TestANewcomerOnASlowLinkGetsEveryBlock(t *testing.T) {
 		t.Errorf("after %v it has %d of %d blocks", limit, newcomer.disk.final, len(n.final))
 	}
 }
+
+func TestLiarsWhoHoldUpItsNextBlocksKeepNoSignerBehind(t *testing.T) {
+	simulation(t)
+	for seed := range *seeds {
+		n := newNetwork(t, seed, 18, 18, 0, forestalling)
+		took := n.check(func(n *network) {
+			setUp(false, n.hosts[:1])
+			n.run(30 * minute)
+			setUp(false, n.hosts[1:3]) // so the chain waits for the first
+			n.start(n.hosts[0])
+		}, seed)
+		t.Logf("%d blocks, recovery within %v", len(n.final), took)
+	}
+}

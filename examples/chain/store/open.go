@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -81,7 +82,11 @@ func syncDir(path string) error {
 	if runtime.GOOS == "windows" { // which has no such call
 		return nil
 	}
-	return dir.Sync()
+	// Nor have some file systems, such as a virtual machine's shared folders.
+	if err := dir.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
 }
 
 func open(path string) (*Store, error) {

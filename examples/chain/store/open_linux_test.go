@@ -21,3 +21,7 @@ func TestAFirstStartOnAFullDiskLeavesNothingBehind(t *testing.T) {
 		opened(t, dir)
 	}
 }
+
+func TestAFileSystemThatCannotSyncADirectoryWillDo(t *testing.T) {
+	must(t, syncDir("/proc"))
+}

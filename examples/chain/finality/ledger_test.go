@@ -144,21 +144,34 @@ func TestABlockMustFollowTheLastFinalOne(t *testing.T) {
 func TestAVoteIsShownOnlyAfterItsSyncHasReturned(t *testing.T) {
 	r := newRig(t, seven[6], "")
 	lock := reply{news: []signed{r.signedBy(seven[:5], stepOf(0, support), r.propose(nil).ID)}}.encode()
-	shows := func() bool {
+	r.checkShownOnlyAfterSync(lock, func() bool {
 		answer, _ := r.Answer(query{height: 1, lockStep: 1}.encode())
 		return len(parseReply(answer).news) > 0
-	}
+	})
+}
+
+// checkShownOnlyAfterSync gives the ledger a reply that makes it write. The first sync fails.
+func (r *rig) checkShownOnlyAfterSync(heard []byte, shows func() bool) {
 	for _, fault := range []error{errPowerCut, nil} {
 		r.disk.sync = func(write func()) error {
 			if write(); shows() {
-				t.Error("the vote is shown during its sync")
+				r.t.Error("it is shown during its sync")
 			}
 			return fault
 		}
-		if _, err := r.Count(time.Time{}, r.Query(), [][]byte{lock}); !errors.Is(err, fault) || shows() != (fault == nil) {
-			t.Errorf("after a sync that gave %v: got %v, and shown is %t", fault, err, shows())
+		if _, err := r.Count(time.Time{}, r.Query(), [][]byte{heard}); !errors.Is(err, fault) || shows() != (fault == nil) {
+			r.t.Errorf("after a sync that gave %v: got %v, and shown is %t", fault, err, shows())
 		}
 	}
+}
+
+func TestABlockIsFinalOnlyAfterItsSyncHasReturned(t *testing.T) {
+	r := newRig(t, maker, "")
+	certificate := reply{news: []signed{r.signedBy(seven, stepOf(0, commit), r.propose(nil).ID)}}.encode()
+	r.checkShownOnlyAfterSync(certificate, func() bool {
+		answer, _ := r.Answer(query{height: 1}.encode())
+		return parseReply(answer).claimsFinal() || len(r.finals) > 0
+	})
 }
 
 // A signer on an old disk may have voted at this height before.

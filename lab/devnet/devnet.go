@@ -100,6 +100,9 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 	if spec.Service, err = v.service(ctx); err != nil {
 		return err
 	}
+	if program, ok := v.(*programVoter); ok && program.votes {
+		d.Votes, spec.Votes = true, true
+	}
 	p, err := machine.Start(ChildCommand, &spec, disk.Log(), nil)
 	if err != nil {
 		return err

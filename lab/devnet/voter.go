@@ -89,13 +89,15 @@ func (v *builtinVoter) stop() { _ = v.conn.Close() }
 // announceTime is how long a program has to print its service.
 const announceTime = time.Minute
 
-var announcement = regexp.MustCompile(`--service-port (\d+) --service-key ([[:xdigit:]]+)\s`)
+var announcement = regexp.MustCompile(`--service-port (\d+) --service-key ([[:xdigit:]]+)( --votes)?\s`)
 
 // programVoter is the user's own application.
 type programVoter struct {
 	cmd   *exec.Cmd
 	log   string
 	ended chan struct{}
+	// votes says that it has announced that it answers polls.
+	votes bool
 }
 
 // startProgramVoter runs a command with {index}, {api} and {listen} replaced by the node's.
@@ -138,6 +140,7 @@ func (v *programVoter) service(ctx context.Context) (machine.Service, error) {
 			if err := errors.Join(portErr, keyErr); err != nil {
 				return machine.Service{}, fmt.Errorf("the voter printed %q: %w", match[0], err)
 			}
+			v.votes = match[3] != nil
 			return machine.Service{Port: uint16(port), Key: key}, nil
 		}
 		select {

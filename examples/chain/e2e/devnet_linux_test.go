@@ -25,6 +25,9 @@ func TestReadmeWorks(t *testing.T) {
 	r.start(blocks[0][1], "devnet.log")
 	seed := r.await(10*time.Minute, 1, "devnet.log", `(?m)^seed (.*)\n`)[1] // the build comes first
 	r.await(2*recovery, nodes, "out/devnet/*/*.voter.log", "final height=3 ")
+	api := r.await(0, 1, "devnet.log", `(?m)^api (.*)\n`)[1]
+	r.start("bin/peersample status --json --api "+api, "daemon.log")
+	r.await(recovery, 1, "daemon.log", `"networkVotes":\s*true`)
 
 	join := strings.ReplaceAll(blocks[1][1], "SEED", seed)
 	lastLine := strings.LastIndex(join, "\n")

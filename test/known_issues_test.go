@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-// An open bug has a journal file that says so, a test that shows it, and a place in the README.
+// An open bug has a journal file that says so, a test that shows it, and a place among the known issues.
 func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 	files, open := os.DirFS(".."), regexp.MustCompile(`\A# .*\n+Open\b`)
 	fixed := regexp.MustCompile(`\A# .*\n+Fixed\b`)
@@ -25,9 +25,10 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		return err
 	})
 	readme, readErr := fs.ReadFile(files, "README.md")
+	lesser, lesserErr := fs.ReadFile(files, "docs/known-issues.md")
 	bugs, globErr := fs.Glob(files, "journal/bugs/*.md")
-	if err != nil || readErr != nil || globErr != nil || len(bugs) == 0 {
-		t.Fatal(err, readErr, globErr, len(bugs))
+	if err != nil || readErr != nil || lesserErr != nil || globErr != nil || len(bugs) == 0 {
+		t.Fatal(err, readErr, lesserErr, globErr, len(bugs))
 	}
 	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
@@ -37,9 +38,9 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 			t.Fatal(err)
 		}
 		name := strings.TrimSuffix(path.Base(bug), ".md")
-		isOpen, tested, listed := open.Match(text), strings.Contains(tests.String(), `"`+name+`"`), strings.Contains(issues, "("+bug+")")
+		isOpen, tested, listed := open.Match(text), strings.Contains(tests.String(), `"`+name+`"`), strings.Contains(issues+string(lesser), bug+")")
 		if tested != isOpen || isOpen && !listed || listed && fixed.Match(text) {
-			t.Errorf("%s: open %v, with a test that is expected to fail %v, among the README's known issues %v", name, isOpen, tested, listed)
+			t.Errorf("%s: open %v, with a test that is expected to fail %v, among the known issues %v", name, isOpen, tested, listed)
 		}
 	}
 }

@@ -14,7 +14,7 @@ func Shows(t testing.TB, name string, shown bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if !shown {
-		t.Errorf("the known bug %s no longer shows (%s): assert the right behaviour here, and take it out of the README's known issues", name, seen)
+		t.Errorf("the known bug %s no longer shows (%s): assert the right behaviour here, and take it out of the known issues", name, seen)
 		return
 	}
 	t.Logf("expected failure, %s: %s", name, seen)

@@ -62,3 +62,27 @@ No usual size is converted for a map any more. A first map that takes over a fif
 No default map can be shipped, since whoever writes it decides who counts. So `network init` and `sign` make a new public network state its choice. The key is `asmap-sha256`, and not a value of `asmap`, because earlier releases pass over an unknown key in a signed file, and would look for a map named "none".
 
 `sign` knows a first file only by its serial of 1. Refusing every file without the key would have stopped the timers of networks in use. So a first file that is written by hand with a later serial escapes, as does a node that has no file. The census tells both what is at stake.
+
+## A second reading
+
+A reader who had not written the quota found two faults.
+
+**A round's limit gave others more.** It was the cap rounded down, so a cap of 1.975 let in one peer of each provider. Where each honest provider had two of 98 prefixes, attackers in 9 ASes of their own got 10.3% of rounds of 20, 14.3% of rounds of 50, and 15.8% of rounds of 200. Now at most a quarter is rounded away, and they get 9.1 to 9.4%. A cloud's share of such rounds rises to 3.0% among 64. Always rounding up would give it two of 42.
+
+**A cloud was bait.** An audit rests on attackers having few live prefixes to name, and the quota let a cloud name 2,875. So its lists passed with a fifth or a third of dead addresses, which weigh in full. Those in honest ASes also thinned the weight of hosts that were not yet proven. Now a capped AS's hosts are no news, and are audited apart from all others. These are the slowest cold starts among 36 modelled ones, with seven of eight seeds in the cloud:
+
+| Honest prefixes | 40 | 200 | 1,000 |
+|---|---|---|---|
+| Dead addresses in no AS: before; now | 91; 8 s | 90; 9 s | 52; 18 s |
+| In the honest ASes | 345; 8 s | 106; 9 s | 52; 18 s |
+| In the cloud's /16s, but outside its AS | 97; 8 s | 66; 9 s | 47; 17 s |
+
+The cloud's share stayed under 3% even before. Dead addresses that do get in can still take a tenth of a full AS's cap until they are drawn, which the floor bounds as it does any hidden prefixes.
+
+**What held.** On fresh seeds in the simulator, Amazon got 2.7 to 3.4% of 40 nodes before these fixes, and 2.0 to 2.9% of 45 to 1,000 after them. Every node served within 48 s, at 80 samples a second. A tenth of the /16s has little room at random addresses: its mean over eight networks was 11.5% among 45, 11.7% among 63 and 11.5% among 81, and single networks reached 12.5%. With half of the honest prefixes on standby a modelled cloud got 3.1% of 40, and at 20 rounds a second 2.6%. Four clouds that fell silent together stopped nobody.
+
+Sixteen daemons of dc743fb with the real map were upgraded one by one, among 200 prefixes and beside Amazon. None refused but for 8 s at its own restart, the count went from 134 to about 200, and three censuses agreed.
+
+**What halts.** The old rules left small providers uncapped, so 74 nodes at 37 of them met a floor of 60, and now count 55. No rule keeps that and the 4% too, so the changelog has publishers try one node first. The runbook for a first map avoids the halt, since its publication confirms the floor. But its first step failed in a network that had chosen "none", and was rewritten.
+
+**The changed tests** went with the buckets, or expect what the quota must give. Nothing was left to show that a running node's cap follows what it requires, or that a lower floor never halts a network through its lower cap. Both have tests again.

@@ -18,8 +18,25 @@ const votingHorizon = 30 * time.Second
 // Vote notes one place in the round of a poll whose result the node's client got at t.
 func (r *Recorder) Vote(v *voting.Tally, t time.Duration, peer prefix.Host, counted bool) {
 	index := r.judge.directory.lookUp(peer)
-	noClient := index != hostile && r.judge.world.Nodes[index-1].NoClient
-	v.Counts[r.judge.world.condition(r.index, moment(t))].Vote(index == hostile, noClient, counted)
+	w := r.judge.world
+	counts := &v.Counts[w.condition(r.index, moment(t))]
+	counts.Vote(index == hostile, index != hostile && w.Nodes[index-1].NoClient, counted)
+	if voter := int(index) - 1; index != hostile && w.owesVote(voter, t) && w.runsThrough(r.index, moment(t)) {
+		counts.Got.Vote(r.index, counted)
+		counts.Gave.Vote(voter, counted)
+	}
+}
+
+// owesVote reports whether a node runs at t, with an application and on a good link.
+func (w *World) owesVote(node int, t time.Duration) bool {
+	return !w.Nodes[node].NoClient && !w.Nodes[node].Slow && w.runsThrough(node, moment(t))
+}
+
+// runsThrough reports whether a node has had its time to start before a span, and is to stay until its end.
+func (w *World) runsThrough(node int, span Span) bool {
+	return slices.ContainsFunc(w.Nodes[node].Up, func(up Span) bool {
+		return up.From+Grace <= span.From && span.To <= min(up.To, w.Duration)
+	})
 }
 
 // Decide notes that the node's client has finalised a colour at t.
@@ -31,14 +48,10 @@ func (r *Recorder) Decide(v *voting.Tally, t time.Duration, question int, colour
 	}
 }
 
-// timesQuestion reports whether a node's time to finality counts: it has had its time
-// to start when the question is put, and is to stay for the horizon.
+// timesQuestion reports whether a node's time to finality counts.
 func (w *World) timesQuestion(node int, put time.Duration) (condition voting.Condition, timed bool) {
 	open := Span{put, put + votingHorizon}
-	timed = slices.ContainsFunc(w.Nodes[node].Up, func(up Span) bool {
-		return up.From+Grace <= open.From && open.To <= min(up.To, w.Duration)
-	})
-	return w.condition(node, open), timed
+	return w.condition(node, open), w.runsThrough(node, open)
 }
 
 // condition goes by kills at the start of the span, and by a cut in any part of it or
@@ -71,7 +84,8 @@ func (s *Summary) addVoting(r *run) {
 		return
 	}
 	s.Verdicts = append(s.Verdicts, r.judgeAgreement(all))
-	s.Voting = all.Rows(r.countTimed(all.Every))
+	agreed, contested := r.countTimed(all.Every)
+	s.Voting = all.Rows(agreed, contested, r.name)
 }
 
 // countTimed returns how many decisions the plan expects of the nodes that were judged.

@@ -79,6 +79,28 @@ func TestUndecidedQuestionsAndMissingVotesCount(t *testing.T) {
 	}
 }
 
+func TestTheNodesThatGetAndGiveTheFewestVotesAreNamed(t *testing.T) {
+	var w *World
+	s := votedOn(t, func(host int, v *voting.Tally, r *Recorder) {
+		w = r.judge.world
+		for i := range 1000 {
+			r.Vote(v, Grace, w.Nodes[45].Host, true)
+			r.Vote(v, Grace, w.Nodes[46].Host, host == 0 || i >= 100)
+			// Neither attackers nor nodes that are starting count, and one query tells nothing.
+			r.Vote(v, Grace, w.Fakes[0], false)
+			r.Vote(v, Grace/2, w.Nodes[47].Host, false)
+		}
+		if host == 0 {
+			r.Vote(v, Grace, w.Nodes[48].Host, false)
+		}
+	})
+	got, gave := s.Voting[0].LeastGot, s.Voting[0].LeastGiven
+	if got.InTime != 0.95 || !strings.HasPrefix(got.Node, w.Nodes[41].Host.String()) ||
+		gave.InTime != 0.9 || !strings.HasPrefix(gave.Node, w.Nodes[46].Host.String()) {
+		t.Error(printed(s))
+	}
+}
+
 func TestADaemonWithoutAnApplicationIsCountedInRoundsAndNotJudged(t *testing.T) {
 	w, p := plannedWorld(t, "voting-idle", scenario.Overrides{Nodes: 50}, 1)
 	idle := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.NoClient })

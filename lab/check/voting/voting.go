@@ -45,6 +45,8 @@ type Counts struct {
 	NoClientSampled uint64
 	// Agreed and Contested are the times to finality of the two kinds of question.
 	Agreed, Contested measure.Latencies
+	// Got and Gave have the votes between honest nodes that both should be voting, by who asked and by who was asked.
+	Got, Gave Worst
 }
 
 // Deciders counts the nodes that decided one colour, and names one of them.
@@ -70,6 +72,10 @@ func New(every time.Duration) *Tally {
 func (v *Tally) Clone() *Tally {
 	clone := *v
 	clone.Decisions = maps.Clone(v.Decisions)
+	for i := range clone.Counts {
+		c := &clone.Counts[i]
+		c.Got, c.Gave = Worst{Found: c.Got.find()}, Worst{Found: c.Gave.find()}
+	}
 	return &clone
 }
 
@@ -115,6 +121,9 @@ type Row struct {
 	NoClientSampled float64  `json:"no_application_sampled"`
 	Agreed          Finality `json:"finality_agreed"`
 	Contested       Finality `json:"finality_contested"`
+	// LeastGot and LeastGiven are those of the worst nodes, as in Counts.
+	LeastGot   *NodeShare `json:"least_got,omitempty"`
+	LeastGiven *NodeShare `json:"least_given,omitempty"`
 }
 
 // Finality has the times from a question to a node's decision, rounded up by at most an
@@ -165,6 +174,8 @@ func (v *Tally) Add(other *Tally) {
 		c.NoClientSampled += o.NoClientSampled
 		c.Counted += o.Counted
 		c.HostileCounted += o.HostileCounted
+		c.Got.add(&o.Got)
+		c.Gave.add(&o.Gave)
 		for k := range c.Agreed {
 			c.Agreed[k] += o.Agreed[k]
 			c.Contested[k] += o.Contested[k]
@@ -173,7 +184,7 @@ func (v *Tally) Add(other *Tally) {
 }
 
 // Rows sums up each condition, given how many decisions of either kind were expected under it.
-func (v *Tally) Rows(agreed, contested [Conditions]uint64) (rows []Row) {
+func (v *Tally) Rows(agreed, contested [Conditions]uint64, name func(node int) string) (rows []Row) {
 	for i := range v.Counts {
 		c := &v.Counts[i]
 		if c.Sampled == 0 {
@@ -184,6 +195,7 @@ func (v *Tally) Rows(agreed, contested [Conditions]uint64) (rows []Row) {
 			HostileSampled: measure.Ratio(c.HostileSampled, c.Sampled), HostileCounted: measure.Ratio(c.HostileCounted, c.Counted),
 			NoClientSampled: measure.Ratio(c.NoClientSampled, c.Sampled),
 			Agreed:          finalityOf(&c.Agreed, agreed[i]), Contested: finalityOf(&c.Contested, contested[i]),
+			LeastGot: c.Got.named(name), LeastGiven: c.Gave.named(name),
 		})
 	}
 	return rows
@@ -194,6 +206,9 @@ func Print(w io.Writer, rows []Row) {
 	for _, row := range rows {
 		fmt.Fprintf(w, "  polls, %s: %.2f%% of votes in time; hostile %.2f%% of those sampled, %.2f%% of those counted\n",
 			row.Condition, 100*row.InTime, 100*row.HostileSampled, 100*row.HostileCounted)
+		if row.LeastGot != nil {
+			fmt.Fprintf(w, "    among running honest nodes, the worst got %v, and the worst gave %v\n", row.LeastGot, row.LeastGiven)
+		}
 		if row.NoClientSampled > 0 {
 			fmt.Fprintf(w, "    %.2f%% of those sampled had no application\n", 100*row.NoClientSampled)
 		}

@@ -26,14 +26,14 @@ const (
 // from a common reserve. What the reserve has to spare goes to prefixes that need more.
 type Gate struct {
 	open, reserve     Bucket
-	prefixes, subnets Quotas
+	prefixes, subnets Quotas[uint8]
 }
 
 // NewGate returns a gate that serves open requests a second from anyone, and as
 // many again from proven sources that are over their quota.
 func NewGate(now time.Duration, open int, hash keyed.Hash) Gate {
 	bucket := NewBucket(now, float64(open), open)
-	return Gate{open: bucket, reserve: bucket, prefixes: NewQuotas(gateBits, hash), subnets: NewQuotas(gateBits, hash)}
+	return Gate{open: bucket, reserve: bucket, prefixes: NewQuotas[uint8](gateBits, hash), subnets: NewQuotas[uint8](gateBits, hash)}
 }
 
 // AdmitAnyone reports whether there is room for a request, whoever sent it.

@@ -104,7 +104,7 @@ func TestGateHoldsNoTableOnceAnOverloadIsOver(t *testing.T) {
 }
 
 func TestQuotasAreEachSourcesOwnAndLastOnePeriod(t *testing.T) {
-	q := NewQuotas(10, testHash())
+	q := NewQuotas[uint8](10, testHash())
 	for _, now := range []time.Duration{0, QuotaPeriod} {
 		for source := range uint64(3) {
 			for request, want := range []bool{true, true, false} {

@@ -53,21 +53,20 @@ func (a *application) behind(now time.Duration, of claim) bool {
 	return a.present(now) && len(a.inbox.lanes[of].queries) > 0 && a.inbox.lanes[of].behind(now)
 }
 
-// makeRoom reports whether one more query may wait. A query beyond its quotas gives way to any that is newer.
+// makeRoom reports whether one more query may wait. The last of those beyond their quotas gives way.
 func (c *Core) makeRoom(now time.Duration) bool {
 	a := &c.application
 	if !a.present(now) || a.inbox.waiting() < maxWaiting {
 		return true
 	}
 	if extras := &a.inbox.lanes[extra]; len(extras.queries) > 0 {
-		c.shedOldest(now, extras)
+		c.shedWaiting(now, extras, extras.popLast())
 		return true
 	}
 	return false
 }
 
-func (c *Core) shedOldest(now time.Duration, l *lane) {
-	q := l.pop()
+func (c *Core) shedWaiting(now time.Duration, l *lane, q *keptQuery) {
 	c.application.inbox.forget(q)
 	sighting, _ := c.repeats.note(q.from, q.packet.Nonce)
 	sighting.served, sighting.dropped = false, true
@@ -89,7 +88,7 @@ func (c *Core) Take(now time.Duration) (queries []Query) {
 	for i := range a.inbox.lanes {
 		l := &a.inbox.lanes[i]
 		for l.stale(now, a.inbox.newest) {
-			c.shedOldest(now, l)
+			c.shedWaiting(now, l, l.pop())
 		}
 		for len(l.queries) > 0 && len(queries) < a.batch {
 			q := l.pop()

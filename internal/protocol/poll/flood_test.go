@@ -124,7 +124,7 @@ func TestAFloodIsShedAndCounted(t *testing.T) {
 }
 
 func TestOneIPv6SiteDrawsNoMoreRepliesThanAnIPv4One(t *testing.T) {
-	const most = openRate + 256*addressQuota/4
+	const most = openRate + 256*leastQuota/4
 	for name, source := range map[string]func(*rand.Rand) prefix.Host{
 		"a /24": func(r *rand.Rand) prefix.Host { return inPrefix(r, 0, 255) },
 		"a /48": func(r *rand.Rand) prefix.Host { return prefix.Host{Hi: 0x2a01<<48 | r.Uint64()>>48, Lo: 1, Port: 1} },

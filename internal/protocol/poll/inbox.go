@@ -43,6 +43,9 @@ type keptQuery struct {
 	from, local prefix.Host
 	packet      wire.PollPacket
 	arrived     time.Duration
+	// group is its prefix, and turn its rank in its lane.
+	group prefix.Key
+	turn  uint64
 	// taken is when it was handed to the application, and place how many its batch had up to it.
 	taken time.Duration
 	place int
@@ -57,10 +60,10 @@ func newInbox(now time.Duration, random uint64) inbox {
 
 func (b *inbox) waiting() int { return len(b.lanes[sure].queries) + len(b.lanes[extra].queries) }
 
-func (b *inbox) add(now time.Duration, to claim, from, local prefix.Host, query *wire.PollPacket) {
-	q := &keptQuery{from: from, local: local, packet: *query, arrived: now}
+func (b *inbox) add(now time.Duration, to claim, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
+	q := &keptQuery{from: from, local: local, packet: *query, arrived: now, group: group}
 	q.packet.Data = bytes.Clone(query.Data)
-	b.lanes[to].queries = append(b.lanes[to].queries, q)
+	b.lanes[to].push(q)
 	b.kept[keyOf(from, query)], b.newest = q, now
 }
 

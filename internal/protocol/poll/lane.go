@@ -1,9 +1,12 @@
 package poll
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // An application may be slower than the queries come. A queue would then hand it only queries whose
@@ -20,27 +23,57 @@ const (
 	behindTime = limit.QuotaPeriod
 )
 
-// lane is a queue of queries, oldest first.
+// lane is a queue in which prefixes take turns, so that one that sends more makes only its own queries wait.
 type lane struct {
+	// queries are in the order of their turns, and then oldest first.
 	queries []*keptQuery
+	// turn is that of the query that left last. Waiting counts the queries of each prefix.
+	turn    uint64
+	waiting map[prefix.Key]uint64
 	// spanBegan is when the present span did, with so many queries. Stubborn counts the spans before it.
 	spanBegan        time.Duration
 	length, stubborn int
 	behindUntil      time.Duration
 }
 
-func newLane(now time.Duration) lane { return lane{spanBegan: now, behindUntil: now} }
+func newLane(now time.Duration) lane {
+	return lane{waiting: map[prefix.Key]uint64{}, spanBegan: now, behindUntil: now}
+}
 
 func (l *lane) behind(now time.Duration) bool { return now < l.behindUntil }
 
-// pop returns the query that has waited longest. There must be one.
+func (l *lane) push(q *keptQuery) {
+	l.waiting[q.group]++
+	q.turn = l.turn + l.waiting[q.group]
+	at := sort.Search(len(l.queries), func(i int) bool { return l.queries[i].turn > q.turn })
+	l.queries = slices.Insert(l.queries, at, q)
+}
+
+// pop returns the query whose turn has come. There must be one.
 func (l *lane) pop() *keptQuery {
 	q := l.queries[0]
 	l.queries[0], l.queries = nil, l.queries[1:]
+	l.turn = q.turn
+	l.left(q)
 	return q
 }
 
-// stale reports whether the query that has waited longest should be shed, given when the newest in any lane came.
+// popLast returns the query whose turn is farthest off. There must be one.
+func (l *lane) popLast() *keptQuery {
+	last := len(l.queries) - 1
+	q := l.queries[last]
+	l.queries[last], l.queries = nil, l.queries[:last]
+	l.left(q)
+	return q
+}
+
+func (l *lane) left(q *keptQuery) {
+	if l.waiting[q.group]--; l.waiting[q.group] == 0 {
+		delete(l.waiting, q.group)
+	}
+}
+
+// stale reports whether the next query should be shed, given when the newest in any lane came.
 func (l *lane) stale(now, newest time.Duration) bool {
 	if len(l.queries) == 0 {
 		return false

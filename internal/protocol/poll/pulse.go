@@ -34,12 +34,12 @@ const (
 type pulses struct {
 	random       *rand.Rand
 	watchedUntil time.Duration
-	counts       limit.Quotas
+	counts       limit.Quotas[uint32]
 	lead         limit.Bucket
 
 	// trial is the latest, until it has timed the link, or nil. It gathers the replies to one address, and has so many of the bytes that it wants.
 	trial         *trial
-	address       [2]uint64
+	address       address
 	bytes, wanted int
 	// telling says that they are enough to be timed, if the link is as thin as it was.
 	telling bool
@@ -59,7 +59,7 @@ type pulses struct {
 func newPulses(now time.Duration, random *rand.Rand, hash keyed.Hash) pulses {
 	return pulses{
 		random: random, watchedUntil: now, nextTrial: now, timedUntil: now, wanted: fewBytes,
-		counts: limit.NewQuotas(pulseBits, hash), lead: limit.NewBucket(now, pulseRate, pulseLead), room: limit.NewBucket(now, openRate, 0),
+		counts: limit.NewQuotas[uint32](pulseBits, hash), lead: limit.NewBucket(now, pulseRate, pulseLead), room: limit.NewBucket(now, openRate, 0),
 	}
 }
 
@@ -67,12 +67,12 @@ func newPulses(now time.Duration, random *rand.Rand, hash keyed.Hash) pulses {
 func (p *pulses) watch(now time.Duration) { p.watchedUntil = now + pulseMemory }
 
 // admits reports whether the queue has room for a reply to an address. If that pulses, it may begin a trial.
-func (p *pulses) admits(now time.Duration, from prefix.Host, mayTry bool) bool {
+func (p *pulses) admits(now time.Duration, from prefix.Host, quota uint32, mayTry bool) bool {
 	if now >= p.watchedUntil {
 		return true
 	}
 	address := addressOf(from)
-	beyond := !p.counts.Charge(now, address[0], address[1], addressQuota)
+	beyond := !p.counts.Charge(now, address[0], address[1], quota)
 	limited := p.confirmed && now < p.timedUntil
 	next := p.nextTrial
 	if limited && !p.room.HalfFull(now) {
@@ -84,11 +84,11 @@ func (p *pulses) admits(now time.Duration, from prefix.Host, mayTry bool) bool {
 	return !limited || p.room.Take(now) || !beyond
 }
 
-func (p *pulses) begin(now time.Duration, address [2]uint64) {
+func (p *pulses) begin(now time.Duration, from address) {
 	if now >= p.timedUntil && p.bytes >= p.wanted {
 		p.wanted = fewBytes + manyBytes - p.wanted
 	}
-	p.trial, p.address, p.bytes, p.nextTrial = new(trial), address, 0, now+shortRetrial
+	p.trial, p.address, p.bytes, p.nextTrial = new(trial), from, 0, now+shortRetrial
 	p.trial.begin(now)
 	p.behind.begin(now)
 }

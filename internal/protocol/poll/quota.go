@@ -12,10 +12,8 @@ const (
 	// openRate is how many queries a second are served before any quota applies: three
 	// times what a node that is alone in its prefix gets.
 	openRate = 1000
-	// addressQuota is six a second, in each limit.QuotaPeriod. A voter asks a peer at most once a round, and now and then again.
-	addressQuota = 24
-	// prefixQuota is 24 a second. A crowd of 2,500 honestly sends a lone node 17.
-	prefixQuota = 96
+	// A prefix is sure of the quotas of sureAddresses.
+	sureAddresses = 4
 	// budgetRate bounds the queries a second that are served beyond openRate, unless the
 	// quotas of prefixes alone come to more. It has room for a hundredfold flood at a node
 	// that is alone in its prefix, and takes most of a core.
@@ -33,9 +31,10 @@ const (
 // leave of a budget. Attackers with thousands of addresses can't be told from their honest
 // neighbours, so the budget is as large as a core can serve.
 type quota struct {
+	pace         pace
 	open, budget limit.Bucket
 	// counts takes memory only during an overload.
-	counts limit.Quotas
+	counts limit.Quotas[uint32]
 	// behind withholds the budget, since the node has less of a core than that takes.
 	behind bool
 }
@@ -45,7 +44,7 @@ type quota struct {
 func (c *Core) SetBehind(behind bool) { c.quota.behind = behind }
 
 func newQuota(now time.Duration, hash keyed.Hash) quota {
-	return quota{open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas(quotaBits, hash)}
+	return quota{pace: newPace(now), open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas[uint32](quotaBits, hash)}
 }
 
 // claim is what the quotas grant a query.
@@ -62,31 +61,48 @@ const (
 // judge returns a query's claim. Contended says that the link or the application has no room for all.
 func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, contended bool) claim {
 	q.counts.Release(now)
-	if !contended && q.open.Take(now) {
+	if !contended && q.open.HalfFull(now) {
+		q.open.Spend(now)
 		return sure
 	}
 	address := addressOf(from)
-	withinAddress := q.counts.Charge(now, address[0], address[1], addressQuota)
+	withinAddress := q.counts.Charge(now, address[0], address[1], q.pace.quota)
 	switch {
-	case withinAddress && q.counts.Charge(now, uint64(group), uint64(group), prefixQuota):
+	case withinAddress && q.counts.Charge(now, uint64(group), ofPrefix, sureAddresses*q.pace.quota):
 		q.budget.Spend(now)
 		return sure
-	case q.open.Take(now), withinAddress && !q.behind && q.withinSite(now, from) && q.budget.Take(now):
+	case withinAddress && !q.behind && q.withinSite(now, from) && q.share(now, &q.budget, group, ofBudget), q.share(now, &q.open, group, ofOpen):
 		return extra
 	}
 	return noClaim
 }
 
-// addressOf returns the key under which a host's queries are counted. One IPv6 machine has a whole /64.
-// A prefix's key cannot be taken for an address, which has zeros in one half.
-func addressOf(h prefix.Host) [2]uint64 {
+// share takes a token from a bucket that all draw on. In a second a prefix may take only as many as are left. So as
+// the bucket drains, those who take most are refused first, and it is shared about evenly among the prefixes that want more.
+func (q *quota) share(now time.Duration, bucket *limit.Bucket, group prefix.Key, count uint64) bool {
+	allowance := bucket.Left(now) * int(limit.QuotaPeriod/time.Second)
+	return allowance > 0 && q.counts.Charge(now, uint64(group), count, uint32(allowance)) && bucket.Take(now)
+}
+
+// These end the keys of the other counts, so that none is taken for an address.
+const (
+	ofSite = iota + 1
+	ofPrefix
+	ofOpen
+	ofBudget
+)
+
+// address is the key under which a host's queries are counted. One IPv6 machine has a whole /64.
+type address [2]uint64
+
+func addressOf(h prefix.Host) address {
 	if h.Is4() {
-		return [2]uint64{0, h.Lo}
+		return address{0, h.Lo}
 	}
-	return [2]uint64{h.Hi, 0}
+	return address{h.Hi, 0}
 }
 
 // withinSite lets an IPv6 /56 take as much of the budget as an IPv4 address, and so a /48 as much as a /24.
 func (q *quota) withinSite(now time.Duration, from prefix.Host) bool {
-	return from.Is4() || q.counts.Charge(now, from.Hi>>8, 1, addressQuota)
+	return from.Is4() || q.counts.Charge(now, from.Hi>>8, ofSite, q.pace.quota)
 }

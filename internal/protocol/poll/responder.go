@@ -52,7 +52,7 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 	switch claim := c.admit(now, from, group, query.Nonce); {
 	case claim == noClaim:
 	case a.present(now):
-		a.inbox.add(now, claim, from, local, query)
+		a.inbox.add(now, claim, from, local, group, query)
 	case now < c.standingUntil:
 		c.reply(from, local, query, 0, c.standing)
 	default:
@@ -65,6 +65,9 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonce wire.Nonce) claim {
 	a, u := &c.application, &c.uplink
 	sighting, repeated := c.repeats.note(from, nonce)
+	if !repeated {
+		c.quota.pace.note(now, from, &c.config)
+	}
 	if sighting.served {
 		if u.underWay(now, sighting.servedAt) {
 			return noClaim
@@ -78,7 +81,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonc
 	switch claim := c.quota.judge(now, from, group, u.holding() || a.busy(now)); {
 	case claim == noClaim:
 		c.shed(now, &c.strain.flood)
-	case !u.admits(now, claim), !c.pulses.admits(now, from, !u.holding() && !u.trial.gathering):
+	case !u.admits(now, claim), !c.pulses.admits(now, from, c.quota.pace.quota, !u.holding() && !u.trial.gathering):
 		c.shed(now, &c.strain.uplink)
 	case sighting.dropped || repeated && a.behind(now, claim):
 		c.shed(now, &c.strain.application)

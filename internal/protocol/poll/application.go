@@ -50,23 +50,26 @@ func (a *application) busy(now time.Duration) bool {
 
 // behind reports whether the application answers fewer queries with this claim than come.
 func (a *application) behind(now time.Duration, of claim) bool {
-	return a.present(now) && len(a.inbox.lanes[of].queries) > 0 && a.inbox.lanes[of].behind(now)
+	return a.present(now) && a.inbox.lanes[of].size > 0 && a.inbox.lanes[of].behind(now)
 }
 
-// makeRoom reports whether one more query may wait. The last of those beyond their quotas gives way.
-func (c *Core) makeRoom(now time.Duration) bool {
+// makeRoom reports whether one more query may wait. One beyond its quotas gives way to a newer one whose claim is as good.
+func (c *Core) makeRoom(now time.Duration, of claim, group prefix.Key) bool {
 	a := &c.application
 	if !a.present(now) || a.inbox.waiting() < maxWaiting {
 		return true
 	}
-	if extras := &a.inbox.lanes[extra]; len(extras.queries) > 0 {
-		c.shedWaiting(now, extras, extras.popLast())
-		return true
+	for worst := excess; worst >= max(of, extra); worst-- {
+		if l := &a.inbox.lanes[worst]; l.size > 0 {
+			c.shedWaiting(now, l, group)
+			return true
+		}
 	}
 	return false
 }
 
-func (c *Core) shedWaiting(now time.Duration, l *lane, q *keptQuery) {
+func (c *Core) shedWaiting(now time.Duration, l *lane, group prefix.Key) {
+	q := l.remove(group)
 	c.application.inbox.forget(q)
 	sighting, _ := c.repeats.note(q.from, q.packet.Nonce)
 	sighting.served, sighting.dropped = false, true
@@ -88,10 +91,10 @@ func (c *Core) Take(now time.Duration) (queries []Query) {
 	for i := range a.inbox.lanes {
 		l := &a.inbox.lanes[i]
 		for l.stale(now, a.inbox.newest) {
-			c.shedWaiting(now, l, l.pop())
+			c.shedWaiting(now, l, l.turns[0])
 		}
-		for len(l.queries) > 0 && len(queries) < a.batch {
-			q := l.pop()
+		for l.size > 0 && len(queries) < a.batch {
+			q := l.next()
 			a.inbox.handOver(q)
 			q.taken, q.place = now, len(queries)+1
 			queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})

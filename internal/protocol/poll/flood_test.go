@@ -123,6 +123,14 @@ func TestAFloodIsShedAndCounted(t *testing.T) {
 	}
 }
 
+// The crowd asks 85 times a second, as at 20 rounds, and the flood five times what the budget can serve.
+func TestAFewPrefixesCannotTakeTheBudgetFromACrowd(t *testing.T) {
+	got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), 5*loneRate, floodTime, floods["all of a few prefixes"])
+	if t.Logf("%+v", got); got.honest < 0.99 || got.crowd < 0.99 {
+		t.Error("want 99%")
+	}
+}
+
 func TestOneIPv6SiteDrawsNoMoreRepliesThanAnIPv4One(t *testing.T) {
 	const most = openRate + 256*leastQuota/4
 	for name, source := range map[string]func(*rand.Rand) prefix.Host{

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxWaiting is how many queries may wait to be taken: about those that the busiest
-	// honest node gets in MaxTimeout. As many again may have been taken and not yet answered.
+	// maxWaiting is how many queries may wait to be taken: about those that the busiest honest node
+	// gets in the default timeout, at 20 rounds a second. As many again may have been taken and not yet answered.
 	maxWaiting = 1024
 )
 
@@ -43,9 +43,6 @@ type keptQuery struct {
 	from, local prefix.Host
 	packet      wire.PollPacket
 	arrived     time.Duration
-	// group is its prefix, and turn its rank in its lane.
-	group prefix.Key
-	turn  uint64
 	// taken is when it was handed to the application, and place how many its batch had up to it.
 	taken time.Duration
 	place int
@@ -55,15 +52,15 @@ type keptQuery struct {
 // run of the node fits no query. The number stays exact as a JavaScript float.
 func newInbox(now time.Duration, random uint64) inbox {
 	const firstIDs = 1 << 52
-	return inbox{lanes: [...]lane{newLane(now), newLane(now)}, next: random % firstIDs, kept: map[queryKey]*keptQuery{}}
+	return inbox{lanes: [...]lane{newLane(now), newLane(now), newLane(now)}, next: random % firstIDs, kept: map[queryKey]*keptQuery{}}
 }
 
-func (b *inbox) waiting() int { return len(b.lanes[sure].queries) + len(b.lanes[extra].queries) }
+func (b *inbox) waiting() int { return b.lanes[sure].size + b.lanes[extra].size + b.lanes[excess].size }
 
 func (b *inbox) add(now time.Duration, to claim, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
-	q := &keptQuery{from: from, local: local, packet: *query, arrived: now, group: group}
+	q := &keptQuery{from: from, local: local, packet: *query, arrived: now}
 	q.packet.Data = bytes.Clone(query.Data)
-	b.lanes[to].push(q)
+	b.lanes[to].push(group, q)
 	b.kept[keyOf(from, query)], b.newest = q, now
 }
 

@@ -1,8 +1,6 @@
 package poll
 
 import (
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
@@ -25,11 +23,10 @@ const (
 
 // lane is a queue in which prefixes take turns, so that one that sends more makes only its own queries wait.
 type lane struct {
-	// queries are in the order of their turns, and then oldest first.
-	queries []*keptQuery
-	// turn is that of the query that left last. Waiting counts the queries of each prefix.
-	turn    uint64
-	waiting map[prefix.Key]uint64
+	// queries has those of each prefix, oldest first. Turns has the prefixes that have any, and size counts them all.
+	queries map[prefix.Key][]*keptQuery
+	turns   []prefix.Key
+	size    int
 	// spanBegan is when the present span did, with so many queries. Stubborn counts the spans before it.
 	spanBegan        time.Duration
 	length, stubborn int
@@ -37,64 +34,67 @@ type lane struct {
 }
 
 func newLane(now time.Duration) lane {
-	return lane{waiting: map[prefix.Key]uint64{}, spanBegan: now, behindUntil: now}
+	return lane{queries: map[prefix.Key][]*keptQuery{}, spanBegan: now, behindUntil: now}
 }
 
 func (l *lane) behind(now time.Duration) bool { return now < l.behindUntil }
 
-func (l *lane) push(q *keptQuery) {
-	l.waiting[q.group]++
-	q.turn = l.turn + l.waiting[q.group]
-	at := sort.Search(len(l.queries), func(i int) bool { return l.queries[i].turn > q.turn })
-	l.queries = slices.Insert(l.queries, at, q)
-}
-
-// pop returns the query whose turn has come. There must be one.
-func (l *lane) pop() *keptQuery {
-	q := l.queries[0]
-	l.queries[0], l.queries = nil, l.queries[1:]
-	l.turn = q.turn
-	l.left(q)
-	return q
-}
-
-// popLast returns the query whose turn is farthest off. There must be one.
-func (l *lane) popLast() *keptQuery {
-	last := len(l.queries) - 1
-	q := l.queries[last]
-	l.queries[last], l.queries = nil, l.queries[:last]
-	l.left(q)
-	return q
-}
-
-func (l *lane) left(q *keptQuery) {
-	if l.waiting[q.group]--; l.waiting[q.group] == 0 {
-		delete(l.waiting, q.group)
+func (l *lane) push(group prefix.Key, q *keptQuery) {
+	if len(l.queries[group]) == 0 {
+		l.turns = append(l.turns, group)
 	}
+	l.queries[group] = append(l.queries[group], q)
+	l.size++
 }
 
-// stale reports whether the next query should be shed, given when the newest in any lane came.
+// next returns the query whose turn has come, and passes the turn on. There must be one.
+func (l *lane) next() *keptQuery {
+	group := l.turns[0]
+	q := l.remove(group)
+	if len(l.queries[group]) > 0 {
+		l.turns = append(l.turns[1:], group)
+	}
+	return q
+}
+
+// remove returns the oldest query of a prefix, or of the one whose turn it is if that has no fewer. The turn is not used up.
+func (l *lane) remove(group prefix.Key) *keptQuery {
+	if len(l.queries[group]) <= len(l.queries[l.turns[0]]) {
+		group = l.turns[0]
+	}
+	own := l.queries[group]
+	q := own[0]
+	own[0], l.queries[group] = nil, own[1:]
+	if len(own) == 1 {
+		delete(l.queries, group)
+		l.turns = l.turns[1:]
+	}
+	l.size--
+	return q
+}
+
+// stale reports whether the query whose turn has come should be shed, given when the newest in any lane came.
 func (l *lane) stale(now, newest time.Duration) bool {
-	if len(l.queries) == 0 {
+	if l.size == 0 {
 		return false
 	}
-	waited := now - l.queries[0].arrived
+	waited := now - l.queries[l.turns[0]][0].arrived
 	return waited > MaxTimeout || l.behind(now) && waited > briefWait && now-newest <= briefWait
 }
 
 // review is for after each of the application's takes.
 func (l *lane) review(now time.Duration) {
 	switch {
-	case len(l.queries) == 0 || l.length == 0:
+	case l.size == 0 || l.length == 0:
 		l.stubborn = 0
 	case now-l.spanBegan < spanTime:
 		return
-	case len(l.queries) < l.length:
+	case l.size < l.length:
 		l.stubborn = 0
 	default:
 		l.stubborn++
 	}
-	l.spanBegan, l.length = now, len(l.queries)
+	l.spanBegan, l.length = now, l.size
 	if l.stubborn >= stubbornSpans {
 		l.behindUntil = now + behindTime
 	}

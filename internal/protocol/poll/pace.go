@@ -33,6 +33,12 @@ func newPace(now time.Duration) pace {
 	return pace{quota: leastQuota, since: now - limit.QuotaPeriod}
 }
 
+// soFar returns the part of the quota that may have been used by now. It is given a second ahead. Were it given
+// at once, all of a flood's addresses would use it at the start of each period, and hold up honest callers.
+func (p *pace) soFar(now time.Duration) uint32 {
+	return min(p.quota, uint32(time.Duration(p.quota)*(now%limit.QuotaPeriod+time.Second)/limit.QuotaPeriod))
+}
+
 // note counts a query, whether or not it will be served.
 func (p *pace) note(now time.Duration, from prefix.Host, config *Config) {
 	if now-p.since >= limit.QuotaPeriod && config.Witnesses != nil {

@@ -76,7 +76,7 @@ func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, 
 	}
 	inStep := func(rate float64) int { return int(rate*GatherTime.Seconds() + w.random.Float64()) }
 	honestRate := float64(e.voters*20*rounds) / float64(e.prefixes)
-	for ; w.now < counted+span+longestPatience; w.now += GatherTime {
+	for answers := 0.0; w.now < counted+span+longestPatience; w.now += GatherTime {
 		for range inStep(12) {
 			flooders[w.random.IntN(len(flooders))] = e.flooder(w.random)
 		}
@@ -97,7 +97,7 @@ func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, 
 		if !against.application {
 			continue
 		}
-		for range int((honestRate + 1000) * GatherTime.Seconds() / mostTaken) {
+		for answers += (honestRate + 1000) * GatherTime.Seconds(); answers >= mostTaken; answers -= mostTaken {
 			for _, query := range n.Take(w.now) {
 				n.Answer(w.now, query.ID, nil, false)
 			}
@@ -116,6 +116,9 @@ func (e electorate) flooder(random *rand.Rand) prefix.Host {
 }
 
 func TestVotesArriveAtAnyPaceInANetworkOfAnySize(t *testing.T) {
+	if testing.Short() {
+		t.Skip("millions of packets are slow under the race detector")
+	}
 	for name, against := range map[string]trouble{
 		"no flood":                    {},
 		"a flood":                     {flood: 40_000},
@@ -128,11 +131,40 @@ func TestVotesArriveAtAnyPaceInANetworkOfAnySize(t *testing.T) {
 					t.Parallel()
 					crowd, others, hostile := voteAmong(t, e, rounds, against)
 					t.Logf("%s, %v, %2d rounds: served %.1f%% of the crowd, %.1f%% of the others, and %.0f hostile queries a second", name, e, rounds, 100*crowd, 100*others, hostile)
-					if min(crowd, others) < 0.99 {
-						t.Error("want 99%")
+					leastOfCrowd := 0.99
+					if rounds == 50 && (against.application || against.behind) {
+						leastOfCrowd = 0.5 // it wants more than an even share of the 1,000 a second that are left
+					}
+					if others < 0.99 || crowd < leastOfCrowd {
+						t.Errorf("want %v of the crowd, and 0.99 of the others", leastOfCrowd)
 					}
 				})
 			}
+		}
+	}
+}
+
+func TestOnlyMostOfTheDrawnPeersCanRaiseTheQuota(t *testing.T) {
+	for loud, want := range map[int]uint32{Witnesses / 2: leastQuota, Witnesses/2 + 1: mostQuota} {
+		config := Config{Witnesses: func(count int) (drawn []prefix.Host) {
+			for i := range count {
+				drawn = append(drawn, public(i))
+			}
+			return drawn
+		}}
+		p := newPace(0)
+		for now := time.Duration(0); now <= limit.QuotaPeriod; now += time.Millisecond {
+			for i := range 100 {
+				if i < loud || i >= Witnesses {
+					p.note(now, public(i), &config)
+				}
+			}
+		}
+		if p.quota != want {
+			t.Errorf("with %d loud witnesses the quota is %d, want %d", loud, p.quota, want)
+		}
+		if p.note(time.Minute, public(0), &config); p.quota != leastQuota {
+			t.Errorf("after a silence the quota is still %d", p.quota)
 		}
 	}
 }

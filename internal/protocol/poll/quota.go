@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// openRate is how many queries a second are served before any quota applies: three
-	// times what a node that is alone in its prefix gets.
+	// openRate is how many queries a second are served whoever sends them, and so the most that one address can take beyond its quota.
 	openRate = 1000
+	// Addresses within their quotas may overdraw its bucket by so many, and thus come before the others.
+	overdraft = openRate / 4
 	// A prefix is sure of the quotas of sureAddresses.
 	sureAddresses = 4
 	// budgetRate bounds the queries a second that are served beyond openRate, unless the
-	// quotas of prefixes alone come to more. It has room for a hundredfold flood at a node
-	// that is alone in its prefix, and takes most of a core.
+	// quotas of prefixes alone come to more. It takes most of a core.
 	budgetRate = 35_000
 
 	// The table has 2^quotaBits counts. A flood that exhausts 6,000 quotas then exhausts one innocent quota in 3,000.
@@ -53,8 +53,10 @@ type claim int
 const (
 	// A sure query is within the quotas of its address and prefix, or there is room for all.
 	sure claim = iota
-	// An extra one is served from what is left, and after the sure ones.
+	// An extra one is within the quota of its address only, as those of a crowd are. It is served from what is left.
 	extra
+	// An excess one is beyond that too, and is served last.
+	excess
 	noClaim
 )
 
@@ -65,23 +67,29 @@ func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, con
 		q.open.Spend(now)
 		return sure
 	}
-	address := addressOf(from)
-	withinAddress := q.counts.Charge(now, address[0], address[1], q.pace.quota)
+	address, allowance := addressOf(from), q.pace.soFar(now)
 	switch {
-	case withinAddress && q.counts.Charge(now, uint64(group), ofPrefix, sureAddresses*q.pace.quota):
+	case !q.counts.Charge(now, address[0], address[1], allowance):
+		if q.withinShare(now, group, ofOpen, q.open.Left(now)) && q.open.Take(now) {
+			return excess
+		}
+	case q.counts.Charge(now, uint64(group), ofPrefix, sureAddresses*allowance):
 		q.budget.Spend(now)
 		return sure
-	case withinAddress && !q.behind && q.withinSite(now, from) && q.share(now, &q.budget, group, ofBudget), q.share(now, &q.open, group, ofOpen):
+	case !q.behind && q.withinSite(now, from) && q.withinShare(now, group, ofBudget, q.budget.Left(now)) && q.budget.Take(now):
+		q.open.Take(now) // or a node that falls behind would first serve a bucketful more
+		return extra
+	case q.withinShare(now, group, ofOpen, q.open.Left(now)+overdraft):
+		q.open.Spend(now)
 		return extra
 	}
 	return noClaim
 }
 
-// share takes a token from a bucket that all draw on. In a second a prefix may take only as many as are left. So as
-// the bucket drains, those who take most are refused first, and it is shared about evenly among the prefixes that want more.
-func (q *quota) share(now time.Duration, bucket *limit.Bucket, group prefix.Key, count uint64) bool {
-	allowance := bucket.Left(now) * int(limit.QuotaPeriod/time.Second)
-	return allowance > 0 && q.counts.Charge(now, uint64(group), count, uint32(allowance)) && bucket.Take(now)
+// withinShare lets a prefix take no more in a second from a common bucket than is left in it. So as the bucket
+// drains, those who take most are refused first, and the prefixes that want more share it about evenly.
+func (q *quota) withinShare(now time.Duration, group prefix.Key, of uint64, left int) bool {
+	return left > 0 && q.counts.Charge(now, uint64(group), of, uint32(left)*uint32(limit.QuotaPeriod/time.Second))
 }
 
 // These end the keys of the other counts, so that none is taken for an address.

@@ -9,7 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// repeatCells remember 96% of the queries that the busiest honest node gets in a second.
+// repeatCells remember 93% of the busiest honest node's queries until their first repeat, at 20 rounds a second.
 const repeatCells = 8192
 
 // repeats knows the latest queries again. A flood can make it forget one, which is then

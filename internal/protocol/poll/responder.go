@@ -85,7 +85,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, nonc
 		c.shed(now, &c.strain.uplink)
 	case sighting.dropped || repeated && a.behind(now, claim):
 		c.shed(now, &c.strain.application)
-	case !c.makeRoom(now):
+	case !c.makeRoom(now, claim, group):
 		c.shedForApplication(now, &a.inbox.lanes[claim])
 	default:
 		u.spend(now, sighting.served)

@@ -116,7 +116,7 @@ func (u *uplink) suffices() bool { return u.span.refused+u.before.refused == 0 }
 
 // admits reports whether there is room for the reply to a query with this claim. A trial goes beyond the rate.
 func (u *uplink) admits(now time.Duration, of claim) bool {
-	if of == extra {
+	if of != sure {
 		now -= burstTime - spareTime
 	}
 	if !u.holding() || u.trial.admits() || u.bucket.Has(now) {

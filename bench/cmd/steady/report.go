@@ -31,6 +31,7 @@ const (
 	switches
 	packetsIn
 	packetsOut
+	bytesIn
 	bytesOut
 	sentOfKind
 )
@@ -47,8 +48,13 @@ func (b *build) read(counting bool) (r reading) {
 		n.mu.Unlock()
 		daemon, err := n.Usage()
 		b.errs = append(b.errs, err, errApplication)
-		t := n.Traffic()
-		for i, count := range []int64{int64(daemon.CPU), int64(application.CPU), daemon.Switches, t.PacketsIn, t.PacketsOut, t.BytesOut} {
+		n.voters.mu.Lock()
+		t, polls := n.Traffic(), n.voters.traffic
+		n.voters.mu.Unlock()
+		for i, count := range []int64{
+			int64(daemon.CPU), int64(application.CPU), daemon.Switches,
+			t.PacketsIn + polls.PacketsIn, t.PacketsOut + polls.PacketsOut, t.BytesIn + polls.BytesIn, t.BytesOut + polls.BytesOut,
+		} {
 			r[i] += float64(count)
 		}
 		for kind := range n.Sent {
@@ -72,9 +78,9 @@ func (b *build) cpu() float64 { return b.rates[daemonCPU] + b.rates[applicationC
 func report(builds []*build, out io.Writer) error {
 	var errs []error
 	for _, b := range builds {
-		fmt.Fprintf(out, "%-10s x%.3f %6.1f us a sample, %.3f%% of a core (application %.3f%%); %.1f switches, %.0f packets in, %.0f out, %.1f KB out\n",
+		fmt.Fprintf(out, "%-10s x%.3f %6.1f us a sample, %.3f%% of a core (application %.3f%%); %.1f switches, %.0f packets in, %.0f out, %.1f KB in, %.1f KB out\n",
 			b.name, b.cpu()/builds[0].cpu(), b.cpu()/1e3/(roundSize*b.rounds), b.cpu()/1e7, b.rates[applicationCPU]/1e7,
-			b.rates[switches], b.rates[packetsIn], b.rates[packetsOut], b.rates[bytesOut]/1e3)
+			b.rates[switches], b.rates[packetsIn], b.rates[packetsOut], b.rates[bytesIn]/1e3, b.rates[bytesOut]/1e3)
 	}
 	for _, b := range builds {
 		fmt.Fprintf(out, "%s:", b.name)

@@ -37,6 +37,8 @@ type voters struct {
 	holds []time.Duration
 	// queries counts those that the daemon has sent.
 	queries int
+	// traffic has the packets of polls, which the world does not count.
+	traffic world.Traffic
 }
 
 func (v *voters) count(on bool) {
@@ -65,6 +67,8 @@ func (v *voters) run(polls world.Polls) {
 func (v *voters) receive(at prefix.Host, packet []byte) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.traffic.PacketsOut++
+	v.traffic.BytesOut += int64(len(packet))
 	var p wire.PollPacket
 	if v.Network.ParsePoll(packet, &p) != nil {
 		return
@@ -118,6 +122,8 @@ func (v *voters) sendAfter(wait time.Duration, from prefix.Host, p *wire.PollPac
 		if p.Kind == wire.Query && v.counting {
 			v.asked[p.Nonce] = time.Now()
 		}
+		v.traffic.PacketsIn++
+		v.traffic.BytesIn += int64(len(packet))
 		// A failure shows as a lost packet.
 		_, _ = v.Queue.WriteBatch([]udp.Packet{{Remote: v.Daemon.AddrPort(), Local: from.AddrPort(), Data: packet}})
 	})

@@ -44,7 +44,7 @@ func (n *Node) Census() Census {
 	return snapshot.Report()
 }
 
-func (n *Node) liveByFamily() policy.ByFamily {
+func (n *Node) count() (byFamily policy.ByFamily, quiet int) {
 	c := n.Census()
-	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}
+	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -41,6 +42,32 @@ func TestAConfirmationLapsesWhenTheClockIsSetForward(t *testing.T) {
 			wantRequired(t, n, fmt.Sprint("with its clock ahead by ", c.ahead), c.required)
 		}
 	})
+}
+
+func TestStatusWarnsOfALapsedConfirmationThatPublishersCouldRenew(t *testing.T) {
+	published := newPublisher(t, 1).file(1, 12, 0)
+	for name, c := range map[string]struct {
+		file  []byte
+		age   time.Duration
+		warns bool
+	}{
+		"fresh":           {published, 47 * time.Hour, false},
+		"lapsed":          {published, 49 * time.Hour, true},
+		"never confirmed": {published, 0, false},
+		"no publishers":   {unsignedFile(1, ""), 49 * time.Hour, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inBubble(t, func(t *testing.T, m *memNet) {
+				if c.age > 0 {
+					c.file = append(c.file, confirmedAgo(c.age)...)
+				}
+				s := m.outgrown(t, Config{NetworkFile: c.file}).Status()
+				if s.Warnings.ConfirmationLapsed != c.warns || strings.Contains(s.Advice, "network update") != c.warns {
+					t.Errorf("%+v: %s", s.Warnings, s.Advice)
+				}
+			})
+		})
+	}
 }
 
 func TestTheTimeSinceAConfirmationOutlastsARestartUnderAClockThatIsBehind(t *testing.T) {

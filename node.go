@@ -151,7 +151,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())
 	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
-	p.Host = keeper.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, ByFamily: n.liveByFamily, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
+	p.Host = keeper.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, Count: n.count, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
 	n.address = address.Keeper{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: advertise.Host}}
 	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
 	d.NewCore(core.Config{

@@ -101,6 +101,8 @@ type Warnings struct {
 	LargeHolder bool `json:"largeHolder"`
 	// FileApart: most peers have another network file, which this node refuses, or they refuse its own.
 	FileApart bool `json:"fileApart"`
+	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size counts again.
+	ConfirmationLapsed bool `json:"confirmationLapsed"`
 }
 
 // Reachability is whether strangers can reach a node.
@@ -203,7 +205,7 @@ func (n *Node) Status() Status {
 		NetworkFile:        file,
 		Floor:              c.Floor,
 		Families:           Families{IPv4: c.Families&prefix.IPv4 != 0, IPv6: c.Families&prefix.IPv6 != 0},
-		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder, c.FileApart},
+		Warnings:           Warnings{verdict.TooLow, verdict.TooHigh, c.Signals.Flood, c.Signals.SuddenGrowth, c.Signals.LargeHolder, c.FileApart, c.Lapsed},
 		Signals:            c.Signals,
 		Offered:            c.Offered,
 		Polling:            PollStatus{standing.Answering, standing.NetworkVotes, standing.Standby, standing.StandbyShare, standing.Withdrawn, c.Bottleneck},
@@ -238,6 +240,7 @@ func (n *Node) facts(c *core.Core, now core.Instant) *advice.Facts {
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
+		Lapsed:     c.Lapsed() && n.policy.Published() > 0 && !n.config.IgnorePublishers,
 		FileFamily: n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
 	}
 }

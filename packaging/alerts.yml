@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The floor of {{ $labels.instance }} is over 90% of the live prefixes, so a halt is near or has come. Run peersample status, and do not lower the floor for a split."
+      - alert: PeersampleConfirmationLapsed
+        expr: peersample_confirmation_lapsed == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The floor of {{ $labels.instance }} was last confirmed over two days ago, so a passing crowd could halt young nodes. Check the timer that runs peersample network update."
       - alert: PeersampleFileRefused
         expr: peersample_network_file_apart == 1
         for: 5m

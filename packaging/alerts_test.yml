@@ -19,6 +19,7 @@ tests:
       - {series: 'peersample_save_failures_total{instance="full"}', values: 3x59 4+1x30}
       - {series: 'peersample_floor_too_low{instance="low"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_floor_too_high{instance="high"}', values: 0x29 1 0x28 1x30}
+      - {series: 'peersample_confirmation_lapsed{instance="lapsed"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_flooded{instance="flood"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_sudden_growth{instance="growth"}', values: 0x29 1 0x28 1x30}
       - {series: 'peersample_large_holder{instance="holder"}', values: 0x29 1 0x28 1x30}
@@ -61,6 +62,7 @@ tests:
           - {labels: '{alertname="PeersampleFlood", instance="flood"}', value: 1}
           - {labels: '{alertname="PeersampleSuddenGrowth", instance="growth"}', value: 1}
           - {labels: '{alertname="PeersampleLargeHolder", instance="holder"}', value: 1}
+          - {labels: '{alertname="PeersampleConfirmationLapsed", instance="lapsed"}', value: 1}
           - {labels: '{alertname="PeersampleFileRefused", instance="apart"}', value: 1}
           - {labels: '{alertname="PeersampleVotesMissing", instance="voter"}', value: 1}
           - {labels: '{alertname="PeersampleNotAnswering", instance="mute"}', value: 1}

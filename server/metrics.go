@@ -48,6 +48,7 @@ func (s *service) collect(out metrics) {
 	out.gauge("network_file_apart", "1 while most peers have a network file that this node refuses, or refuse its own.", oneIf(status.Warnings.FileApart))
 	out.gauge("floor_too_low", "1 while the floor is under 70% of the live prefixes.", oneIf(status.Warnings.FloorTooLow))
 	out.gauge("floor_too_high", "1 while the floor is over 90% of the live prefixes.", oneIf(status.Warnings.FloorTooHigh))
+	out.gauge("confirmation_lapsed", "1 while the floor was last confirmed over two days ago.", oneIf(status.Warnings.ConfirmationLapsed))
 	out.gauge("flooded", "1 while far more gossip arrives than an honest network sends.", oneIf(status.Warnings.Flood))
 	out.gauge("sudden_growth", "1 while many new prefixes have appeared at once.", oneIf(status.Warnings.SuddenGrowth))
 	out.gauge("large_holder", "1 while one AS or address block gets over 5% of the samples.", oneIf(status.Warnings.LargeHolder))

@@ -20,9 +20,9 @@ func newNetworkUpdate() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "update --key KEYFILE... [SAVED.json SAVED.json...]",
 		Short: "Bring the floor up to date, and confirm it",
-		Long: "Move the floor by up to 2% towards the one that the node's census suggests, confirm it if that is enough,\n" +
-			"and publish it. This is the daily timer's job. It exits with 1 if the census is no ground for a floor yet,\n" +
-			"and with 2 if the network has outgrown the floor.\n\n" +
+		Long: "Move the floor by up to 2% towards the right one for the last day's quietest hour, confirm it if that is\n" +
+			"enough, and publish it. This is the daily timer's job. It exits with 1 if the census is no ground for a floor\n" +
+			"yet, and with 2 if the network has outgrown the floor.\n\n" +
 			"Given the saved census --json of several nodes, publish and confirm the floor that those agree on, unless\n" +
 			"they show a split. That follows a growth, and ends a halt after a loss.",
 		Example: "  peersample network update --key timer.key\n" +
@@ -74,8 +74,8 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 			return err
 		}
 	}
-	return fmt.Errorf("the floor of %d is not confirmed, since it is under four fifths of the %d live prefixes: if those are there to stay, run this with the censuses of several nodes",
-		step.Floor, report.LivePrefixes)
+	return fmt.Errorf("the floor of %d is not confirmed, since it is too low for %d live prefixes: if those are there to stay, run this with the censuses of several nodes",
+		step.Floor, max(report.LivePrefixes, report.QuietPrefixes))
 }
 
 // agreedFloor returns the floor that the saved censuses of several nodes suggest.

@@ -26,6 +26,8 @@ type Sight struct {
 	// Live are the prefixes that answer, as they would count under the new file.
 	// Stale is how many of them may have gone in the last half minute.
 	Live, Stale int
+	// Quiet is how many were live in the quietest hour of the last day, or zero.
+	Quiet int
 	// NewCap says that the new floor changes the cap on an AS, and so that count.
 	NewCap bool
 	// ByFamily is empty while the node has made no draws.
@@ -98,7 +100,7 @@ const clocksDiffer = time.Hour
 // doubtDate looks at the confirmation. While that is fresh, no usual size makes up for a floor that is too low.
 func doubtDate(f *netfile.File, s Sight) error {
 	latest, date := s.Now.Add(clocksDiffer), f.Confirmed.Time()
-	isNews, live := f.Confirmed != s.Confirmed, s.Live-s.Stale
+	isNews, live := f.Confirmed != s.Confirmed, min(s.Live-s.Stale, cmp.Or(s.Quiet, s.Live))
 	switch v := floor.Judge(f.MinPrefixes, live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)

@@ -2221,9 +2221,11 @@ type Warnings struct {
 	// One AS or address block gets over 5% of the samples.
 	LargeHolder bool `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
 	// Most peers have another network file, which this node refuses, or they refuse its own.
-	FileApart     bool `protobuf:"varint,6,opt,name=file_apart,json=fileApart,proto3" json:"file_apart,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FileApart bool `protobuf:"varint,6,opt,name=file_apart,json=fileApart,proto3" json:"file_apart,omitempty"`
+	// The floor was last confirmed over two days ago, so the usual size counts again.
+	ConfirmationLapsed bool `protobuf:"varint,7,opt,name=confirmation_lapsed,json=confirmationLapsed,proto3" json:"confirmation_lapsed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Warnings) Reset() {
@@ -2294,6 +2296,13 @@ func (x *Warnings) GetLargeHolder() bool {
 func (x *Warnings) GetFileApart() bool {
 	if x != nil {
 		return x.FileApart
+	}
+	return false
+}
+
+func (x *Warnings) GetConfirmationLapsed() bool {
+	if x != nil {
+		return x.ConfirmationLapsed
 	}
 	return false
 }
@@ -2459,7 +2468,9 @@ type CensusResponse struct {
 	// The AS of each prefix that answered inside a capped one.
 	DrawnAses []uint32 `protobuf:"varint,26,rep,packed,name=drawn_ases,json=drawnAses,proto3" json:"drawn_ases,omitempty"`
 	// The node can't count one address family, for want of a route or of replies, so it may miss part of the network.
-	OneFamily     bool `protobuf:"varint,27,opt,name=one_family,json=oneFamily,proto3" json:"one_family,omitempty"`
+	OneFamily bool `protobuf:"varint,27,opt,name=one_family,json=oneFamily,proto3" json:"one_family,omitempty"`
+	// The live prefixes in the quietest hour that the node has served in the last day, or zero.
+	QuietPrefixes int32 `protobuf:"varint,28,opt,name=quiet_prefixes,json=quietPrefixes,proto3" json:"quiet_prefixes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2681,6 +2692,13 @@ func (x *CensusResponse) GetOneFamily() bool {
 		return x.OneFamily
 	}
 	return false
+}
+
+func (x *CensusResponse) GetQuietPrefixes() int32 {
+	if x != nil {
+		return x.QuietPrefixes
+	}
+	return 0
 }
 
 // The share of the live prefixes that gives one answer about the network's file.
@@ -4037,7 +4055,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x12withdrawn_prefixes\x18\x05 \x01(\x05R\x11withdrawnPrefixes\x12\x1e\n" +
 	"\n" +
 	"bottleneck\x18\x06 \x01(\tR\n" +
-	"bottleneck\"\xd1\x01\n" +
+	"bottleneck\"\x82\x02\n" +
 	"\bWarnings\x12\"\n" +
 	"\rfloor_too_low\x18\x01 \x01(\bR\vfloorTooLow\x12$\n" +
 	"\x0efloor_too_high\x18\x02 \x01(\bR\ffloorTooHigh\x12\x14\n" +
@@ -4045,14 +4063,15 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\rsudden_growth\x18\x04 \x01(\bR\fsuddenGrowth\x12!\n" +
 	"\flarge_holder\x18\x05 \x01(\bR\vlargeHolder\x12\x1d\n" +
 	"\n" +
-	"file_apart\x18\x06 \x01(\bR\tfileApart\"`\n" +
+	"file_apart\x18\x06 \x01(\bR\tfileApart\x12/\n" +
+	"\x13confirmation_lapsed\x18\a \x01(\bR\x12confirmationLapsed\"`\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
 	"\rCensusRequest\x12+\n" +
-	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xe2\a\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\x89\b\n" +
 	"\x0eCensusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
@@ -4085,7 +4104,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
 	"drawn_ases\x18\x1a \x03(\rR\tdrawnAses\x12\x1d\n" +
 	"\n" +
-	"one_family\x18\x1b \x01(\bR\toneFamily\"\x86\x01\n" +
+	"one_family\x18\x1b \x01(\bR\toneFamily\x12%\n" +
+	"\x0equiet_prefixes\x18\x1c \x01(\x05R\rquietPrefixes\"\x86\x01\n" +
 	"\tFileShare\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x16\n" +

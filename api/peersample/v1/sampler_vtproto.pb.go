@@ -2008,6 +2008,16 @@ func (m *Warnings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmationLapsed {
+		i--
+		if m.ConfirmationLapsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.FileApart {
 		i--
 		if m.FileApart {
@@ -2204,6 +2214,13 @@ func (m *CensusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuietPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuietPrefixes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.OneFamily {
 		i--
@@ -4246,6 +4263,9 @@ func (m *Warnings) SizeVT() (n int) {
 	if m.FileApart {
 		n += 2
 	}
+	if m.ConfirmationLapsed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4403,6 +4423,9 @@ func (m *CensusResponse) SizeVT() (n int) {
 	}
 	if m.OneFamily {
 		n += 3
+	}
+	if m.QuietPrefixes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuietPrefixes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9799,6 +9822,26 @@ func (m *Warnings) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FileApart = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmationLapsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConfirmationLapsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10882,6 +10925,25 @@ func (m *CensusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OneFamily = bool(v != 0)
+		case 28:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuietPrefixes", wireType)
+			}
+			m.QuietPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuietPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

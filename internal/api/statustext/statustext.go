@@ -112,6 +112,7 @@ func describeWarnings(w *pb.Warnings) (texts []string) {
 	}
 	add(w.GetFloorTooLow(), "the floor is under 70% of the live prefixes")
 	add(w.GetFloorTooHigh(), "the floor is over 90% of the live prefixes")
+	add(w.GetConfirmationLapsed(), "the floor was last confirmed over two days ago")
 	add(w.GetFlood(), "far more gossip arrives than an honest network sends")
 	add(w.GetSuddenGrowth(), "the network has grown suddenly")
 	add(w.GetLargeHolder(), "one holder gets over 5% of the samples")

@@ -54,8 +54,8 @@ type Host struct {
 	Disk   *store.Keeper
 	Seeder *seeds.Keeper
 	Log    *slog.Logger
-	// ByFamily takes a census. It uses the driver's Do.
-	ByFamily func() policy.ByFamily
+	// Count takes a census, for the live prefixes of each family and those of the quietest hour. It uses the driver's Do.
+	Count func() (byFamily policy.ByFamily, quiet int)
 	// Regrouped is called, as Do would, when either AS map has changed.
 	Regrouped func()
 }

@@ -103,8 +103,9 @@ func (k *Keeper) refusal(f *netfile.File, dryRun bool) error {
 func (k *Keeper) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
 		Floor: cmp.Or(k.Published(), k.local.Floor), ShrunkAt: k.File.ShrunkAt, Confirmed: k.File.Confirmed,
-		ByFamily: k.ByFamily(), Rules: k.local.Rules, HasASMap: k.ASMap != nil,
+		Rules: k.local.Rules, HasASMap: k.ASMap != nil,
 	}
+	s.ByFamily, s.Quiet = k.Count()
 	if k.File.MovedMinPrefixes != 0 && k.File.Counted == s.Rules.Family {
 		s.UnmovedFloor = k.File.MinPrefixes
 	}

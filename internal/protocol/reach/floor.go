@@ -54,6 +54,9 @@ func (s *Size) Floor() int { return s.floors.All }
 // Fresh reports whether the floor was confirmed so lately that it counts alone.
 func (s *Size) Fresh() bool { return s.age() < FreshFor }
 
+// Lapsed reports whether the floor was confirmed, but too long ago to count alone.
+func (s *Size) Lapsed() bool { return !s.floors.Confirmed.IsZero() && !s.Fresh() }
+
 // age returns how long ago the floor was confirmed, which is for ever if it was not.
 func (s *Size) age() time.Duration {
 	if s.floors.Confirmed.IsZero() {

@@ -28,6 +28,8 @@ type Facts struct {
 	Bottleneck  poll.Bottleneck
 	// FileApart says that most peers have lastingly had another network file.
 	FileApart bool
+	// Lapsed says that the node follows publishers who have not confirmed their floor for two days.
+	Lapsed bool
 	// FileFamily is the family that the signed file in force counts, if the node counts another.
 	FileFamily string
 	BehindNAT  bool

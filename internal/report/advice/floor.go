@@ -35,6 +35,9 @@ func (s *Facts) floorFault() string {
 	case floor.Recruit:
 		return finding + ", and there is no lower floor: start nodes in more prefixes."
 	}
+	if s.Lapsed {
+		return "The floor was last confirmed over two days ago, so a crowd that comes and goes could halt this node: check this host's clock, or, if you publish the network's file, the timer that runs peersample network update."
+	}
 	return ""
 }
 

@@ -41,6 +41,8 @@ type Report struct {
 	IPv4Error    int `json:"liveIpv4Error"`
 	LiveIPv6     int `json:"liveIpv6"`
 	IPv6Error    int `json:"liveIpv6Error"`
+	// QuietPrefixes were live in the quietest hour that the node has served in the last day. It is zero for an hour after a start.
+	QuietPrefixes int `json:"quietPrefixes"`
 	// Appeared estimates the live prefixes that were unknown 10 minutes ago.
 	Appeared      int `json:"appeared"`
 	AppearedError int `json:"appearedError"`
@@ -106,11 +108,12 @@ type Snapshot struct {
 	draws   []draw
 	claims  []claim
 	points  []point
+	quiet   int
 }
 
 // Snapshot is the quick half of a census, for a caller that holds the node's lock.
 func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
-	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.All(), r.claims.All(), r.trend.points.All()}
+	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.All(), r.claims.All(), r.trend.points.All(), r.trend.quietest()}
 }
 
 // Report is the other half, and needs no lock.
@@ -119,7 +122,7 @@ func (s *Snapshot) Report() Report {
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,
-		LivePrefixes: p.live, LiveError: p.liveError, Draws: len(p.winners),
+		LivePrefixes: p.live, LiveError: p.liveError, QuietPrefixes: s.quiet, Draws: len(p.winners),
 		Signals: signals(s.points, p.live, largest(p.winners)),
 		TopAS:   []Holder{}, History: s.history(),
 	}

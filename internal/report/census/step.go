@@ -1,6 +1,7 @@
 package census
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -13,11 +14,13 @@ const stepParts = 50
 // Step is what may be published on the word of one node.
 type Step struct {
 	Floor int
-	// Confirmed says that this floor is at least four fifths of the live prefixes, within the error of their count.
+	// Confirmed says that this floor is at least four fifths of the quietest hour's live prefixes, within the error
+	// of a count, and half of the present ones.
 	Confirmed bool
 }
 
 // Step returns the daily timer's next floor, given the node's usual size, or why this census is no ground for one.
+// It goes by the quietest hour of the last day, so the hour at which it is called does not matter.
 func (r *Report) Step(usual int) (Step, error) {
 	switch {
 	case !r.Serving:
@@ -28,15 +31,25 @@ func (r *Report) Step(usual int) (Step, error) {
 		return Step{}, errors.New("most peers have a newer file")
 	case r.OneFamily:
 		return Step{}, errors.New("the node can count only one of the address families that the floor is for")
+	case floor.Jump*float64(r.LivePrefixes) < float64(r.QuietPrefixes):
+		return Step{}, errors.New("the node reaches far fewer prefixes than in any hour of the last day, so it may be cut off")
 	}
-	// Attackers can hide for the few minutes of a census, to have too low a floor confirmed. The usual size still has them.
-	size := max(r.LivePrefixes, min(usual, int(float64(r.LivePrefixes)/(1-promisedShare))))
+	quiet := cmp.Or(r.QuietPrefixes, r.LivePrefixes)
+	// Attackers can hide for an hour, to have too low a floor confirmed. The usual size still has them.
+	size := max(quiet, min(usual, int(float64(quiet)/(1-promisedShare))))
 	most := max(r.MinPrefixes/stepParts, 1)
 	next := min(max(core.RightFloor(size), r.MinPrefixes-most), r.MinPrefixes+most)
+	// A quiet hour may have been a cut, so a floor falls only as far as the usual size has.
+	least := r.MinPrefixes
+	if usual > 0 {
+		least = min(least, core.RightFloor(usual))
+	}
+	next = max(next, least)
 	if r.Signals.SuddenGrowth || next > r.MinPrefixes && floor.ShutsOutIPv4(next, r.Verdict().IPv4) {
 		next = r.MinPrefixes
 	}
-	return Step{next, next >= core.RightFloor(r.LivePrefixes-r.LiveError)}, nil
+	// No daily swing explains twice the floor. That is a growth since the quietest hour.
+	return Step{next, next >= core.RightFloor(quiet-r.LiveError) && 2*next >= r.LivePrefixes}, nil
 }
 
 // fileIsOld reports whether most peers have a newer file than the node.

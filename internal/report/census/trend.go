@@ -20,7 +20,10 @@ const (
 // trend is the last hour's live prefixes and unasked packets.
 type trend struct {
 	points limit.Ring[point]
-	next   core.Instant
+	// hours holds the servedMedian of each hour in the last day, and made counts the points so far.
+	hours limit.Ring[int]
+	made  int
+	next  core.Instant
 
 	// The point in the making: when it began and with what count, its readings, and their sum.
 	began           core.Instant
@@ -36,7 +39,9 @@ type point struct {
 	refused bool
 }
 
-func newTrend() trend { return trend{points: limit.NewRing[point](maxPoints), readings: -1} }
+func newTrend() trend {
+	return trend{points: limit.NewRing[point](maxPoints), hours: limit.NewRing[int](24), readings: -1}
+}
 
 func (t *trend) due(now core.Instant) bool { return now >= t.next }
 
@@ -48,10 +53,42 @@ func (t *trend) read(now core.Instant, s *core.Status) {
 	if t.readings == readingsPerPoint {
 		rate := float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds()
 		t.points.Add(point{at: now, live: float32(t.lives) / readingsPerPoint, unasked: float32(rate), refused: t.refused})
+		if t.made++; t.made%maxPoints == 0 {
+			t.hours.Add(servedMedian(t.points.All()))
+		}
 	}
 	if t.readings%readingsPerPoint == 0 {
 		t.began, t.unasked, t.readings, t.lives, t.refused = now, unasked(&s.Counters), 0, 0, s.Refusal != nil
 	}
+}
+
+// served returns the live prefixes at each point at which the node served.
+func served(points []point) (lives []float64) {
+	for _, p := range points {
+		if !p.refused {
+			lives = append(lives, float64(p.live))
+		}
+	}
+	return lives
+}
+
+// servedMedian is a count that no short cut or visit moves. It is zero if the node mostly refused.
+func servedMedian(points []point) int {
+	lives := served(points)
+	if 2*len(lives) < len(points) {
+		return 0
+	}
+	slices.Sort(lives)
+	return round(lives[len(lives)/2])
+}
+
+// quietest returns the live prefixes of the quietest hour, or zero if the node has served in none.
+func (t *trend) quietest() int {
+	hours := slices.DeleteFunc(t.hours.All(), func(live int) bool { return live == 0 })
+	if len(hours) == 0 {
+		return 0
+	}
+	return slices.Min(hours)
 }
 
 // unasked counts the pushes and the packets that were dropped. Requests that were answered are
@@ -85,12 +122,7 @@ func flood(points []point) float64 {
 // A slight growth takes several points to tell from noise. One that makes a right floor too low
 // counts at once, or publishers would be told to follow it before they were warned of it.
 func growth(points []point, live float64) (before, now float64) {
-	var lives []float64
-	for _, p := range points {
-		if !p.refused {
-			lives = append(lives, float64(p.live))
-		}
-	}
+	lives := served(points)
 	if len(lives) == 0 || points[len(points)-1].refused {
 		return 0, 0
 	}

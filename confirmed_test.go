@@ -132,6 +132,27 @@ func TestAMapThatComesDuringAVisitStopsNobodyWhoseFloorIsConfirmed(t *testing.T)
 	})
 }
 
+func TestNoMapOrFloorThatComesInACutLowersTheUsualSize(t *testing.T) {
+	inBubble(t, func(t *testing.T, m *memNet) {
+		m.crowd(0, 16)
+		m.crowd(130, 4) // in one AS
+		file, dir := unsignedFile(1, confirmedAgo(49*time.Hour)), t.TempDir()
+		n := m.start(testAddress(16), Config{NetworkFile: file, StateDir: dir})
+		await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 20 })
+		m.setMeddler(func(from, _ *netip.AddrPort, _ []byte) bool {
+			return from.Compare(testAddress(9)) < 0 || from.Compare(testAddress(15)) > 0
+		})
+		await(t, time.Minute, "it refuses", func() bool { return !n.Status().Serving })
+		wantNoError(t, n.SetASMap(upperLoopback))
+		for _, floor := range []int{5000, 8} {
+			wantNoError(t, n.SetMinPrefixes(Floors{All: floor}))
+			time.Sleep(time.Minute)
+		}
+		wantRequired(t, n, "with a map", 16)
+		wantRequired(t, m.restartWith(n, file, dir, 0), "after a restart without it", 16)
+	})
+}
+
 func TestAfterAnUpgradeOnlyALaterConfirmationSetsTheSavedSizeAside(t *testing.T) {
 	for format := 1; format <= 5; format++ {
 		t.Run(fmt.Sprint("memory format ", format), func(t *testing.T) {

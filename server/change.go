@@ -15,7 +15,8 @@ import (
 //
 // Each change raises the subject's revision. A call that names one is refused unless that is still the
 // present one, so no delay can carry it past a later change. A call that names none is served only if its caller
-// still waits when its turn has come. The kernel knows that at once for a caller on this host, and for no other.
+// still waits when its turn has come. The kernel knows that at once on a Unix socket. Over TCP a hang-up can be late
+// or lost, on loopback too, since a tunnel may end there. So there every call must name a revision.
 type subject struct {
 	turn     chan struct{}
 	revision atomic.Uint64
@@ -50,9 +51,9 @@ func (s *subject) change(ctx context.Context, ifRevision *uint64, apply func() e
 
 // begin is change for a call that applies the change itself, and then calls end.
 func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, _ error) {
-	if ifRevision == nil && callOf(ctx).conn.remote {
-		return nil, invalid("a change from another host needs ifRevision, or one that was given up could undo a later one: " +
-			"upgrade the Go client, or send 0 and call again with the revision that the refusal names")
+	if ifRevision == nil && callOf(ctx).conn.overTCP() {
+		return nil, invalid("a change over TCP needs ifRevision, or one that was given up could undo a later one: " +
+			"use the Unix socket, upgrade the Go client, or send 0 and call again with the revision that the refusal names")
 	}
 	if err := s.awaitTurn(ctx); err != nil || ifRevision == nil {
 		return nil, err

@@ -78,10 +78,18 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 			var last net.Conn
 			r := serveAfter(t, network, func(dial func() net.Conn) {
 				for method, body := range changes {
+					if network == "tcp" && method != "TakeQueries" {
+						body = strings.Replace(`{"ifRevision":7,`+body[1:], ",}", "}", 1)
+					}
 					giveUp(dial(), method, body)
 				}
 				last = dial()
 				write(t, last, rawCall("Status", "application/json", "{}", "Connection: close"))
+			}, func(s *service) {
+				// The revision fits, so only the hang-up speaks against each call.
+				for _, each := range []*subject{s.subjects.reply, s.subjects.switches, s.subjects.settings} {
+					each.revision.Store(7)
+				}
 			})
 			_, err := io.Copy(io.Discard, last)
 			check(t, err)

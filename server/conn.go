@@ -17,9 +17,7 @@ type conn struct {
 	room    *room
 	arrived time.Time
 	opened  time.Time
-	// remote says that the client is on another host.
-	remote bool
-	closed atomic.Bool
+	closed  atomic.Bool
 	// late says that the connection waited long at the door, until its first call has seen that.
 	late atomic.Bool
 	// asked says that a request has come whole, up to its body.
@@ -106,10 +104,7 @@ func (c *conn) mark(busy int, waitingSince int64) {
 	c.waitingSince.Store(waitingSince)
 }
 
-func isRemote(socket net.Conn) bool {
-	client, overTCP := socket.RemoteAddr().(*net.TCPAddr)
-	return overTCP && !client.IP.IsLoopback() && !client.IP.Equal(socket.LocalAddr().(*net.TCPAddr).IP)
-}
+func (c *conn) overTCP() bool { return c.LocalAddr().Network() == "tcp" }
 
 func hostOf(socket net.Conn) string {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one

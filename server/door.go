@@ -97,7 +97,7 @@ func (d *door) open(log *slog.Logger) {
 			time.Sleep(acceptPause)
 			continue
 		}
-		c := &conn{Conn: rawconn.New(socket), room: d.room, overdrawn: d.overdrawn, arrived: time.Now(), remote: isRemote(socket)}
+		c := &conn{Conn: rawconn.New(socket), room: d.room, overdrawn: d.overdrawn, arrived: time.Now()}
 		c.conn = c
 		c.process = originOf(socket)
 		if d.room.heldBy(c.process) <= d.room.size/2 {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -25,26 +26,11 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
-// elsewhere makes its clients seem to be on another host.
-type elsewhere struct{ net.Listener }
-
-type fromElsewhere struct{ *net.TCPConn }
-
-func (fromElsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1), Port: 1} }
-
-func (l elsewhere) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return fromElsewhere{conn.(*net.TCPConn)}, nil
-}
-
-func newRemoteRig(t *testing.T) (fake *fakeNode, address string) {
+func newTCPRig(t *testing.T) (fake *fakeNode, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	r := newRig(t)
-	t.Cleanup(r.serve(t.Context(), elsewhere{listener}, slog.New(slog.DiscardHandler), make(chan error, 1)))
+	t.Cleanup(r.serve(t.Context(), listener, slog.New(slog.DiscardHandler), make(chan error, 1)))
 	return r.fake, listener.Addr().String()
 }
 
@@ -80,7 +66,8 @@ func (l *badLink) carry(near, far net.Conn) {
 		_, _ = near.Write(part) // the client may have left
 	})
 	eachPart(near, func(part []byte) {
-		if l.holdsNext.Swap(false) {
+		// Headers that come alone pass, or the caller could give up before it has sent the body.
+		if !bytes.HasSuffix(part, []byte("\r\n\r\n")) && l.holdsNext.Swap(false) {
 			released := make(chan struct{})
 			l.held <- func() { delivered.Store(true); close(released); <-replied }
 			<-released
@@ -108,7 +95,7 @@ func TestACallThatOutlivesItsHangUpUndoesNoLaterOne(t *testing.T) {
 	} {
 		for _, restarts := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s, caller restarts: %t", name, restarts), func(t *testing.T) {
-				fake, daemon := newRemoteRig(t)
+				fake, daemon := newTCPRig(t)
 				link := &badLink{held: make(chan func())}
 				address := link.to(t, daemon)
 				c := newClient(t, address)
@@ -135,8 +122,8 @@ func TestACallThatOutlivesItsHangUpUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt(t *testing.T) {
-	fake, daemon := newRemoteRig(t)
+func TestAChangeOverTCPNeedsTheRevisionAndIsToldIt(t *testing.T) {
+	fake, daemon := newTCPRig(t)
 	post := func(body, pattern string) string {
 		t.Helper()
 		conn, err := net.Dial("tcp", daemon)
@@ -162,7 +149,7 @@ func TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt(t *testing.T) {
 
 // Each repeat is stale, since the try before it has made the change.
 func TestAChangeWhoseRepliesAreLostIsMadeOnlyAFewTimes(t *testing.T) {
-	fake, daemon := newRemoteRig(t)
+	fake, daemon := newTCPRig(t)
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: daemon})
 	proxy.ModifyResponse = func(r *http.Response) error {
 		if r.StatusCode == http.StatusOK {
@@ -182,7 +169,7 @@ func TestAChangeWhoseRepliesAreLostIsMadeOnlyAFewTimes(t *testing.T) {
 
 func TestRivalGoClientsEachMakeEveryChangeOnce(t *testing.T) {
 	const clients, callers, calls = 4, 4, 50
-	fake, daemon := newRemoteRig(t)
+	fake, daemon := newTCPRig(t)
 	var all sync.WaitGroup
 	for range clients {
 		c := newClient(t, "tcp:"+daemon)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 )
@@ -17,6 +18,7 @@ type Client struct {
 	// The methods are kept apart, since rounds of one would otherwise count as rest for the peers of another.
 	samples, polls     driver.User
 	streams, schedules succession
+	hasPolled          atomic.Bool
 }
 
 var _ Streamer = (*Client)(nil)

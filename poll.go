@@ -42,9 +42,7 @@ var (
 
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
 // A query that is given up keeps its place for a round trip, and polls that are shorter than that may leave only 2,048.
-// However many were given up, each [Client] may still ask 400 peers a second. Those that are new,
-// or whose last poll got under half of its replies, share 3,200, and those that ask for least come first.
-// The rest may together give up as many.
+// However many were given up, each [Client] may still hold an even share of 6,144 places, up to 2,048.
 var ErrTooManyPolls = poll.ErrBusy
 
 // PollCounters count the node's own polls (Polls, Votes, MissingVotes, UnawaitedVotes, RepeatedQueries,
@@ -185,7 +183,7 @@ type openPoll struct {
 func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollRequest, asked poll.Request) (*openPoll, error) {
 	asked.Query, asked.Quorum = bytes.Clone(request.Query), request.Quorum
 	asked.Timeout = cmp.Or(request.Timeout, DefaultPollTimeout)
-	asked.Owner = poll.Owner{Process: process.Name(ctx), Client: c}
+	asked.Owner = poll.Owner{Process: process.Name(ctx), Client: c, First: !c.hasPolled.Swap(true)}
 	n, p := c.node, new(openPoll)
 	wall := n.config.WallClock()
 	var err error

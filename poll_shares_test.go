@@ -70,10 +70,9 @@ func TestCrowdOfKnownHastyClientsLeavesANewOneItsShare(t *testing.T) {
 	})
 }
 
-// Its short polls would be refused with theirs, since the process's share is divided among so many.
-func TestEverNewHastyClientsLeaveTheirOwnProcessThePollsThatWait(t *testing.T) {
+func TestEverNewHastyClientsLeaveAVoterItsShare(t *testing.T) {
 	amongPuppets(t, 100, func(t *testing.T, p *puppets) {
-		const timeout = DefaultPollTimeout
+		const timeout = 300 * time.Millisecond
 		voter := p.NewClient()
 		if err := pollAs(t, voter, timeout); err != nil {
 			t.Fatal(err)

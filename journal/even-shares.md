@@ -32,4 +32,10 @@ On 24 daemons that shared three cores, twelve processes polled one daemon with a
 
 A crowd of hasty callers can give up about 18,000 queries a second, where the reserves allowed about 13,000. One caller gets 6,200.
 
-One case is lost. A process that makes thousands of new hasty clients a second now has the short polls of its own sound client refused too. Only that client's past told it apart. Its polls with a longer timeout, and all those of other processes, are served.
+## A second reading
+
+The ranking was to go only if the fault tests held without it, and one did not. A process that made thousands of new hasty clients a second had the short polls of its own sound client refused too. That test's timeout had been raised from 300 to 700 ms, which avoided the case.
+
+It is back at 300 ms. A process's first polls now divide its share apart from its later ones, which takes one bit for each client and no judgement of it. Counting them as a process of their own failed another test: it halved the newcomers' share. A process that is hasty in both ways can hold two shares, within the same bound of 16,384.
+
+[Hundreds of hasty processes](bugs/many-hasty-processes.md) had been called a limit. Places are left over in that case, so it is listed as an open bug again. The other tests of reserves were only moved or renamed, but for those of the server's table, which is gone.

@@ -1,6 +1,6 @@
 # Over eight hasty processes could shut out a voter that had just lost its replies
 
-A limit beside over 150 hasty processes, and fixed for fewer. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
+Open beside over 150 hasty processes, and fixed for fewer. It is what the fix of [reserves-used-up](reserves-used-up.md) left, and was found with it.
 
 ## How it showed
 
@@ -22,8 +22,8 @@ A tester of the fix ran 300 processes that each polled hastily, but less often t
 
 ## Now
 
-Nobody is ranked, and each process has [an even share](../even-shares.md). Beside 150 hasty processes, however quick, that voter has no poll refused. Beside 300, a share holds only one poll of 20, so a voter that gets no replies has every second poll refused. Nothing tells it from the others, and their sum has to be bounded. With a timeout of 331 ms or more it has none refused.
+Nobody is ranked, and each process has [an even share](../even-shares.md). Beside 150 hasty processes, however quick, that voter has no poll refused. Beside 300, a share holds only one poll of 20, so a voter that gets no replies has every second poll refused. That is no limit: this crowd holds 4,000 of the 6,144 places, and nobody gets what it leaves. With a timeout of 331 ms or more it has none refused.
 
 ## Tests
 
-`TestACrowdThatGivesUpItsPollsLeavesAVoterItsShare`, and `TestHundredsOfSuchProcessesLeaveShortPollsOneInARoundTrip` for the limit.
+`TestACrowdThatGivesUpItsPollsLeavesAVoterItsShare`, and `TestHundredsOfSuchProcessesLeaveAVoterItsShortPolls` for what is open.

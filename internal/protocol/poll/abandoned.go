@@ -11,7 +11,7 @@ import (
 // given up keeps its place for a round trip, and polls that are too short to wait for one get fewer such.
 //
 // One client can use all those up. So while they leave no room, a poll still starts if its client holds
-// no more than an even share. Nothing else is remembered of a client.
+// no more than an even share.
 
 const (
 	// mostAbandoned is how many queries may have been given up when a short poll starts, and the largest share.
@@ -29,11 +29,24 @@ type Owner struct {
 	Process string
 	// Client is any value that tells the process's clients apart.
 	Client any
+	// First says that the client has never asked before.
+	First bool
+}
+
+// process has the places of each of its clients. First polls are counted apart, so that
+// code which makes a new client for each poll does not shrink the shares of the clients that are kept.
+type process struct{ first, later map[any]int }
+
+func (p process) rivalsOf(o Owner) map[any]int {
+	if o.First {
+		return p.first
+	}
+	return p.later
 }
 
 // holdings has each owner's places: those of its open polls, and of the queries that it has lately given up.
 type holdings struct {
-	byProcess map[string]map[any]int
+	byProcess map[string]process
 	// lapses has the queries that were given up, the soonest to lapse first, and abandoned is their sum.
 	lapses    []lapse
 	abandoned int
@@ -47,15 +60,16 @@ type lapse struct {
 
 // add changes an owner's places, and forgets one that has none.
 func (h *holdings) add(o Owner, places int) {
-	clients := h.byProcess[o.Process]
-	if clients == nil {
-		clients = map[any]int{}
-		h.byProcess[o.Process] = clients
+	p, known := h.byProcess[o.Process]
+	if !known {
+		p = process{map[any]int{}, map[any]int{}}
+		h.byProcess[o.Process] = p
 	}
+	clients := p.rivalsOf(o)
 	if clients[o.Client] += places; clients[o.Client] == 0 {
 		delete(clients, o.Client)
 	}
-	if len(clients) == 0 {
+	if len(p.first)+len(p.later) == 0 {
 		delete(h.byProcess, o.Process)
 	}
 }
@@ -70,9 +84,10 @@ func (h *holdings) expire(now time.Duration) {
 
 // withinShare reports whether an owner's even share has room for so many more places.
 func (h *holdings) withinShare(o Owner, places int) bool {
-	own := h.byProcess[o.Process]
+	p, known := h.byProcess[o.Process]
+	own := p.rivalsOf(o)
 	processes, clients := len(h.byProcess), len(own)
-	if own == nil {
+	if !known {
 		processes++
 	}
 	if own[o.Client] == 0 {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // hurry has polls given up as soon as they start.
@@ -73,11 +75,13 @@ func TestACrowdThatGivesUpItsPollsLeavesAVoterItsShare(t *testing.T) {
 }
 
 // Each share is then under two polls, and the voter's last still holds its places when the next is due.
-func TestHundredsOfSuchProcessesLeaveShortPollsOneInARoundTrip(t *testing.T) {
+func TestHundredsOfSuchProcessesLeaveAVoterItsShortPolls(t *testing.T) {
 	const ms = time.Millisecond
-	if refused, polls := voteBesideCrowd(t, 300, 500*ms, 250*ms, 250*ms); refused != polls/2 {
+	refused, polls := voteBesideCrowd(t, 300, 500*ms, 250*ms, 250*ms)
+	if refused > polls/2 {
 		t.Errorf("%d of %d polls are refused", refused, polls)
 	}
+	knownbug.Shows(t, "many-hasty-processes", refused > 0, "%d of %d polls are refused", refused, polls)
 }
 
 // voteBesideCrowd counts 20 s of a voter's polls, from a second after it and a crowd of processes have begun.

@@ -19,7 +19,7 @@ Red and blue carry the same revision. If blue lands first, red is refused. If re
 
 ## Who has to send it
 
-The plan was to require it over TCP. But on loopback, as on the Unix socket, the kernel has the hang-up before the caller's next call, so those programs would have broken for nothing. It is required from another host. To leave it optional there would have kept the wrong vote as the default.
+The plan was to require it over TCP. But on loopback, as on the Unix socket, the kernel has the hang-up before the caller's next call, so those programs would have broken for nothing. So at first it was required only from another host. To leave it optional there would have kept the wrong vote as the default.
 
 A reply has the revision only if the request had one, so a plain call still gets `{}`. The refusal gives it as the last word of its message, which reads the same in JSON, gRPC and pipes.
 
@@ -35,4 +35,20 @@ The client's loop for stale revisions first stood outside its four tries after a
 
 ## Left
 
-A proxy on the daemon's host makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one can cost votes for 5 s, but each answer names its query, so it gives no wrong one.
+A tunnel to the Unix socket makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one can cost votes for 5 s, but each answer names its query, so it gives no wrong one.
+
+## A second reading
+
+A raw client gave up `SetMinPrefixes`, and then set another floor. It called a paused daemon directly, or as a proxy would that delivers the first call late, with its hang-up just behind. The call that was given up won so often in 30:
+
+| | dc743fb | Required from another host |
+|---|---|---|
+| Directly, on loopback or the Unix socket | 0 | 0 |
+| Proxy to loopback, hang-up at once | 0 | 8 |
+| The same, 0.5 ms later | 0 | 30 |
+| The same, 10 ms later | 30 | 30 |
+| Proxy to the Unix socket, 0.5 ms later | 29 | 29 |
+
+So loopback had become less safe, and a tunnel is the usual way to reach an API without authentication. An address does not say where a caller is. The revision is now required over all TCP, and the test of addresses has gone. The price is that programs on loopback get an error until they send it. Bringing back a wait of 1 ms would have spared them, but leaves the fourth row.
+
+The four tests of the wait have a stricter successor, in which the hang-up never comes. It could hang, when its link held up headers whose body was never sent, and that is mended. By reading only: a call for an earlier run of the daemon is stale, and a far client that a near one keeps retrying fails with nothing changed.

@@ -44,4 +44,4 @@ Each change [names a revision](../revisions.md), and the wait is gone.
 
 ## Tests
 
-`TestACallThatOutlivesItsHangUpUndoesNoLaterOne` holds a call up and loses its hang-up. `TestAChangeFromAnotherHostNeedsTheRevisionAndIsToldIt` is for clients other than ours.
+`TestACallThatOutlivesItsHangUpUndoesNoLaterOne` holds a call up and loses its hang-up. `TestAChangeOverTCPNeedsTheRevisionAndIsToldIt` is for clients other than ours.

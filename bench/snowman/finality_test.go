@@ -51,6 +51,20 @@ func TestFinalityOnPollsIsNearThatOnAKnownList(t *testing.T) {
 	}
 }
 
+func TestAQuorumSparesPollTheWaitForSilentPeers(t *testing.T) {
+	for way, quick := range map[string]bool{"quorum": true, "poll": false} {
+		synctest.Test(t, func(t *testing.T) {
+			phases, err := Run(t.Context(), Settings{Nodes: leastNodes, Engines: 4, Seed: 1, Way: way, Steady: 8 * time.Second})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if silent := phases[1]; quick && !(silent.Ratio(List) < 1.5) || !quick && !(silent.Ratio(List) > 2) {
+				t.Errorf("by %s, %v", way, silent)
+			}
+		})
+	}
+}
+
 func TestTwentyPollsWithFourOpenTakeFiveRoundTrips(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		random := rand.New(rand.NewPCG(1, 2))

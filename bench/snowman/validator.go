@@ -28,8 +28,12 @@ type validator struct {
 	refusals *atomic.Int64
 }
 
-// preference votes for the block that is asked about. It names the voter, so that no other reply could pass for it.
+// preference votes for the block that is asked about. It names the voter, so that no other's reply could pass
+// for it, unless the query's last byte gives a quorum: that needs equal replies.
 func preference(query []byte, key peersample.ID, at ids.NodeID) []byte {
+	if !bytes.HasSuffix(query, []byte{0}) {
+		return query
+	}
 	return slices.Concat(query, key[:], at[:])
 }
 
@@ -46,14 +50,14 @@ func (v *validator) failUnlessOver(ctx context.Context, err error) {
 }
 
 func question(block ids.ID, quorum int) peersample.PollRequest {
-	return peersample.PollRequest{Request: peersample.Request{Count: parameters.K}, Query: block[:], Quorum: quorum}
+	return peersample.PollRequest{Request: peersample.Request{Count: parameters.K}, Query: append(block[:], byte(quorum)), Quorum: quorum}
 }
 
 // check reports whether a peer has voted for the block.
-func (v *validator) check(vote *peersample.Vote, block ids.ID) bool {
-	right := bytes.Equal(vote.Reply, preference(block[:], vote.Peer.ID, nodeID(vote.Peer.Addr)))
+func (v *validator) check(vote *peersample.Vote, query []byte) bool {
+	right := bytes.Equal(vote.Reply, preference(query, vote.Peer.ID, nodeID(vote.Peer.Addr)))
 	if right != (vote.Err == nil) || vote.Peer.Expired(time.Now()) {
-		v.fail(fmt.Errorf("%v got a wrong vote on %v: %+v", v.addr, block, vote))
+		v.fail(fmt.Errorf("%v got a wrong vote on %x: %+v", v.addr, query, vote))
 	}
 	return right
 }
@@ -69,7 +73,8 @@ func (v *validator) refused(ctx context.Context, err error) bool {
 
 // askVotes sets no quorum: a vote for a block is one for its ancestors too, so the engine says when a poll is decided.
 func (v *validator) askVotes(ctx context.Context, block ids.ID) (peers []ids.NodeID, _ iter.Seq2[ids.NodeID, bool], _ error) {
-	next, stop := iter.Pull2(v.voter.Votes(ctx, question(block, 0)))
+	request := question(block, 0)
+	next, stop := iter.Pull2(v.voter.Votes(ctx, request))
 	first, err, _ := next()
 	if err != nil {
 		if stop(); v.refused(ctx, err) {
@@ -84,7 +89,7 @@ func (v *validator) askVotes(ctx context.Context, block ids.ID) (peers []ids.Nod
 		defer stop()
 		for {
 			event, err, _ := next()
-			if v.failUnlessOver(ctx, err); event.Arrived == nil || !yield(nodeID(event.Arrived.Peer.Addr), v.check(event.Arrived, block)) {
+			if v.failUnlessOver(ctx, err); event.Arrived == nil || !yield(nodeID(event.Arrived.Peer.Addr), v.check(event.Arrived, request.Query)) {
 				return
 			}
 		}
@@ -99,13 +104,14 @@ func (v *validator) askPoll(quorum int) asker {
 	}
 	return func(ctx context.Context, block ids.ID) ([]ids.NodeID, iter.Seq2[ids.NodeID, bool], error) {
 		return places, func(yield func(ids.NodeID, bool) bool) {
-			result, err := v.voter.Poll(ctx, question(block, quorum))
+			request := question(block, quorum)
+			result, err := v.voter.Poll(ctx, request)
 			for v.refused(ctx, err) {
-				result, err = v.voter.Poll(ctx, question(block, quorum))
+				result, err = v.voter.Poll(ctx, request)
 			}
 			v.failUnlessOver(ctx, err)
 			for i := range result.Votes {
-				if !yield(places[i], v.check(&result.Votes[i], block)) {
+				if !yield(places[i], v.check(&result.Votes[i], request.Query)) {
 					return
 				}
 			}

@@ -28,6 +28,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [declared-voting.md](declared-voting.md) | The network's file says whether it votes, and hosts on standby yield their places. It supersedes the inference in standby.md |
 | [poll-overload.md](poll-overload.md) | Shedding queries at one door |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
+| [quorums.md](quorums.md) | Polls that end at the deciding vote, timed with AvalancheGo's Snowman |
 | [gathering.md](gathering.md) | One loop for the sampler and its polls. It supersedes "Waking" in polls.md and voting.md |
 | [silent-attackers.md](silent-attackers.md) | What attackers who go silent do when they hold over a third |
 | [dealing.md](dealing.md) | Independent rounds from 20 draws a second |

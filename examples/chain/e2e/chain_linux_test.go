@@ -18,7 +18,7 @@ var (
 
 // No two voters finalise differently, and every voter decides every height, whatever happens.
 func TestChain(t *testing.T) {
-	voters, bare := 24, 2
+	voters, bare := 24, 3
 	if *full {
 		if !inOwnNetwork(t) {
 			return

@@ -81,3 +81,31 @@ The first two of the three real runs missed the goal of 4 s, for reasons that us
 
 - The first control for streaks took the signers away, and so said nothing of the scenarios themselves. Run on those, it showed that joiners-few-founders tested little: the liars offered the joiners the very blocks that the founders had finalised, and it forked in 1 run of 12. They now offer others.
 - The first test of the README paraphrased its commands, and left out the newcomer. It now runs the printed text.
+
+## A second reading
+
+Another model read the rule, the saved stand, the proofs, the parsers and the upgrade line by line, and found no fork within the assumption.
+
+**Liars could keep a validator behind** (mended in d5d1addc). Blocks on their way were told apart by ID alone. A liar, who needed no signer's key, named the next final blocks as its candidates and sent none, which held up each for 3 s. That is slower than the chain grows. Fetches now go by height and ID, and that change alone gives the simulation's whole gain.
+
+| Case | Before | After |
+|---|---|---|
+| Simulated: the fifth signer returns about 300 blocks behind | The chain goes on after 486 s, where the limit is 300 | 61 s, as with silent liars |
+| Real: two newcomers, 60 blocks behind, with 2 liars among 20 | 54 and 70 behind after two minutes | Level within 20 s |
+
+**Old disks.** A signer could vote on the very poll that brought it a certificate for that height. It now only catches up. That can't end the fork of three old disks. In that control they and two signers that have missed a minute hear just what five restarted signers would, and five such must go on. So the assumption stays, and each first mention now spells it out, where two said only "faulty".
+
+The assumption also lacked a disk that loses or damages a synced write. With one bit flipped in bbolt's newer meta page, the store opened without an error, one commit back, since that looks like a torn write. A second commit for each vote would cover it at twice the syncs. It was not built: a fork would take three faulty signers at one height.
+
+**Lesser faults.** The devnet dropped the `--votes` that the chain prints. The store did not open where a directory can't be synced. The README did not say that a signed handover can't be taken back.
+
+| What held, after those changes | Result |
+|---|---|
+| 14 scenarios, 8 tactics, 4 seeds | No fork in 448 runs. Recovery within 38 s under two-faced liars, and 91 s under any |
+| The full test of 50 real validators | No fork. Median finality 1.8 s, and recovery within 20 s |
+| A real handover in splits, from a file with a BOM and CRLF | Nothing was final at 4:3. Five old signers finalised it apart from six heirs, and stopped there. With their stores destroyed, the heirs went on 14 s after the heal |
+| The fifth signer's daemon comes back with a new ID | A new block after 26 s |
+| 24 stores of dc743fb, whose only holder of the base starts 80 s late | The rest waited and said for what. A new block 9 s after its start |
+| All seven signers among 22 hosts of one /24, beside nine other prefixes | Median finality 2.8 s |
+
+**The changed tests** of fetching, leaving, the daemon, standby, the store and transfers are as strict as before, wherever their mechanism remains. The short test on real processes had lost one of its three bare daemons, and has it back. Its network now has `votes = true`, which is the easier case for finality, as measured above. The old store's test also covered a final height that is shown before its sync, and that has a test again. Both tests of syncs fail if the ledger shows its state first.

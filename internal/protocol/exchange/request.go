@@ -62,8 +62,10 @@ type Request struct {
 // Reply is how a peer has answered a request.
 type Reply struct {
 	Flags wire.Flags
-	// Took is how long after the first try it was read.
+	// Took is how long after the first try it was read. Late is set if a repeat had fallen
+	// due by then, which a reply that has only waited for a busy node does not bring about.
 	Took time.Duration
+	Late bool
 	Contact
 	// Peer is set for a challenge, and Tips for a pull.
 	Peer Peer
@@ -219,6 +221,7 @@ func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
 // one say for each time that it is asked.
 func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
+	reply.Late = r.tries > 1
 	if !r.Aside {
 		x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
 	}

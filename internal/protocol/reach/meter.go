@@ -35,7 +35,7 @@ type Meter struct {
 	// population is the memory's size at the last step.
 	population float64
 
-	// answers counts all that have come.
+	// answers counts all but those of extra draws, so that demand does not shorten a short spell.
 	answers uint64
 
 	verdict verdict
@@ -79,7 +79,8 @@ func (t tally) share() float64 { return float64(t.answered / t.tried) }
 type Try struct {
 	tick       int64
 	population float32
-	sounding   bool
+	// At most one of these is set.
+	sounding, extra bool
 }
 
 // Try records a draw from the given number of prefixes.
@@ -89,14 +90,19 @@ func (m *Meter) Try(now time.Duration, population float64) Try {
 
 // Sound is Try for a draw whose winner gets no seat. It can be no part of a proof, whose winners are the first view.
 func (m *Meter) Sound(now time.Duration, population float64) Try {
-	try := m.begin(now, Try{population: float32(population), sounding: true})
-	m.barred = try.tick
-	return try
+	return m.begin(now, Try{population: float32(population), sounding: true})
+}
+
+// Extra is Try for a draw beyond the usual rate. It can be no part of a proof either.
+func (m *Meter) Extra(now time.Duration, population float64) Try {
+	return m.begin(now, Try{population: float32(population), extra: true})
 }
 
 func (m *Meter) begin(now time.Duration, try Try) Try {
 	m.moveTo(now)
-	try.tick = m.newest
+	if try.tick = m.newest; try.sounding || try.extra {
+		m.barred = try.tick
+	}
 	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
 }
@@ -119,7 +125,9 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	if !m.counts(try) {
 		return
 	}
-	m.answers++
+	if !try.extra {
+		m.answers++
+	}
 	answer := tally{answered: try.population}
 	if ipv6 {
 		answer.answered6 = try.population

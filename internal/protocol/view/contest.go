@@ -152,7 +152,7 @@ func (v *View) invite(i int, host prefix.Host) {
 	from := v.x.Now() + guestNotice
 	isOver := func() bool { return v.x.Now() > from || !v.lasts(won) }
 	// Attackers can have a contest at every turn, which must not give them more say in whether the link seems slow.
-	v.challenge(exchange.Request{To: host, Moot: isOver, Aside: true}, func(r *exchange.Reply) {
+	v.challenge(exchange.Request{To: host, Moot: isOver, Aside: true}, false, func(r *exchange.Reply) {
 		if r != nil && !onStandby(r) && !isOver() && r.Peer.Prefix == s.holder.Prefix {
 			v.guests = append(v.guests, guest{reply: *r, from: from, seat: won})
 			if returns {

@@ -89,11 +89,7 @@ func (v *View) Advance() {
 	v.attendDue(start, standingSlots)
 	v.attendDue(0, start)
 	v.attendDue(standingSlots, len(v.slots))
-	if v.gate.Open() {
-		v.drawExtra(elapsed)
-	} else {
-		v.extra.stop()
-	}
+	v.drawExtra(elapsed)
 	v.dropFreeSlots()
 	// A full link drops what comes last.
 	v.sound()
@@ -118,7 +114,7 @@ func (v *View) attend(i int) {
 		s.search, v.alarms[i] = nil, never
 	case s.search == nil && v.x.Now() < s.ends-notice:
 		v.holdContest(i)
-	case i >= standingSlots && (s.search == nil || s.search.attempt == nil && v.tries < 1):
+	case isExtra(i) && (s.search == nil || s.search.attempt == nil && v.tries < 1):
 		// An extra slot has one seat, and does not queue for tries.
 		s.search, v.alarms[i] = nil, never
 	case s.search == nil:
@@ -168,7 +164,11 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	a := &attempt{try: v.gate.Meter.Try(v.x.Now(), v.memory.Population())}
+	enter := v.gate.Meter.Try
+	if isExtra(i) {
+		enter = v.gate.Meter.Extra
+	}
+	a := &attempt{try: enter(v.x.Now(), v.memory.Population())}
 	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
 	a.count = uint8(len(hosts))
 	s.search.attempt, s.drawn = a, v.x.Now()
@@ -186,7 +186,8 @@ func (v *View) tryHost(i int) {
 	// And in a cut, where every host is silent, it would be most of what a node sends.
 	nth := a.asked
 	moot := func() bool { return isOver() || a.asked > nth && !v.gate.Hopeful() }
-	v.challenge(exchange.Request{To: host, Moot: moot}, func(r *exchange.Reply) {
+	// Attackers could save up the answers of many extra draws, and send so many in a row that the link seems slow.
+	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i)}, isExtra(i), func(r *exchange.Reply) {
 		// If the node itself has stood still through the seat's start, the answer has waited for it.
 		stoodStill := v.advanced < s.ends && v.x.Now()-v.advanced > stepLag
 		inTime := r != nil && (v.x.Now() < s.ends || stoodStill)
@@ -205,7 +206,7 @@ func (v *View) tryHost(i int) {
 				v.reserve(r, s.ends, s.ends+s.term)
 			}
 			v.noteAnswer(a, r)
-			v.extra.noteAnswer(r.Took)
+			v.extra.noteAnswer(r)
 			v.memory.Prove(r.Peer.Prefix, host)
 			v.hooks.Drawn(s.drawn, r)
 		default:
@@ -232,7 +233,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 
 // challenge calls done with the verified reply, or with nil if the host is silent
 // or asks not to be returned. It insists until the request is moot.
-func (v *View) challenge(ask exchange.Request, done func(*exchange.Reply)) {
+func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.Reply)) {
 	host, sent := ask.To, v.x.Now()
 	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, v.hooks.Flags(), exchange.Insist
 	if v.gate.Hopeful() {
@@ -245,8 +246,9 @@ func (v *View) challenge(ask exchange.Request, done func(*exchange.Reply)) {
 		}
 		// While the node lacks prefixes, the fault may be its own link, and it will need these hosts after a heal.
 		// The same goes for a challenge that soundings or extra draws, or the repeats that they cause, may have crowded out.
+		// And if extra draws could drop proven hosts, a few bad seconds would empty a small memory.
 		silent := r == nil
-		keepProven := silent && (v.gate.Lacks() || sent < v.calledOff+notice || v.crowded())
+		keepProven := silent && (extra || v.gate.Lacks() || sent < v.calledOff+notice || v.crowded())
 		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
 		if wasBest && silent {
 			v.hooks.Lost(host)

@@ -3,24 +3,28 @@ package view
 import (
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 )
 
 // The standing slots give the least rate of draws, each seat following on the last. Every draw beyond that
 // rate gets an extra slot, for one seat. So the rate can rise and fall at once, and the draws stay even.
+//
+// A node must not fill its link for its users' sake, and so cut itself off. So it keeps one number, the room: how many
+// challenges a second the link seems to carry. Extra draws get what the other challenges and all repeats leave of that.
+// The room is a sum over the answers, so a tenth of the peers can't keep it from growing, however they time theirs.
 
 const (
 	// mostSlots leave each draw at the cap its notice, its tenure and a second choice.
 	mostSlots = MostDraws * int((MaxAge+notice)/time.Second)
 	mostExtra = MostDraws - standingDraws
 
-	// A node must not fill its link for its users' sake, and so cut itself off. So each extra draw spends a credit. It earns
-	// standingDraws of those a second, and creditPerAnswer for each prompt answer, and can save mostCredit.
-	creditPerAnswer, mostCredit = 2, 30
-	promptAnswer                = 1250 * time.Millisecond
-	// Once the link has seemed full, their ceiling rises again by only ceilingRise each second.
-	ceilingRise = 4
-	// A full link shows only after a second, so the draws that make up for a rise speed up by hasteRise each second.
-	hasteRise = 30
+	// Every link that has carried a first view has usualRoom.
+	usualRoom = float64(standingSlots * time.Second / fillTime)
+	// An answer adds roomPerAnswer, or takes roomPerLate if it has needed a repeat. Room that goes unused is lost.
+	roomPerAnswer, roomPerLate = 0.5, 1
+	// Repeats take all the room of a link that is only slow. It still gets leastExtra draws a second, which serve one fast user.
+	leastExtra = 14
 	// A policer drops the end of a burst, so steps are kept short enough to make extraBurst draws each.
 	// After a longStep, as from a rest or on a busy host, no more are made either.
 	extraBurst = 16
@@ -32,49 +36,54 @@ type extra struct {
 	// rate is how many are made in a second, and owed how many are due.
 	rate int
 	owed float64
-	// spent is the credit that has yet to be earned back, and lowered how far the ceiling is under mostExtra.
-	spent, lowered float64
-	// haste is how many a second are made beyond the rate, while a rise is owed.
-	haste float64
+	// earned is the room beyond the usual.
+	earned float64
 	// openUntil is when the latest has had its time.
 	openUntil time.Duration
 	// challenges is how many the node had sent by the end of the last step.
 	challenges uint64
 }
 
-// due returns how many to make after so many seconds. When the rate rises, a whole tenure's rise is owed at once.
-// The step's other challenges go first: if they are repeats, the link has no room for more.
-func (e *extra) due(rate int, seconds, others, ceiling float64) int {
+func (e *extra) room() float64 { return usualRoom + e.earned }
+
+// due returns how many to make after so many seconds, in which so many other challenges were sent.
+// When the rate rises, a whole tenure's rise is owed at once.
+func (e *extra) due(rate int, seconds, others float64) int {
 	e.owed += float64(max(rate-e.rate, 0)*tenureSeconds) + seconds*float64(rate)
 	e.rate, e.owed = rate, min(e.owed, float64(rate*tenureSeconds))
-	e.spent, e.lowered = e.spent-seconds*standingDraws, max(e.lowered-seconds*ceilingRise, 0)
-	e.lowered = max(e.lowered, mostExtra-ceiling)
-	e.haste = min(e.haste+seconds*hasteRise, e.owed, mostExtra)
-	draws := int(min(e.owed, 1+seconds*(float64(rate)+e.haste), max(mostCredit-e.spent-others, 0), seconds*(mostExtra-e.lowered)))
+	left := seconds*e.room() - others
+	draws := int(min(e.owed, seconds*mostExtra, max(left, seconds*leastExtra)))
 	if seconds > longStep.Seconds() {
-		return min(draws, extraBurst)
+		draws = min(draws, extraBurst)
 	}
+	e.earned = max(e.earned-max(left-float64(draws), 0), 0)
 	return draws
 }
 
-// ceiling returns how many extra draws a second the link seems to have room for. Replies that take a repeat may only be slow.
-func (v *View) ceiling() float64 {
-	switch {
-	case v.hooks.LinkStrained != nil && v.hooks.LinkStrained():
-		return 0
-	case v.x.Repeating():
-		return standingDraws
+func (e *extra) noteAnswer(r *exchange.Reply) {
+	if r.Late {
+		e.earned = max(e.earned-roomPerLate, 0)
+	} else {
+		e.earned += roomPerAnswer
 	}
-	return mostExtra
 }
 
+func (v *View) votesLackRoom() bool { return v.hooks.VotesLackRoom != nil && v.hooks.VotesLackRoom() }
+
 // crowded reports whether extra draws may just have filled a voter's link.
-func (v *View) crowded() bool { return v.x.Now() < v.extra.openUntil && v.ceiling() == 0 }
+func (v *View) crowded() bool { return v.x.Now() < v.extra.openUntil && v.votesLackRoom() }
 
 // drawExtra makes the extra draws that are due.
 func (v *View) drawExtra(seconds float64) {
 	e := &v.extra
-	draws := e.due(v.DrawsPerSecond()-standingDraws, seconds, float64(v.x.Counters.Challenges-e.challenges), v.ceiling())
+	rate := 0
+	if v.gate.Open() {
+		rate = v.DrawsPerSecond() - standingDraws
+	}
+	draws := e.due(rate, seconds, float64(v.x.Counters.Challenges-e.challenges))
+	if v.votesLackRoom() {
+		draws, e.earned = 0, 0
+	}
 	for i := standingSlots; draws > 0 && i < mostSlots; i++ {
 		if i == len(v.slots) {
 			v.addSlot(new(slot))
@@ -82,22 +91,13 @@ func (v *View) drawExtra(seconds float64) {
 		if v.isFree(i) {
 			// With a whole notice, the gate has judged these draws before any is seated, however many they are.
 			v.vacate(i, v.x.Now()+v.slowed(notice))
-			draws, e.owed, e.spent, v.tries = draws-1, e.owed-1, e.spent+1, v.tries+triesPerDraw
+			draws, e.owed, v.tries = draws-1, e.owed-1, v.tries+triesPerDraw
 			e.openUntil = v.slots[i].ends
 			v.reseed(i)
 		}
 	}
-	e.spent, e.challenges = max(e.spent, 0), v.x.Counters.Challenges
+	e.challenges = v.x.Counters.Challenges
 }
-
-func (e *extra) noteAnswer(took time.Duration) {
-	if took < promptAnswer {
-		e.spent -= creditPerAnswer
-	}
-}
-
-// stop is for a view that is to be drawn afresh. What is known of the link stays.
-func (e *extra) stop() { e.rate, e.owed, e.spent = 0, 0, 0 }
 
 // Pause returns the longest step, up to a rest, at which the extra draws come in small bursts.
 func (v *View) Pause(rest time.Duration) time.Duration {
@@ -106,9 +106,11 @@ func (v *View) Pause(rest time.Duration) time.Duration {
 	if wanted*rest.Seconds() <= extraBurst {
 		return rest
 	}
-	// Under a low ceiling too, since a rest would gather the repeats into one burst.
-	return min(time.Duration(extraBurst*float64(time.Second)/max(min(wanted, mostExtra-e.lowered), 1)), longStep)
+	// With little room too, since a rest would gather the repeats into one burst.
+	return min(time.Duration(extraBurst*float64(time.Second)/max(min(wanted, e.room(), mostExtra), 1)), longStep)
 }
+
+func isExtra(slot int) bool { return slot >= standingSlots }
 
 func (v *View) isFree(i int) bool { return v.until[i] == vacant && v.slots[i].search == nil }
 

@@ -82,7 +82,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 	for i := n; i < len(v.slots); i++ {
 		v.vacate(i, now)
 	}
-	v.extra.stop()
+	v.extra.rate, v.extra.owed = 0, 0
 	spare := v.sparePart(proofFrom)
 	var kept, empty []int
 	for k := range n {

@@ -76,7 +76,7 @@ func (h heeding) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 
 func TestTheMissesThatACallReportsReachTheNodeOnce(t *testing.T) {
 	r, told := newHeedingRig(t)
-	for _, missed := range []int{0, 3, 0} {
+	for _, missed := range []int{3, 0} {
 		request := peersample.Request{Count: 20, Missed: missed}
 		_, err := r.client.SampleRound(request)
 		check(t, err)

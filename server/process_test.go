@@ -32,8 +32,8 @@ func (u naming) Polls(ctx context.Context, schedule peersample.PollSchedule) ite
 func TestPollsReachTheNodeWithTheNameOfTheirProcess(t *testing.T) {
 	got := make(chan string, 2)
 	r := newRig(t, func(s *service) {
-		create := func() user { return naming{new(fakeNode).newClient(), got} }
-		s.users = newUsers(create, create())
+		create := s.users.create
+		s.users.create = func() user { return naming{create(), got} }
 	})
 	_, err := r.client.Poll(t.Context(), asking(1, ""))
 	check(t, err)

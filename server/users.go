@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/missed"
@@ -39,40 +38,16 @@ type users struct {
 }
 
 func newUsers(create func() user, unnamed user) *users {
-	return &users{create: create, unnamed: caller{user: unnamed, unnamed: unnamed}, named: map[[sha256.Size]byte]*caller{}}
+	return &users{create: create, unnamed: caller{user: unnamed}, named: map[[sha256.Size]byte]*caller{}}
 }
 
 // caller is a user, and what the server knows of its calls.
 type caller struct {
 	user
-	// unnamed gets its first call for a round or a poll, after which known is set.
-	unnamed user
-	known   atomic.Bool
 	// dropped counts the results of Poll that the server has not sent or the caller not used, until the node is told.
 	dropped missed.Rounds
 	// latest is the number of its latest call, and previous that of the one before, or zero.
 	latest, previous uint64
-}
-
-// forCall returns whom a call is dealt to. Each user gets an equal part of the node's draws, so a
-// client that makes up a name for every call must not become thousands of them.
-func (c *caller) forCall() user {
-	if c.known.Swap(true) {
-		return c.user
-	}
-	return c.unnamed
-}
-
-func (c *caller) SampleInto(buffer []peersample.Peer, request peersample.Request) (peersample.Round, error) {
-	return c.forCall().SampleInto(buffer, request)
-}
-
-func (c *caller) Poll(ctx context.Context, request peersample.PollRequest) (peersample.PollResult, error) {
-	return c.forCall().Poll(ctx, request)
-}
-
-func (c *caller) Votes(ctx context.Context, request peersample.PollRequest) iter.Seq2[peersample.PollEvent, error] {
-	return c.forCall().Votes(ctx, request)
 }
 
 // of returns the caller that has given a name, which may be empty.
@@ -88,7 +63,7 @@ func (u *users) of(name string) *caller {
 		if len(u.named) >= maxNames {
 			u.forget()
 		}
-		found = &caller{user: u.create(), unnamed: u.unnamed.user}
+		found = &caller{user: u.create()}
 		u.named[key] = found
 	}
 	u.calls++

@@ -15,11 +15,9 @@ func roundsBefore(t *testing.T, c *client.Client) int {
 	return int(peers[0].Age.Milliseconds())
 }
 
-func TestEachClientHasItsOwnSamplerFromItsSecondCall(t *testing.T) {
+func TestEachClientHasItsOwnSampler(t *testing.T) {
 	r := newRig(t)
 	other := newClient(t, "unix:"+r.path)
-	roundsBefore(t, r.client)
-	roundsBefore(t, other)
 	for want := range 5 {
 		_, err := r.client.Status(t.Context())
 		check(t, err)
@@ -29,24 +27,13 @@ func TestEachClientHasItsOwnSamplerFromItsSecondCall(t *testing.T) {
 	}
 }
 
-func TestNamesThatCallOnceShareTheSamplerOfCallsWithoutAName(t *testing.T) {
-	r := newRig(t)
-	for want, name := range []string{"", "first", "second", ""} {
-		c := newClient(t, "unix:"+r.path)
-		c.Name = name
-		if got := roundsBefore(t, c); got != want {
-			t.Fatalf("call %d got a sampler that had dealt %d", want, got)
-		}
-	}
-}
-
 func TestScriptThatNamesItselfKeepsItsSampler(t *testing.T) {
 	r := newRig(t)
-	for call := range 4 {
+	for want := range 3 {
 		c := newClient(t, "unix:"+r.path)
 		c.Name = "Zoë's script\r\n"
-		if got := roundsBefore(t, c); got != max(call-1, 0) {
-			t.Fatalf("call %d got a sampler that had dealt %d", call, got)
+		if got := roundsBefore(t, c); got != want {
+			t.Fatalf("call %d got a sampler that had dealt %d", want, got)
 		}
 		await(t, "the connection is forgotten", func() bool {
 			c.Close()
@@ -59,9 +46,6 @@ func TestScriptThatNamesItselfKeepsItsSampler(t *testing.T) {
 func TestEachClientPollsAsAUserOfItsOwn(t *testing.T) {
 	r := newRig(t)
 	clients := []*client.Client{r.client, newClient(t, "unix:"+r.path)}
-	for _, c := range clients {
-		roundsBefore(t, c)
-	}
 	for want := range 4 {
 		for _, c := range clients {
 			result, err := c.Poll(t.Context(), asking(1, ""))

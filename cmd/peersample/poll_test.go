@@ -52,7 +52,7 @@ func TestDaemonsVote(t *testing.T) {
 			c.command(caller, command, "-n", "5", "--client", "script").expect(t, 0)
 			c.command(caller, command, "-n", "3").expect(t, 0)
 		}
-		c.command(caller, "status").expect(t, 0, ", 11 went to calls without a name") // as does a name's first call
+		c.command(caller, "status").expect(t, 0, ", 6 went to calls without a name")
 	})
 
 	t.Run("by answering each query", func(t *testing.T) {

@@ -28,6 +28,8 @@ type habit struct {
 	sizes []int
 	// uneven gaps are exponential.
 	uneven, unstated bool
+	// A fickle caller is a new user for every round.
+	fickle bool
 	// It misses one round in missOneIn, and says so lateBy rounds later.
 	missOneIn, lateBy int
 }
@@ -49,6 +51,8 @@ func (c *caller) ask(s *siege) {
 	}
 	if c.unstated {
 		request.Client = nil
+	} else if c.fickle {
+		request.Client = new(Client)
 	}
 	round, err := s.victim.Sample(c.next, request, nil)
 	if err != nil {
@@ -146,6 +150,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"a tenth missed":            {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 26},
 		"a third missed, told late": {habit: habit{gap: fastGap, missOneIn: 3, lateBy: 4}, mostChallenges: 52},
 		"unstated":                  {habit: habit{gap: usualGap, unstated: true}, networks: everySize, mostChallenges: 90},
+		"a new user each time":      {habit: habit{gap: usualGap, fickle: true}, mostChallenges: 90},
+		"a tenth dead, four users":  {habit: habit{gap: fastGap}, users: 4, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 180},
 		"unstated, slow":            {habit: habit{gap: time.Second, unstated: true}, mostChallenges: 33},
 		"unstated, fast":            {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
 		"30 users":                  {habit: habit{gap: usualGap}, users: 30, mostChallenges: view.MostDraws, pastCap: true},
@@ -279,7 +285,7 @@ func TestGreedyCallerUsesUpNobodyElsesDraws(t *testing.T) {
 		if s.serve(time.Minute, greedy, before); before.tooSoon > 0 {
 			t.Errorf("as it begins, %d of another's seats come too soon", before.tooSoon)
 		}
-		s.serve(jumpTime, greedy, before, after)
+		s.serve(jumpTime, greedy, before, after, rare)
 		challenges := s.serve(2*time.Minute, greedy, before, after, rare)
 		spells{before.seen, after.seen}.wantIndependent(t, s.prefixes)
 		if others := before.tooSoon + after.tooSoon + rare.tooSoon; others > 0 || greedy.tooSoon == 0 || challenges > view.MostDraws+1 {
@@ -427,5 +433,81 @@ func TestOddsOfLongStreaks(t *testing.T) {
 				t.Error("more draws do not make them rarer")
 			}
 		})
+	}
+}
+
+// Attackers keep their answers and send them all at once, so that for a moment every answer is late.
+func TestAttackersWhoTimeTheirAnswersHoldBackNoDraws(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		habit
+		users int
+	}{"unstated": {habit{gap: usualGap, unstated: true}, 1}, "four fast users of 40": {habit{gap: fastGap, sizes: []int{40}}, 4}} {
+		for _, beat := range []time.Duration{2 * time.Second, 3 * time.Second, 3250 * time.Millisecond, 10 * time.Second} {
+			t.Run(fmt.Sprint(name, ", every ", beat), func(t *testing.T) {
+				t.Parallel()
+				s, callers, misled := idleSiege(t, 3000), make([]*caller, c.users), 0
+				for i := range callers {
+					callers[i] = &caller{habit: c.habit}
+				}
+				s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return beat - s.now%beat }
+				s.serve(jumpTime, callers...)
+				s.each = func() {
+					// Theirs are read last, just before the node decides.
+					slices.SortStableFunc(s.held[s.now], func(a, b datagram) int { return indexOf(b.from) - indexOf(a.from) })
+					if s.victim.x.Slow() {
+						misled++
+					}
+				}
+				challenges := s.serve(3*time.Minute, callers...)
+				var seen spells
+				var got share
+				tooSoon := 0
+				for _, caller := range callers {
+					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
+					for _, p := range slices.Concat(caller.seen...) {
+						got.add([]*Peer{{Host: s.host(p)}}, s.isHostile)
+					}
+				}
+				t.Logf("%s, %.0f challenges a second, %+v", seen.wantIndependent(t, s.prefixes), challenges, got)
+				if got.wantAtMost(t, 10.8); tooSoon > got.all/2000 || misled > 0 {
+					t.Errorf("%d seats came too soon, and in %d steps the link seemed slow", tooSoon, misled)
+				}
+			})
+		}
+	}
+}
+
+// Extra draws would make a proof within a second, but their winners are no first view.
+func TestBusyNodeServesSteadilyAgainAfterAShortCut(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s, starts := newSiege(t, 100, seed), 0
+		s.settle(Config{})
+		pass := func(span time.Duration) {
+			for end := s.now + span; s.now < end; {
+				served := s.serving()
+				_, _ = s.victim.Sample(s.now, Request{Count: 80}, nil) // only the demand matters
+				if s.step(); !served && s.serving() {
+					starts++
+				}
+			}
+		}
+		pass(time.Minute)
+		s.blocked = 30 + 10*int(seed%6)
+		pass(3*time.Second + Step*time.Duration(seed/6))
+		s.blocked = 0
+		if pass(time.Minute); starts > 1 || !s.serving() {
+			t.Errorf("siege %d: it has begun to serve %d times: %s", seed, starts, s.describe())
+		}
+	}
+}
+
+func TestUsersThatAskOnlyOnceUseUpNobodyElsesDraws(t *testing.T) {
+	t.Parallel()
+	s, steady, crowd := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}, &caller{habit: habit{gap: time.Millisecond, fickle: true}}
+	s.serve(jumpTime, steady)
+	if s.serve(time.Minute, steady, crowd); steady.tooSoon > 0 {
+		t.Errorf("%d of a steady user's seats come too soon", steady.tooSoon)
 	}
 }

@@ -1,6 +1,9 @@
 package view
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Consensus counts on successive rounds being independent, but a handshake for every sample is dear. So a
 // seat may be dealt again, though only to the stated user that first took it, and only once that user has had
@@ -20,7 +23,7 @@ const (
 	clumpParts, repicks = 3, 3
 	// Unstated callers may be many, and to seek out the last seats that none has met would bring each its own
 	// round again. So they look at unstatedTries seats for each that they borrow, or at mostPicks if they take very much.
-	unstatedTries = 10
+	unstatedTries = 9
 )
 
 // Dealt is a round.
@@ -72,6 +75,9 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	r.begin(count, v.memory.PerRound())
 	r.size = size
 	tooSoon := v.dealSeats(now, u, r, count)
+	if client != nil && !client.known {
+		*client = Client{known: true, first: slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), samples: count}
+	}
 	v.addSpares(now, r, min(count, need))
 	// Where ASes share prefixes, the order of the picks decides how many fit.
 	if len(r.peers) < min(count, need) {
@@ -119,7 +125,7 @@ func (v *View) addOwn(u *user, r *round, hand, picks int) {
 			return
 		}
 		u.spend(s)
-		r.offer(v.slots[s.slot])
+		r.offer(s, v.slots[s.slot])
 	}
 }
 
@@ -148,8 +154,7 @@ func (v *View) pick(u *user, r *round, hand int) (s seat, found bool) {
 	}
 	i := v.unused.pick(v.x.Random)
 	v.unused.remove(i)
-	v.slots[i].user = u
-	v.changeOwned(u, 1)
+	v.give(i, u)
 	return v.seatAt(i), true
 }
 
@@ -168,7 +173,7 @@ func (v *View) borrow(u *user, r *round, claim int) {
 	for tried, i := range v.held.shuffled(v.x.Random) {
 		if s, owner := v.seatAt(i), v.slots[i].user; owner != nil && (owner != u || !u.stated) && !u.hasMet(s) {
 			u.meet(s)
-			r.offer(v.slots[i])
+			r.offer(s, v.slots[i])
 		}
 		if r.lacks() == 0 || tried >= tries {
 			break

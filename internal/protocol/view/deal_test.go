@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // filled returns a usual view whose slots are shared by so many prefixes.
@@ -27,8 +29,10 @@ func (v *View) hold(i int, p *Peer) {
 	v.put(i, &exchange.Reply{Peer: *p, Contact: exchange.Contact{Host: p.Host}})
 }
 
+// The user's count of samples wraps on the way.
 func TestEverySlotIsDealtEquallyOften(t *testing.T) {
-	v, client, counts := filled(standingSlots), new(Client), map[prefix.Host]int{}
+	v, client, counts := filled(standingSlots), &Client{known: true}, map[prefix.Host]int{}
+	v.userOf(0, client).dealt = math.MaxUint32 - 500
 	for range 4 * standingSlots / 20 {
 		peers := v.Deal(0, client, 20, 8, nil).Peers
 		for _, p := range peers {
@@ -92,7 +96,7 @@ func TestRoundHoldsNoMoreOfAnASThanItsLimit(t *testing.T) {
 func TestUsersAreBoundedAndForgotten(t *testing.T) {
 	v := filled(standingSlots)
 	for range 2 * mostUsers {
-		if dealt := v.Deal(0, new(Client), 20, 8, nil); dealt.Distinct != 20 {
+		if dealt := v.Deal(0, &Client{known: true}, 20, 8, nil); dealt.Distinct != 20 {
 			t.Fatalf("a round has %d prefixes", dealt.Distinct)
 		}
 	}
@@ -150,6 +154,44 @@ func TestRandomHolderOfAPartlyFilledViewIsAnyOfThem(t *testing.T) {
 	for i := range held {
 		if n := counts[peer(1+i, 0).Host]; n < picks/held*3/4 {
 			t.Errorf("holder %d was picked %d times of %d", i, n, picks)
+		}
+	}
+}
+
+// Each prefix holds two seats.
+func TestTheLargestViewGivesTheLargestRound(t *testing.T) {
+	v := filled(1)
+	for i := range mostSlots {
+		if isExtra(i) {
+			v.addSlot(new(slot))
+		}
+		v.hold(i, peer(1+i/2, 0))
+	}
+	if dealt, counted := v.Deal(0, new(Client), 1000, 8, nil), v.Distinct(0, mostSlots); dealt.Distinct != 1000 || dealt.TooSoon > 0 || counted != mostSlots/2 {
+		t.Errorf("%d distinct prefixes dealt, %d too soon, and %d counted", dealt.Distinct, dealt.TooSoon, counted)
+	}
+}
+
+// Thirty prefixes have five seats on standby, thirty have five active ones, and thirty have one active and three on standby.
+func TestPicksFavourNoMixOfFlags(t *testing.T) {
+	for _, size := range []int{1, 20} {
+		v, client, counts := filled(1), new(Client), [3]float64{}
+		for i := range standingSlots {
+			group, nth := i%90, i/90
+			if v.hold(i, peer(1+group, group/30)); group < 30 || group >= 60 && nth > 0 {
+				v.slots[i].flags = wire.Standby
+			}
+		}
+		const samples = 60_000
+		for range samples / size {
+			for _, p := range v.Deal(0, client, size, 8, nil).Peers {
+				counts[uint8(p.Host.Lo-peer(1, 0).Host.Lo)]++
+			}
+		}
+		for class, want := range []float64{150, 150, 120} {
+			if got := counts[class] / samples * standingSlots; math.Abs(got-want) > 5 {
+				t.Errorf("in rounds of %d, class %d has the chance of %.0f seats, want %.0f", size, class, got, want)
+			}
 		}
 	}
 }

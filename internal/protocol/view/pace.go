@@ -49,12 +49,13 @@ func (p *pace) note(count, picks, samples int) {
 	*t = tally{t.picks + int32(picks), t.samples + int32(samples), max(t.largest, int32(count))}
 }
 
-// discount takes missed samples off the latest ones.
-func (p *pace) discount(samples int) {
+// discount takes picks and samples off the latest ones.
+func (p *pace) discount(picks, samples int) {
 	for i := range p.tallies {
-		part := min(samples, int(p.tallies[i].samples))
-		p.tallies[i].samples -= int32(part)
-		samples -= part
+		t := &p.tallies[i]
+		ofPicks, ofSamples := min(picks, int(t.picks)), min(samples, int(t.samples))
+		t.picks, t.samples = t.picks-int32(ofPicks), t.samples-int32(ofSamples)
+		picks, samples = picks-ofPicks, samples-ofSamples
 	}
 }
 

@@ -19,9 +19,10 @@ type round struct {
 	size, perAS int
 	// table has the peers' prefixes, open-addressed. With a Go map, a round takes half as long again.
 	table []prefix.Key
-	// picks counts the seats that were offered, and clumps those of them that each earlier round had.
-	picks  int
-	clumps [64]uint16
+	// picks counts the seats that were offered or that filled it up, and clumps those of them that each earlier round had.
+	offered []seat
+	picks   int
+	clumps  [64]uint16
 	// lostStandby is set once it has had no room for a peer on standby.
 	lostStandby bool
 }
@@ -29,7 +30,7 @@ type round struct {
 // begin empties the round.
 func (r *round) begin(size, perAS int) {
 	places := 2 << bits.Len(uint(size))
-	*r = round{peers: r.peers[:0], size: size, perAS: perAS, table: slices.Grow(r.table[:0], places)[:places]}
+	*r = round{peers: r.peers[:0], offered: r.offered[:0], size: size, perAS: perAS, table: slices.Grow(r.table[:0], places)[:places]}
 	clear(r.table)
 }
 
@@ -37,7 +38,8 @@ func (r *round) lacks() int { return r.size - len(r.peers) }
 
 // offer adds the holder of a seat that was picked. Prefixes on standby hold few seats, so they would gain
 // by standing in for the repeats of others. They don't, unless they are so many that they have repeats too.
-func (r *round) offer(s *slot) {
+func (r *round) offer(picked seat, s *slot) {
+	r.offered = append(r.offered, picked)
 	standby := s.flags&wire.Standby != 0
 	if r.picks++; standby && r.picks > r.size && !r.lostStandby {
 		return

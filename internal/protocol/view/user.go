@@ -19,6 +19,12 @@ const (
 type Client struct {
 	// user is nil unless it has asked within a tenure. After that none of its seats is left.
 	user *user
+	// Its first round is dealt as an unstated caller's, since it may be the only one: a program that
+	// becomes a new user for each round has no other way of keeping them apart. Known is set after
+	// that, and first has the seats that were picked for it, for so many samples, until the second.
+	known   bool
+	first   []seat
+	samples int
 }
 
 // user is what the view knows of a Client, or of all unstated callers together.
@@ -57,14 +63,40 @@ func (h *hand) rests(t turn) bool { return int32(t.due-h.dealt) > 0 }
 
 // userOf returns a client's user, and enters it among those whose demand counts.
 func (v *View) userOf(now time.Duration, c *Client) *user {
-	if c == nil || c.user == nil && len(v.users) >= mostUsers {
+	if c == nil || !c.known || c.user == nil && len(v.users) >= mostUsers {
 		c = &v.unstated
 	}
 	if c.user == nil {
 		c.user = &user{client: c, stated: c != &v.unstated, pace: pace{began: now}}
 		v.users = append(v.users, c.user)
+		v.adoptFirst(c)
 	}
 	return c.user
+}
+
+// adoptFirst makes a new user's first round its own, if that was recent enough for a seat to be left.
+func (v *View) adoptFirst(c *Client) {
+	u, unstated, first := c.user, v.unstated.user, c.first
+	if c.first = nil; unstated == nil || !slices.ContainsFunc(first, v.lasts) {
+		return
+	}
+	v.beginRound(&u.hand, c.samples, max(c.samples, usualRound))
+	for _, s := range first {
+		if !v.lasts(s) || v.slots[s.slot].user != unstated {
+			u.meet(s)
+			continue
+		}
+		v.changeOwned(unstated, -1)
+		v.give(s.slot, u)
+		u.spend(s)
+	}
+	u.endRound(c.samples, len(first))
+	unstated.pace.discount(len(first), 0)
+}
+
+func (v *View) give(i uint16, u *user) {
+	v.slots[i].user = u
+	v.changeOwned(u, 1)
 }
 
 // beginRound wakes the seats that have rested, for a round of count samples.
@@ -118,7 +150,7 @@ func (v *View) Discount(c *Client, samples int) {
 	}
 	u := c.user
 	u.dealt -= uint32(samples)
-	u.pace.discount(samples)
+	u.pace.discount(0, samples)
 	var early []turn
 	u.rested = slices.DeleteFunc(u.rested, func(t turn) bool {
 		if u.rests(t) {

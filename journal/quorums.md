@@ -38,7 +38,7 @@ The cost is from real daemons side by side: `steady -use vote -flood 0 -rounds 2
 | That, every 8 ms | 143 | 1.39 | |
 | That, every 2 ms | 178 | 1.73 | |
 
-4 ms is the longest of these with which the larger runs stay within 1.05. A schedule keeps 31 ms even with a quorum, since its timer sets its pace. `Poll` with a quorum holds replies until those in hand could decide it, which keeps batches of about six and delays nothing.
+4 ms won: 8 ms left no margin under the goal of 1.05, and what 2 ms gains is within the noise. The larger runs were made only with 4 ms. A schedule keeps 31 ms even with a quorum, since its timer sets its pace. `Poll` with a quorum holds replies until those in hand could decide it, which keeps batches of about six and delays nothing.
 
 Two other rules were not built. *Reading more often the more queries come* would let strangers raise a node's cost, would charge it to a lone node at four rounds a second, and would do nothing for a node in a crowded prefix. *Waking for each packet* needs the second socket that gathering removed, and a `Transport` can't do it. It is the only cure for the miss that is left: where few nodes poll, the others still gather for 31 ms, and finality is 1.07 to 1.08 times the list's.
 

@@ -511,3 +511,22 @@ func TestUsersThatAskOnlyOnceUseUpNobodyElsesDraws(t *testing.T) {
 		t.Errorf("%d of a steady user's seats come too soon", steady.tooSoon)
 	}
 }
+
+// A step falls between their first rounds and their second, when they still look like one hasty unstated caller.
+func TestBurstsOfUsersThatBeginTogetherAreIndependent(t *testing.T) {
+	t.Parallel()
+	s, callers := idleSiege(t, 3000), []*caller{{}, {}, {}, {}}
+	for round := range streakRounds {
+		for _, c := range callers {
+			c.next = s.now
+			c.ask(s)
+		}
+		if round == 0 {
+			s.serve(Rest)
+		}
+	}
+	seen := spells{callers[0].seen, callers[1].seen, callers[2].seen, callers[3].seen}
+	if breadth := seen.breadth() / seen.independent(s.prefixes, s.random).breadth(); breadth < 0.95 {
+		t.Errorf("they meet %.2f of the prefixes of independent draws", breadth)
+	}
+}

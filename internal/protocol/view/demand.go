@@ -119,6 +119,14 @@ func (d *demand) changeOwned(u *user, by int) {
 	d.promised += u.untaken()
 }
 
+// releaseShare frees at once the part of a user's share that it no longer claims. A burst would be over by the next step.
+func (d *demand) releaseShare(u *user) {
+	u.claim, _ = u.pace.claim()
+	d.promised -= u.untaken()
+	u.share = min(u.share, u.claim)
+	d.promised += u.untaken()
+}
+
 // openTo returns how many unused seats a user may take: those of its share, and those that are in nobody's.
 func (v *View) openTo(u *user) int {
 	unused := v.unused.len()

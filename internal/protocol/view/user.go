@@ -92,6 +92,7 @@ func (v *View) adoptFirst(c *Client) {
 	}
 	u.endRound(c.samples, len(first))
 	unstated.pace.discount(len(first), 0)
+	v.releaseShare(unstated)
 }
 
 func (v *View) give(i uint16, u *user) {

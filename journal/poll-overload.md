@@ -1,6 +1,6 @@
 # Polls under overload
 
-The signal of a full link, and the rule for a slow application, have since been replaced: see [late-answers](bugs/late-answers.md) and [application-pause-costs-votes](bugs/application-pause-costs-votes.md).
+The signal of a full link, and the rule for a slow application, have since been replaced: see [late-answers](bugs/late-answers.md) and [application-pause-costs-votes](bugs/application-pause-costs-votes.md). So have [the quotas and the order of waiting queries](quotas-by-pace.md).
 
 Three queues collapsed, each for the same reason: work was done for callers that had given up, and their repeats kept the queue full. Queries are now shed at one door, before any work, and whatever is short of room takes no repeats.
 

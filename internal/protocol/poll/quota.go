@@ -26,9 +26,9 @@ const (
 // quota decides which queries from proven sources are served.
 //
 // An attacker wants to keep the node so busy that honest callers lose its vote. So while
-// there is little to do, all are served. Beyond that an address is served only within its
-// quota: from its prefix's, which no other prefix can touch, and then from what all those
-// leave of a budget. Attackers with thousands of addresses can't be told from their honest
+// there is little to do, all are served. Beyond that an address within its quota is served from
+// its prefix's, which no other prefix can touch, and then from an even share of what all
+// those leave of a budget. Attackers with thousands of addresses can't be told from their honest
 // neighbours, so the budget is as large as a core can serve.
 type quota struct {
 	pace         pace

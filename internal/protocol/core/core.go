@@ -122,7 +122,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.spread.Drawn(r)
 	c.lendDraw(r)
-	c.learn.NoteDraw(r)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {
 		c.observer.Drawn(began, r.Host, c.memory.Population(), c.memory.CappedAS(r.Host) != 0)

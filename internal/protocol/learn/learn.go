@@ -73,8 +73,6 @@ type Learner struct {
 	relay          relay
 	lister         lister
 	silent         silent
-	// yielding has a remembered host on standby for some full prefixes; see standby.go.
-	yielding map[prefix.Key]prefix.Host
 }
 
 // New returns a learner that has no seeds yet.
@@ -85,7 +83,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now, small: now},
-		relay: newRelay(x), lister: newLister(x), yielding: map[prefix.Key]prefix.Host{},
+		relay: newRelay(x), lister: newLister(x),
 	}
 	l.silent.hash = l.relay.hash
 	return l

@@ -106,9 +106,6 @@ func (l *Learner) Announced(caller exchange.Contact, flags wire.Flags) {
 	if novelty >= memory.Crowded {
 		ring = &r.crowded
 		l.view.OfferCaller(key, host, loud)
-		if !loud {
-			l.yieldTo(key, host)
-		}
 	}
 	if !loud {
 		ring.add(host, l.x.Now())
@@ -128,9 +125,8 @@ func (l *Learner) Wants(host prefix.Host, flags wire.Flags) bool {
 	// A node that has lost its disk is still drawn by those who knew it. If its honest seeds are out, they are its way back.
 	isWayBack := novelty == memory.NewPrefix && l.stuck()
 	leadsContest := crowded && l.view.Wants(key, host, loud)
-	getsPlace := crowded && !loud && !l.yielding[key].IsZero()
 	isDrownedOut := crowded && !loud && l.drownedOut(key)
 	// When a whole network starts everyone is new, and nobody would gain by saying so.
 	isNewcomer := flags&wire.Announce != 0 && !loud && (l.settled() || novelty == memory.NewPrefix && l.need.Serving)
-	return isWayBack || leadsContest || getsPlace || isDrownedOut || isNewcomer
+	return isWayBack || leadsContest || isDrownedOut || isNewcomer
 }

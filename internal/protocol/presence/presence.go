@@ -99,6 +99,9 @@ func (p *Presence) Advance(remembered int, fair bool) {
 	if p.x.Now() >= p.offered.flips {
 		p.SetOffered(!p.offered.value, 0)
 	}
+	if p.Standing().Standby {
+		p.stoodBy = p.x.Now()
+	}
 	p.remembered, p.fair = remembered, fair
 	if fair {
 		p.fairAt = p.x.Now()
@@ -118,11 +121,16 @@ func (p *Presence) PingFlags() wire.Flags {
 	return p.ReplyFlags()
 }
 
+// isNew also holds for a node that has left standby, where it may have lost its places in others' memories.
+func (p *Presence) isNew() bool {
+	now := p.x.Now()
+	return now < p.renewed+newsTime || now < p.stoodBy+newsTime && !p.Standing().Standby
+}
+
 // ChallengeFlags returns the flags that tell a challenged peer that the node is new, or on standby.
 func (p *Presence) ChallengeFlags() wire.Flags {
 	now := p.x.Now()
-	isNew := now-p.renewed < newsTime
-	if !p.Offered() || !isNew || !p.news.Has(now) {
+	if !p.Offered() || !p.isNew() || !p.news.Has(now) {
 		return p.standbyFlag()
 	}
 	p.news.Spend(now)

@@ -55,6 +55,8 @@ type standing struct {
 	offered, standby lease
 	// answering is until when the application answers polls.
 	answering time.Duration
+	// stoodBy is when the node was last on standby.
+	stoodBy time.Duration
 	// standbyShare is of the latest draws.
 	standbyShare float64
 	networkVotes bool
@@ -63,7 +65,7 @@ type standing struct {
 }
 
 func newStanding() standing {
-	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, withdrawn: map[prefix.Key]time.Duration{}}
+	return standing{offered: newLease(true, 0), standby: newLease(false, 0), answering: longAgo, stoodBy: longAgo, withdrawn: map[prefix.Key]time.Duration{}}
 }
 
 // SetOffered sets whether the node may be returned as a sample. At until that

@@ -60,3 +60,18 @@ func TestStandbyCanBeALease(t *testing.T) {
 		t.Errorf("flags %#x, and then %#x", before, after)
 	}
 }
+
+func TestANodeThatLeavesStandbyAnnouncesItselfAsANewOneDoes(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.SetStandby(true, 0)
+	if l.run(2 * newsTime); l.isNew() {
+		t.Error("it is still new on standby")
+	}
+	l.SetStandby(false, 0)
+	if l.run(newsTime / 2); !l.isNew() {
+		t.Error("it does not ask for its places back")
+	}
+	if l.run(newsTime); l.isNew() {
+		t.Error("it stays new")
+	}
+}

@@ -59,11 +59,14 @@ func (v *View) Wants(key prefix.Key, host prefix.Host, loud bool) bool {
 			return true
 		}
 	}
-	return false
+	return v.understudies[key].ledBy(host, loud)
 }
 
 // OfferCaller enters such a caller in those contests.
 func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
+	if u := v.understudies[key]; u.ledBy(host, loud) {
+		u.rival = host
+	}
 	for rival, order := range v.nextContests(key, host) {
 		if v.leads(host, loud, *rival, order) {
 			*rival = host

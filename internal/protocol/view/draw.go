@@ -41,6 +41,8 @@ type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
 	try                  reach.Try
+	// understudy is set if the first host has won such a contest.
+	understudy *understudy
 }
 
 // next returns the host to ask now, and when to ask the one after it too.
@@ -169,8 +171,8 @@ func (v *View) tryPrefix(i int) {
 		enter = v.gate.Meter.Extra
 	}
 	a := &attempt{try: enter(v.x.Now(), v.memory.Population())}
-	_, hosts := s.ranking.Next(v.memory, a.hosts[:0])
-	a.count = uint8(len(hosts))
+	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
+	v.plan(a, key, hosts)
 	s.search.attempt, s.drawn = a, v.x.Now()
 	s.term = min(s.term, s.drawn+MaxAge-s.ends)
 	v.tryHost(i)
@@ -204,10 +206,11 @@ func (v *View) tryHost(i int) {
 				v.nextChange = min(v.nextChange, s.ends)
 			} else {
 				v.reserve(r, s.ends, s.ends+s.term)
+				v.seekUnderstudy(r.Peer.Prefix, host)
 			}
 			v.noteAnswer(a, r)
 			v.extra.noteAnswer(r)
-			v.memory.Prove(r.Peer.Prefix, host)
+			v.remember(a, r)
 			v.hooks.Drawn(s.drawn, r)
 		default:
 			a.failed++

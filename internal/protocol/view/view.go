@@ -66,6 +66,8 @@ type View struct {
 	held, unused slotSet
 	// seated gives the latest slot that a prefix holds.
 	seated map[prefix.Key]uint16
+	// understudies has an entry for each prefix that has lately been passed over.
+	understudies map[prefix.Key]*understudy
 
 	// leastDraws a second are made whatever the demand.
 	leastDraws int
@@ -126,7 +128,8 @@ func (s *slot) answer() *exchange.Reply {
 func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDraws int, hooks Hooks) *View {
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
-		seated: map[prefix.Key]uint16{}, tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
+		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{},
+		tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
 	}
 	standing := make([]slot, standingSlots)

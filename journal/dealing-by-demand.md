@@ -66,7 +66,7 @@ Such streaks are too rare to count. The test draws each round's new votes among 
 
 Extra draws always have the whole notice of 5.5 s, also in a first view. So the gate has judged a burst before any of it is seated.
 
-The contest without a seat, for prefixes on standby, is gone: [hosts on standby now yield their places](declared-voting.md).
+The contest without a seat, for prefixes on standby, was deleted here, and [had to come back](declared-voting.md#a-second-reading).
 
 ## Wrong guess: that it is enough to slow down once the link seems full
 

@@ -32,6 +32,26 @@ Three voters that shared a prefix with 250 hosts on standby [got a tenth of its 
 | Only yielding, as among fakes or earlier releases | 9% |
 | **Both** | 78% |
 
-These are eight modelled nodes for 20 minutes each (`TestVotersAmongManyOnStandbyGetMostOfTheirPrefixsShare`). The rest goes with the fourth place, for which there is no voter. Yielding alone does as well as the contest did, so that has gone.
+These are eight modelled nodes for 20 minutes each (`TestVotersAmongManyOnStandbyGetMostOfTheirPrefixsShare`). The rest goes with the fourth place, for which there is no voter. Yielding alone seemed to do as well as the contest, so that was deleted. This was wrong: see below.
 
 We did not forget a host as soon as a draw finds it on standby. Liars can fill the other places with dead addresses, and the prefix would then stop counting for the floor. A place is yielded only to a caller that has proved its address.
+
+## A second reading
+
+"The next caller" made a race, and speed is free. In the model a voter shares its /24 with 60 fakes, which answer that they are on standby but call as voters do, each five times as often as it does. Their prefix then holds no seat, so it has no ordinary contest.
+
+| Who gets the place | Nodes of 8 that sample that voter in 20 minutes | Three voters' part among 250 on standby |
+|---|---|---|
+| Nobody, but a contest's winner is asked first (dc743fb) | 5 | About 10% |
+| The next caller (930ef3f2) | 1, where it has a place by rank | 78% |
+| That contest again, without callers on standby | 6 | 53% |
+| And its winner gets the place | At least 4 | 54% |
+| **And any rank may enter** | 4, and 11 of 16 | 77% |
+
+Other contests admit only rare ranks, since each costs a handshake. This one uses the draw's own. It is in `view/understudy.go`. A host now loses its place only to one that has answered a challenge, and not to one that has only called.
+
+A node had also spent its first minute, in which it announces itself, on standby, when it gets no place in a full prefix. It now does so again on leaving standby. Among 30 modelled nodes, one that left it beside 20 fakes was sampled at least every 8 s.
+
+Judging the wait over pairs of nodes is sound. The promise counts all nodes' samples, and at one node alone a fair draw every 20 s leaves a gap of 2 minutes in one of seven such runs.
+
+Twenty real daemons of dc743fb, two of them idle, were upgraded one by one. With half upgraded and no `votes = true`, 752 of 800 votes came, and `status` named the line. After a reload with it, all 800 did.

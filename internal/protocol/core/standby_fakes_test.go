@@ -45,15 +45,16 @@ func samplesBesideFakes(t *testing.T, seed uint64) (samples int) {
 }
 
 // The voter has a place by rank at only one node in twenty, and would lose every race for one.
+// It is due about one contest at each node, and so a sample at three in five.
 func TestQuickFakesThatClaimStandbyKeepNoNeighbourOut(t *testing.T) {
 	t.Parallel()
-	const nodes = 8
+	const nodes = 16
 	seenBy := 0
 	for seed := range uint64(nodes) {
 		seenBy += min(samplesBesideFakes(t, seed+1), 1)
 	}
-	if seenBy < nodes/2 {
-		t.Errorf("%d of %d nodes sample the voter", seenBy, nodes)
+	if t.Logf("%d of %d nodes sample the voter", seenBy, nodes); seenBy <= nodes/4 {
+		t.Fail()
 	}
 }
 

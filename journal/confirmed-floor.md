@@ -77,3 +77,29 @@ Attackers could hide during each day's census, and walk a confirmed floor down t
 - A map or a change of family that takes a fifth off the count needs a confirmation after it.
 - The wall clock matters a little. One that is two days ahead gives the old behaviour. If it is ahead by more than the halt lasted, the size from before the loss counts again after two days, faded, until a later confirmation.
 - Memory format 6, which an earlier release ignores after a downgrade.
+
+## A second reading
+
+No fault was found in the node's rule. The timer had two, both found by reading it, and both fixed in 41917c31.
+
+- **At the busy hour of a daily swing** it confirmed nothing, and still raised the floor by 2% a day. Among 700 prefixes that are 1,000 by day, a floor of 560 would pass the trough in 12 days. The manual asked for the quietest hour, but the package can only guess that.
+- **In a shallow cut,** in which its node still served, it lowered the floor by 2% and confirmed that.
+
+The census now keeps the median count of each of the last 24 hours that the node served, and the timer goes by the least. It waits while the node reaches an eighth less than that, and lowers no floor under four fifths of the usual size. Two other ways were not built. The usual size alone can be the peak, for two days after a restart. The quietest hour of a week would confirm an outgrown floor for a week. A day's does so for a day, so a confirmed floor must also be half of the present count.
+
+A cut that lasts over half an hour, and leaves the node serving, still gets the floor in force confirmed. From one node it is a trough. The threat model says so.
+
+Nothing showed a lapse. `status`, a metric and an alert now do, where the file has publishers who could renew it.
+
+| Tried, once each | Result |
+|---|---|
+| The crowd and the peak after a restart, simulated with seed 8841 | Every promise held; the worst nodes drew 11.3% and 11.1% |
+| The daily swing with that seed, squeezed into 8 hours for lack of time | Held; 11.3% |
+| `floor-half-cut` with 300 nodes, whose floor is not confirmed | Held; 299 of 309 refused in the split |
+| 16 young daemons after a crowd | None refused with `confirmed`, and 15 without |
+| State written by the real a150881, db8106c, b4fec10 and dc743fb | Each kept its key, its hosts and its usual size |
+| 24 daemons under a floor of 8, some of dc743fb, of which 11 are killed | The timer published nothing. After one `network update` the eight that were watched served within about 25 s. |
+| A downgrade to dc743fb in that halt | It kept its key and the newest signed file, and lost its usual size. Only its peers' warnings kept it from serving. |
+| Today's signed file as the local one of dc743fb | Refused, for `rotation` already, so old nodes keep their old file. The changelog has that step for a downgrade. |
+
+The changed tests are as strict where their mechanism remains. The lab confirms only a floor that is right, so its stale floors still test the usual size. The deleted tests of maps also showed that neither a map nor a far too high floor lowers the usual size in a cut, and 42a2b800 restores that. One property went with the conversion: a node whose count rises because it loses its map learns the new size no faster than any growth.

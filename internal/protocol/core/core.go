@@ -70,6 +70,7 @@ func New(cfg Config, now Instant) *Core {
 		Missed: c.missed,
 		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
 
+		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{

@@ -68,10 +68,10 @@ func (e *extra) noteAnswer(r *exchange.Reply) {
 	}
 }
 
-func (v *View) votesLackRoom() bool { return v.hooks.VotesLackRoom != nil && v.hooks.VotesLackRoom() }
+func says(hook func() bool) bool { return hook != nil && hook() }
 
 // crowded reports whether extra draws may just have filled a voter's link.
-func (v *View) crowded() bool { return v.x.Now() < v.extra.openUntil && v.votesLackRoom() }
+func (v *View) crowded() bool { return v.x.Now() < v.extra.openUntil && says(v.hooks.VotesLackRoom) }
 
 // drawExtra makes the extra draws that are due.
 func (v *View) drawExtra(seconds float64) {
@@ -81,8 +81,11 @@ func (v *View) drawExtra(seconds float64) {
 		rate = v.DrawsPerSecond() - standingDraws
 	}
 	draws := e.due(rate, seconds, float64(v.x.Counters.Challenges-e.challenges))
-	if v.votesLackRoom() {
+	// A queue makes votes late long before it makes answers so. But a flood of polls can cause one, and must not stop all extra draws.
+	if says(v.hooks.VotesLackRoom) {
 		draws, e.earned = 0, 0
+	} else if says(v.hooks.LinkStrained) {
+		draws, e.earned = min(draws, int(seconds*leastExtra)), 0
 	}
 	for i := standingSlots; draws > 0 && i < mostSlots; i++ {
 		if i == len(v.slots) {

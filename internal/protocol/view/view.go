@@ -42,8 +42,8 @@ type Hooks struct {
 	Missed func(began time.Duration, host prefix.Host)
 	// Lost hears of a prefix's best host that has gone silent.
 	Lost func(prefix.Host)
-	// VotesLackRoom, if set, reports whether the node's votes are short of room on its link.
-	VotesLackRoom func() bool
+	// LinkStrained and VotesLackRoom, if set, report whether a voter's link has a queue, and whether that costs votes that it owes.
+	LinkStrained, VotesLackRoom func() bool
 }
 
 // View has as many slots as its users need.

@@ -107,5 +107,40 @@ A round of 20 takes 1.0 µs where it took 4.4 (`BenchmarkDeal`, one run each), s
 - Among 120 prefixes, 2.5% of rounds at four a second share over half with one of the 127 before, and 0.8% at 20 a second. Independent ones give 0.2 to 0.4%, and the old dealing gave 40%. Among 400 it is 0.02% at most.
 - A jump takes 6 s or more to meet, and until then rounds 20 apart are much alike. In a simulated network of 500 nodes that ask 20 times a second from their start, 3.8% of the first minute's rounds shared over half with an earlier one. Seats that have had their rest do not count as too soon.
 - A round that holds nearly every prefix of the view is completed with random seats after three picks for each peer. More draws would not help, so those do not count as too soon either.
-- Those 3 runs of 24 refuse for about 7 s (`TestALinkThatIsALittleShortIsNotUsedUp`, seeds 3 and 12). The old dealing refused in none of 8.
-- The filter of a node's contacts is sized for 20 draws a second. Near the cap, in a large network, it will take more strangers for contacts, which slows the test of a NAT. That was not measured.
+
+## A second reading
+
+No tactic moved the attackers' share. But they could stop the extra draws, and the draws could stop the node.
+
+| Found | Cause | Cure (54e22e22) |
+|---|---|---|
+| After a cut of 3 s, a daemon at 184 draws a second served for 0.6 s in every 3.7, until it was stopped | One second of extra draws made a proof. The new view abandoned those that were open, which disproved it 4 s later | An extra draw is no part of a proof, nor of a short spell's count |
+| Attackers that sent their answers in bunches held a node at 65 draws for 250, and 60% of its seats came too soon | Lateness was averaged over 32 replies, however many came in a second. One bunch dropped the ceiling, which rose by 4 a second | Extra draws have no say in lateness, and the ceiling is gone |
+| One address that flooded a link of 1 Mbit/s with polls stopped all extra draws | Any strain did | A strained link keeps 14, which serve one fast user |
+| On real daemons a jump took 33 to 55 s to meet, not 20 | Not isolated. Both ends rest for 0.75 s, so prompt answers may have seemed late | An answer is late only if a repeat fell due. Jumps take 7 to 13 s |
+
+### One room
+
+The credit, its cap, the ceiling, its slow rise and the haste gave way to one number: the challenges that the link carries in a second. The refusals are those of `TestALinkThatIsALittleShortIsNotUsedUp`, which had 3 in 24 runs. The losers were not committed, but for the last but one.
+
+| Form | Result |
+|---|---|
+| A room for extra draws alone, and always 20 of them | 4 of 10 modelled links refused, and 22 of 24 runs. Votes fell from 82% to 46% |
+| The room is for repeats too, and votes that lack room get all | No modelled link, and 4 to 10 of 24 runs |
+| The first high reading counts, before a trial has proved it | 3 of 24 |
+| Room that goes unused is lost | 3 of 48. Without the rule that keeps hosts on a crowded link, 38 of 48 |
+| An extra draw's silence drops no proven host | None of 24 |
+| The room comes back at once, not by 4 a second (54e22e22) | None of 72. But behind a real queue of 1 s, 7% of the votes came in time: the draws kept it full, and no answer was late |
+| **A strained link gets 14 extra draws** | 54% there |
+
+So one rule was not enough. A voter still needs the polls' two signals, since a queue makes votes late long before answers.
+
+### The changed tests
+
+`TestEverySlotIsDealtEquallyOften` no longer let the count of samples wrap, and nothing had replaced the tests of the largest view and of mixed flags. All three are back. The other changes follow from the new dealing, and are as strict. `TestContestsDoNotTakeACloudPastItsCap` fails without the AS rule in contests, so that rule is tested.
+
+### Still left
+
+- On a link that a flood fills, half of an unstated caller's peers come too soon. With queries within their quotas beyond what the link carries, there are no extra draws.
+- Among 3,000 prefixes whose nodes all ask 20 times a second from their start, 1.7% of the first minute's rounds share over half with an earlier one, and hardly any later. A run of 150 s so has 0.98%, and the lab fails it.
+- The filter of contacts is large enough: by calculation it takes at most 28% of strangers for contacts at the cap. But where every node is alone in its prefix, a fast node really calls everybody. Among 5,000 such prefixes, 0.03% of its callers are strangers at 90 draws a second, and it may then doubt its address. In a network shaped like Ethereum's, over a quarter are at any rate. This was not run.

@@ -71,3 +71,24 @@ A range also covers 750 peers. Two exact rules were not built:
 - Two callers without a name that start together, at four rounds a second each, outrun the draws for 6.5 s. Their first 20 rounds meet 0.80, and say `TooSoon`. dc743fb did better where it told them apart. One such caller meets 0.99 from its first round, and so do three with names, since each borrows seats that it has not met.
 - A node whose replies come late holds back its extra draws. With four networks of 1,000 nodes on four cores, two scripts without a name met 0.86 to 0.89 in their first 30 s, probably for that reason. With one or two networks they met 0.98 to 0.99.
 - Callers that share a name, or a `Node`'s own methods, are one user.
+
+## A second reading
+
+A checker outside the project asked 21 real daemons among 1,000 nodes, each in one way, for 70 s. Luck moves a single run of 20 rounds by 0.02.
+
+| Caller | Met before | Since e361cc50 |
+|---|---|---|
+| A stream without a name, reopened for each round | **0.47** in the first 20 s, then **0.65**. dc743fb gave 1.00 | 1.00 |
+| A burst of 20 rounds by `curl` with a name | **0.92** | 0.98, and none too soon |
+| One script without a name, from its first round | 0.99 | 1.00 |
+| Two such scripts | 0.83 at first, and too soon for 55 s | 0.80 at first, too soon for 8 s, then 0.99 |
+| The Go client, a stream, gRPC and polls with a quorum, at 20 a second | 1.00 after 20 s | 1.00 from the start |
+| A stream, `WhenDue`, a schedule and gRPC together, 20 a second each | Too soon for 46 s | For 13 s, then 1.00 |
+| A steady caller beside 100 new names a second, which each call twice | 1.00, all too soon | The same |
+| The new Go client at a daemon of dc743fb, four a second | 0.99 | 0.99 |
+
+The first two had one cause. A new user knew nothing of the last one's rounds, and a name's first call reserved 80 seats that its second could not use. Now the view deals every user's first round as an unstated one, and hands its seats over at the second. The server's own rule for a name's first call is gone, and its tests are as they were before it. The first form kept the reserved share until the next step, so four users that began together met 0.74 (mended in 3944c0a4).
+
+No 20 rounds without `TooSoon` met under 0.93, and dc743fb's worst were alike. But rounds over 20 apart can be much alike after a jump without it: 22 of 1,399 rounds of 40 were. A burst of rounds of 40 after idleness meets 0.59, and says so.
+
+The deleted tests of guessing by process have no mechanism left. The server's tests of misses check only counts, which is all that it passes on; the library's check what the counts do.

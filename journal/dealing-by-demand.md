@@ -144,3 +144,4 @@ So one rule was not enough. A voter still needs the polls' two signals, since a 
 - On a link that a flood fills, half of an unstated caller's peers come too soon. With queries within their quotas beyond what the link carries, there are no extra draws.
 - Among 3,000 prefixes whose nodes all ask 20 times a second from their start, 1.7% of the first minute's rounds share over half with an earlier one, and hardly any later. A run of 150 s so has 0.98%, and the lab fails it.
 - The filter of contacts is large enough: by calculation it takes at most 28% of strangers for contacts at the cap. But where every node is alone in its prefix, a fast node really calls everybody. Among 5,000 such prefixes, 0.03% of its callers are strangers at 90 draws a second, and it may then doubt its address. In a network shaped like Ethereum's, over a quarter are at any rate. This was not run.
+- Under every lie, a new node's first minute has such rounds at four a second too: 0.55% in a run of 80 s among 5,400 prefixes. A smaller run gave the same before and after these changes. The first view is probably short of seats.

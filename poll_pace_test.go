@@ -18,7 +18,7 @@ func TestALinkCarriesWhatFitsAtAFastPace(t *testing.T) {
 		{23, 400, 2000, 2, 0.99}, {23, 1000, 2000, 4, 0.99},
 		{1000, 1700, 0, 6, 0.99}, {1000, 4250, 0, 15, 0.99},
 		// This flooder overfills a link that is mostly used, and the last two links have room for about half.
-		{1000, 1700, 2000, 6, 0.9}, {23, 400, 0, 0.65, 0.35}, {1000, 1700, 0, 2.4, 0.35},
+		{1000, 1700, 2000, 6, 0.95}, {23, 400, 0, 0.65, 0.35}, {1000, 1700, 0, 2.4, 0.35},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			amongPuppets(t, c.callers+1, func(t *testing.T, p *puppets) {

@@ -35,6 +35,8 @@ type trouble struct {
 	flood int
 	// An application has time for the honest queries and 1,000 more a second. Otherwise there is a standing reply.
 	application, behind bool
+	// The first voter asks as often as eager more would.
+	eager int
 }
 
 // voteAmong returns the shares of the crowd's and the others' queries that get a reply within a third of a second,
@@ -87,7 +89,7 @@ func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, 
 				n.Receive(w.now, d.from, n.host, d.data)
 				continue
 			}
-			voter := w.random.IntN(e.voters)
+			voter := max(0, w.random.IntN(e.voters+against.eager)-against.eager)
 			d, kind := n.queryFrom(e.voter(voter)), min(voter/e.crowd, ofOthers)
 			if open[parse(t, d).Nonce] = (question{kind, w.now}); w.now >= counted && w.now < counted+span {
 				asked[kind]++
@@ -140,6 +142,14 @@ func TestVotesArriveAtAnyPaceInANetworkOfAnySize(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+func TestAVoterThatAsksFourTimesAsOftenAsTheRestGetsItsVotes(t *testing.T) {
+	for _, rounds := range []int{4, 20, 50} {
+		if eager, others, _ := voteAmong(t, electorate{24, 60, 1}, rounds, trouble{eager: 3}); min(eager, others) < 0.99 {
+			t.Errorf("at %d rounds it gets %.3f of its votes, and the others %.3f", rounds, eager, others)
 		}
 	}
 }

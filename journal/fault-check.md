@@ -981,3 +981,37 @@ At 786371d `ways` and `links` held every check, with a reach that was off by 0.1
 At b196b47, on a quiet machine, `rolling` held every check, and **`links` failed four.** The voter on 0.6 Mbit/s shed no query, got 180 of its 26,385 votes, and refused 87 rounds from 395 to 409 s. The rule for holding back replies had changed since 786371d.
 
 `old disks open whole` held. Its failure at fb512de is still not explained.
+
+## Dealing by demand, quorums, revisions and numbered keys
+
+A model that wrote none of this code listed the promises again, and extended a recorder and a checker that share no code with the product. They are not part of `audit/`.
+
+**Method.** 48 unchanged daemons in 40 prefixes run for 385 s on three cores, in a namespace with no route out. Six are dc743fb, and one of those is upgraded. Four prefixes stand for attackers, who answer fastest but neither lie nor flood. A relay adds round trips of 20 to 300 ms and 1% loss, and logs each handshake. Up to three nodes at a time are killed, paused, cut off, or restarted on good, old and empty disks. A split follows, and then half are killed at once. The file changes four times, once by a rotation, each time at a node that is cut off and killed as soon as the command succeeds. From 135 s, two fifths of the nodes take 20 rounds a second, and six poll that often. The first run had all and eleven, which filled the cores.
+
+| Promise | Rule, beside the four promises' own |
+|---|---|
+| Independent rounds | No draw comes again within 19 rounds without `tooSoon`. Rounds 1 to 19 apart share at most 0.5% over chance, for each way of calling. `tooSoon` is zero from 20 s after a jump or a refusal |
+| Quorums | A poll ends early only if the missing votes could change nothing. `agreed` fits the votes. `StreamVotes` gives each vote once |
+| Revisions | Each admits one change. A call that raced and lost, was overtaken, or was given up never decides a later vote or query |
+| Files | What is in force was published, outlasts a kill, and arrives within 60 s. A replaced key fails. A confirmed floor alone is required |
+| `votes` | A node without an application is passed over |
+
+The checker catches each of 39 faults that are planted in a record. dc743fb is a real one: at 20 rounds a second its rounds share 3.5 to 4.9% over chance. Once the cores had room, no way of calling this release shared over 0.42%.
+
+| Commit, seed | Worst 5 minutes | What failed, by the rows below |
+|---|---|---|
+| a3308ce3, 940117 | 12.7% | 1, 3, 6; with full cores one way shared 0.61% |
+| 04e5e542, 940357 | 12.4% | 1, 3, 6 |
+| 3944c0a4, 940493 | 11.8% | 2, 3, 6 |
+| a5575c90, 940613 | 11.5% | 3, 4, 5 |
+
+| | Failure | Cause |
+|---|---|---|
+| 1 | `tooSoon` up to 45 s after a short delay, or after peers were down for 4 s | The product: the ceiling on extra draws fell to nothing, and rose by 4 a second. 54e22e22 removed it, and no later run had one |
+| 2 | 18 polls met draws again, with `tooSoon` zero, after a named, unpaced `StreamPolls` at 50 ms was closed and reopened | The product: under 80 ms it leaves no time to hang up, so a burst of unread results counts as used. The manual promised that time at any interval. It now says to pace such a stream, and **the code is unchanged** |
+| 3 | 1 to 13 of a run's 75,000 or more streamed rounds were skipped. All that were looked at had an interval of 50 ms | A stream skips a round once its daemon is an interval late. Several nodes often did so at one instant, which points to the host. The rates held |
+| 4 | 7 votes gave a reply whose call, without a revision, had been given up before the next was confirmed | **Likely the recorder, but not proved.** It was starting a process just then, and a child holds a closed socket open until its exec. It now shuts the socket down. Any client that forks has that risk, so the manual names it |
+| 5 | 96.9% of the votes came in the last phase, of 98% | Two more networks were started on the same cores by mistake, for the last 27 s |
+| 6 | Draws that seemed to come again, and two broken calls | The check. One step can draw a host twice, and two keys can answer. Polls of one millisecond have no known order, and open ones are rounds too. A node that nobody calls finds a restarted peer late. The relay's stamps were early, and a pipe outlived its daemon |
+
+Every other rule held in all four runs. **No run has held every rule.**

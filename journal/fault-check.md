@@ -1008,7 +1008,7 @@ The checker catches each of 39 faults that are planted in a record. dc743fb is a
 | | Failure | Cause |
 |---|---|---|
 | 1 | `tooSoon` up to 45 s after a short delay, or after peers were down for 4 s | The product: the ceiling on extra draws fell to nothing, and rose by 4 a second. 54e22e22 removed it, and no later run had one |
-| 2 | 18 polls met draws again, with `tooSoon` zero, after a named, unpaced `StreamPolls` at 50 ms was closed and reopened | The product: under 80 ms it leaves no time to hang up, so a burst of unread results counts as used. The manual promised that time at any interval. It now says to pace such a stream, and **the code is unchanged** |
+| 2 | 18 polls met draws again, with `tooSoon` zero, after a named, unpaced `StreamPolls` at 50 ms was closed and reopened | The product: under 80 ms it leaves no time to hang up, so a burst of unread results counts as used. The manual promised that time at any interval. The wait of 10 ms is gone. When such a stream ends, the results of its last half second count as missed, all but one. That costs a few draws for each reopening |
 | 3 | 1 to 13 of a run's 75,000 or more streamed rounds were skipped. All that were looked at had an interval of 50 ms | A stream skips a round once its daemon is an interval late. Several nodes often did so at one instant, which points to the host. The rates held |
 | 4 | 7 votes gave a reply whose call, without a revision, had been given up before the next was confirmed | **Likely the recorder, but not proved.** It was starting a process just then, and a child holds a closed socket open until its exec. It now shuts the socket down. Any client that forks has that risk, so the manual names it |
 | 5 | 96.9% of the votes came in the last phase, of 98% | Two more networks were started on the same cores by mistake, for the last 27 s |

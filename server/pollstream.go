@@ -18,9 +18,6 @@ import (
 // mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.
 const mostKept = 256
 
-// lastLook is how long a reader that is not paced has to hang up at a result. Schedules with under 8 to an interval can't spare it.
-const lastLook = 10 * time.Millisecond
-
 // pollStream sends the events of a schedule.
 type pollStream struct {
 	service  *service
@@ -33,6 +30,8 @@ type pollStream struct {
 	owed map[uint64]bool
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
 	dropped missed.Rounds
+	// unsure has when the latest results went to a reader that is not paced. It may hang up at the first of them.
+	unsure []time.Time
 	// stopListening returns once all that the reader has reported is in dropped.
 	stopListening func()
 }
@@ -80,7 +79,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	for {
 		event, err, _ := next() // only an error ends a schedule
 		if err != nil {
-			s.stopListening()
+			s.countUnused()
 			return failure(ctx, err)
 		}
 		if event.Number += skipped; event.Arrived == nil {
@@ -88,12 +87,18 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 		}
 		away := time.AfterFunc(stale, stop)
 		if err = s.deliver(ctx, event); err != nil {
-			s.stopListening()
+			s.countUnused()
 		}
 		if inTime := away.Stop(); err != nil || !inTime {
 			return err
 		}
 	}
+}
+
+// countUnused completes dropped, at the stream's end. Counting too many only has seats rest for longer.
+func (s *pollStream) countUnused() {
+	s.stopListening()
+	s.dropped.Add(max(len(s.unsure)-1, 0))
 }
 
 // deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
@@ -124,9 +129,8 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 		c.awaitReady(ctx, s.schedule.Interval)
 		return nil
 	}
-	// The next result may be ready, and would count as used once it is sent.
-	if !isVote && s.schedule.Interval >= 8*lastLook && time.Now().After(s.start(event.Number+1)) {
-		sleep(ctx, lastLook)
+	if event.Votes != nil {
+		s.unsure = append(slices.DeleteFunc(s.unsure, func(sent time.Time) bool { return time.Since(sent) > readerSlack }), time.Now())
 	}
 	c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
 	return nil

@@ -6,7 +6,7 @@ require (
 	github.com/libp2p/go-libp2p v0.55.0
 	github.com/multiformats/go-multiaddr v0.16.1
 	github.com/multiformats/go-multistream v0.6.1
-	github.com/tessellate/peersample v0.0.0-20270106143420-5b5c5ee9b539
+	github.com/tessellate/peersample v0.0.0-20270108104914-2810309a8773
 )
 
 require (

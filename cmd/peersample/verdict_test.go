@@ -41,21 +41,24 @@ func TestASavedChangeIsNeverReportedAsOneThatFailed(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
 	d.launch(1, 8, "alice")
+	signed := func(serial int64) string {
+		return d.sign(tempFile(t, "rotation = 1\n"+readFile(t, d.file(serial, 8, "alice"))), "alice")
+	}
 	late := d.behind(d.nodes[0], func(*http.Server) { time.Sleep(callTimeout + time.Second) })
-	execute(t, d.binary, "publish", "--api", late, d.sign(d.file(2, 8, "alice"), "alice")).expect(t, 0, "Serial 2 is in force", "waiting")
+	execute(t, d.binary, "publish", "--api", late, signed(2)).expect(t, 0, "Serial 2 is in force", "waiting")
 	execute(t, d.binary, "reset-reach", "--api", late).expect(t, 0)
 
 	lost := d.behind(d.nodes[0], func(*http.Server) { panic(http.ErrAbortHandler) })
-	execute(t, d.binary, "publish", "--api", lost, d.sign(d.file(3, 8, "alice"), "alice")).expect(t, exitFailed, "no verdict")
+	execute(t, d.binary, "publish", "--api", lost, signed(3)).expect(t, exitFailed, "no verdict")
 	d.awaitSerial(3, d.nodes[0])
 	// The client sends its call again, and finds no daemon.
 	dying := func() string { return d.behind(d.nodes[0], func(s *http.Server) { _ = s.Close() }) }
-	execute(t, d.binary, "publish", "--api", dying(), d.sign(d.file(4, 8, "alice"), "alice")).expect(t, exitFailed, "no verdict")
+	execute(t, d.binary, "publish", "--api", dying(), signed(4)).expect(t, exitFailed, "no verdict")
 	execute(t, d.binary, "reset-reach", "--api", dying()).expect(t, exitFailed, "no verdict")
 	if r := d.command(d.nodes[0], "publish", "missing.signed"); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "start one") {
 		t.Errorf("a missing file gave %v", r)
 	}
-	if r := d.command(d.nodes[0], "publish", d.sign(d.file(2, 8, "alice"), "alice")); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "no verdict") {
+	if r := d.command(d.nodes[0], "publish", signed(2)); r.code != exitFailed || strings.Contains(fmt.Sprint(r), "no verdict") {
 		t.Errorf("a refusal gave %v", r)
 	}
 }

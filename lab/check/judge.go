@@ -69,11 +69,13 @@ func (j *Judge) borrow() *tally {
 			break
 		}
 	}
-	if t.seenNow == nil {
+	if t.byNode == nil {
 		t.Totals = newTotals(j.world)
 		t.byPrefix = make([]uint32, len(j.directory.prefixes))
 		t.byNode = make([]uint32, len(j.world.Nodes))
-		t.seenNow = make([]uint64, len(j.world.Nodes)/64+1)
+		for i := range t.seen {
+			t.seen[i].nodes = make([]uint64, len(j.world.Nodes)/64+1)
+		}
 	}
 	return t
 }
@@ -84,11 +86,17 @@ func (j *Judge) giveBack(t *tally) {
 }
 
 // flush moves a tally's sightings of one second into the judge's.
-func (j *Judge) flush(t *tally) {
+func (j *Judge) flush(s *sampled) {
 	j.seenLock.Lock()
 	defer j.seenLock.Unlock()
-	j.seen.Union(t.second, t.seenNow)
-	clear(t.seenNow)
+	j.seen.Union(s.second, s.nodes)
+	clear(s.nodes)
+}
+
+// sampled marks the nodes that were sampled in one second.
+type sampled struct {
+	second int
+	nodes  []uint64
 }
 
 // tally is one processor's share of what is summed over all nodes.
@@ -97,9 +105,9 @@ type tally struct {
 	Totals
 	// byPrefix and byNode count the samples of honest nodes in counted seconds.
 	byPrefix, byNode []uint32
-	// seenNow marks the nodes that were sampled in the current second.
-	second  int
-	seenNow []uint64
+	// seen has an even second and an odd one. Different nodes' rounds come a little out of
+	// order, so with one second all processors would queue to flush at nearly every round.
+	seen [2]sampled
 
 	// Scratch for one round.
 	tags, prefixes []uint64

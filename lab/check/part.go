@@ -93,10 +93,12 @@ func (j *Judge) Part(from, to time.Duration, host HostInfo) *Part {
 	byPrefix, byNode := make([]uint64, len(j.directory.prefixes)), make([]uint64, len(w.Nodes))
 	for i := range j.tallies {
 		t := &j.tallies[i]
-		if t.seenNow == nil {
+		if t.byNode == nil {
 			continue
 		}
-		j.flush(t)
+		for k := range t.seen {
+			j.flush(&t.seen[k])
+		}
 		p.Totals.add(&t.Totals)
 		for k, n := range t.byPrefix {
 			byPrefix[k] += uint64(n)

@@ -172,9 +172,10 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 // departed. It leaves the round's prefixes in the tally.
 func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead int) {
 	j, d := r.judge, r.judge.directory
-	if sec != tally.second {
-		j.flush(tally)
-		tally.second = sec
+	seen := &tally.seen[sec%len(tally.seen)]
+	if sec != seen.second {
+		j.flush(seen)
+		seen.second = sec
 	}
 	tags, prefixes := tally.tags[:0], tally.prefixes[:0]
 	for _, p := range peers {
@@ -205,7 +206,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 			// leavers, so the others would otherwise seem to be drawn less.
 			dead++
 		} else {
-			tally.seenNow[index/64] |= 1 << (index % 64)
+			seen.nodes[index/64] |= 1 << (index % 64)
 		}
 		if !j.counted[sec] {
 			continue

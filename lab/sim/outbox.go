@@ -12,6 +12,10 @@ import (
 // stations of one tick can't hear each other and may run in any order.
 const ticksPerStep = int((core.Step + network.MinDelay - 1) / network.MinDelay)
 
+// stepsAhead is how many steps' letters an outbox keeps apart: the present one's, which
+// are being read, and those of each step up to the end of the longest rest.
+const stepsAhead = 1 + int(core.Rest/core.Step)
+
 const (
 	// Letters are kept in pages, so that a burst leaves no great buffers behind.
 	pageSize = 16 << 10
@@ -28,9 +32,8 @@ func (t tick) group() int { return int(t) % ticksPerStep }
 // cycle is the start of the step that holds this tick.
 func (t tick) cycle() time.Duration { return time.Duration(int(t)/ticksPerStep) * core.Step }
 
-// slot is the tick's place among an outbox's piles. There are two steps of them,
-// because a group's next letters are written while its present ones are read.
-func (t tick) slot() int { return int(t) % (2 * ticksPerStep) }
+// slot is the tick's place among an outbox's piles.
+func (t tick) slot() int { return int(t) % (stepsAhead * ticksPerStep) }
 
 // next returns the first tick after t in which a group runs.
 func (t tick) next(group int) tick {
@@ -41,10 +44,10 @@ func (t tick) next(group int) tick {
 // that worker writes a future tick's part, and the present tick's part is only
 // read, so it needs no lock.
 type outbox struct {
-	piles [2 * ticksPerStep]pile
-	// lasts has, for each of the two steps and each station, one more than the
+	piles [stepsAhead * ticksPerStep]pile
+	// lasts has, for each of those steps and each station, one more than the
 	// offset of the station's last letter. A letter links likewise to the one before.
-	lasts [2][]uint32
+	lasts [stepsAhead][]uint32
 	// opened is the present tick's pile, and spare holds pages to use again.
 	opened, spare []page
 }
@@ -60,7 +63,11 @@ type pile struct {
 }
 
 func newOutbox(stations int) outbox {
-	return outbox{lasts: [2][]uint32{make([]uint32, stations), make([]uint32, stations)}}
+	var o outbox
+	for i := range o.lasts {
+		o.lasts[i] = make([]uint32, stations)
+	}
+	return o
 }
 
 // post adds a new letter for a station's step in tick t.

@@ -9,6 +9,7 @@ import (
 // pausing is a Node that can do with fewer steps. *core.Core is one.
 type pausing interface {
 	Pause() time.Duration
+	Warm()
 }
 
 var _ pausing = (*core.Core)(nil)
@@ -36,4 +37,30 @@ func (w *worker) beginRest() {
 		pause = max(min(node.Pause(), untilFull).Truncate(core.Step), core.Step)
 	}
 	st.rest = rest{began: w.now, ends: w.now + pause}
+}
+
+// nextWake returns the tick of the station's next step. Nothing reaches a node while it rests, so its
+// client's requests can be worked out afterwards, each for its own time, when the node is in the cache anyway.
+func (w *worker) nextWake() tick {
+	st := w.station
+	sleep := min(st.rest.ends, st.due, w.plan.Duration-core.Step) - w.now
+	steps := min(max(int((sleep+core.Step-1)/core.Step), 1), stepsAhead-1)
+	return w.tick + tick(steps*ticksPerStep)
+}
+
+// nextReading returns the tick for which to post a letter. A station of the present tick may
+// be choosing its rest at this moment, so its letters go to its next turn, and on from there.
+func (w *worker) nextReading(to route) tick {
+	next := w.tick.next(int(to.group))
+	if int(to.group) == w.tick.group() {
+		return next
+	}
+	return max(next, w.wakes[to.station])
+}
+
+// warm brings the node's large tables into the cache, as the real driver does.
+func (w *worker) warm() {
+	if node, ok := w.station.node.(pausing); ok {
+		node.Warm()
+	}
 }

@@ -71,5 +71,5 @@ func (w *worker) post(arrival time.Duration, from prefix.Host, node int, port ui
 	e.arrival, e.order = arrival, uint64(st.place)<<32|uint64(st.sent)
 	e.from, e.node, e.port, e.hostile = from, node, port, hostile
 	st.sent++
-	w.outbox.post(w.tick.next(int(to.group)), int(to.station), &e, packet)
+	w.outbox.post(w.nextReading(to), int(to.station), &e, packet)
 }

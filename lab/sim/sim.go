@@ -63,6 +63,8 @@ type simulation struct {
 	stations []station
 	// routes says where each of the plan's nodes gets its letters.
 	routes []route
+	// wakes has the tick in which each station next reads its letters.
+	wakes []tick
 	// batches divides each group's stations among the workers.
 	batches [ticksPerStep][]batch
 	workers []*worker
@@ -160,7 +162,7 @@ func (s *simulation) placeStations() {
 	}
 	// The sort is stable so that the seeds, which are the busiest, start first.
 	slices.SortStableFunc(s.stations, func(a, b station) int { return a.group() - b.group() })
-	s.routes = make([]route, len(nodes))
+	s.routes, s.wakes = make([]route, len(nodes)), make([]tick, len(s.stations))
 	for i := range s.stations {
 		st := &s.stations[i]
 		slices.SortStableFunc(st.waiting, func(a, b int) int { return cmp.Compare(nodes[a].Start, nodes[b].Start) })

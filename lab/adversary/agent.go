@@ -55,7 +55,9 @@ type Agent struct {
 	callers callers
 	pump    pump
 	leavers []leaver
-	buf     [wire.MaxPacket]byte
+	// Scratch space, so that a reply allocates nothing for its packets.
+	incoming wire.Packet
+	buf      [wire.MaxPacket]byte
 }
 
 // Agent returns an agent for a node of the plan, whose process starts now.

@@ -14,8 +14,8 @@ import (
 // identities. Victim is the packet's source as seen from outside any NAT.
 // Fakes answer at once, never say that they are busy, and ask for no cookie.
 func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []byte, out Outbox) {
-	var p wire.Packet
-	if g.army.network.Parse(packet, &p) != nil || g.hides(fake) || g.sulks(now, fake) {
+	p := &g.incoming
+	if g.army.network.Parse(packet, p) != nil || g.hides(fake) || g.sulks(now, fake) {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
@@ -24,24 +24,24 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		reply.Kind = wire.Cookie
 		out.Send(fake, victim, g.encode(&reply), g.baitDelay(now, fake))
 	case wire.Challenge:
-		if g.ignores(now, fake, &p) {
+		if g.ignores(now, fake, p) {
 			return
 		}
-		reply.ReturnToken(&p)
+		reply.ReturnToken(p)
 		g.answer(now, fake, victim, &reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
 	case wire.Pull:
-		g.gossip(now, fake, victim, &p, &reply, out)
+		g.gossip(now, fake, victim, p, &reply, out)
 	case wire.Fetch:
-		g.givePiece(now, fake, victim, &p, out)
+		g.givePiece(now, fake, victim, p, out)
 	case wire.Cookie:
 		if p.Nonce[0] == purposeCookie {
 			g.enlist(now, fake, victim, p.Cookie, out)
 		}
 	case wire.Answer:
-		g.relay(fake, victim, &p, out)
+		g.relay(fake, victim, p, out)
 	case wire.Peers, wire.Push:
 	}
 }

@@ -66,7 +66,8 @@ func (g *Agent) sectorList(now time.Duration, fake prefix.Host, hosts []prefix.H
 // thin spends its dead addresses first on prefixes that have yet to start, so that the network seems ripe for a sweep.
 func (g *Agent) thin(now time.Duration, stops []stop, hosts []prefix.Host) []prefix.Host {
 	hosts = g.stretch(now, stops, ownOnly, hosts)
-	var live, dead, replaced []prefix.Host
+	var room [3][wire.MaxPacked]prefix.Host // on the stack, since a start asks for these lists by the thousand
+	live, dead, replaced := room[0][:0], room[1][:0], room[2][:0]
 	for i := range stops {
 		s := &stops[i]
 		if s.members == nil || g.random.fraction() >= thinnedNamed {
@@ -83,6 +84,6 @@ func (g *Agent) thin(now time.Duration, stops []stop, hosts []prefix.Host) []pre
 		lies = int(thinnedDead * float64(len(live)))
 	}
 	padded := min(lies, len(dead))
-	hosts = append(hosts, slices.Concat(dead[:padded], replaced[:lies-padded], live[lies-padded:])...)
+	hosts = append(append(append(hosts, dead[:padded]...), replaced[:lies-padded]...), live[lies-padded:]...)
 	return hosts[:min(len(hosts), wire.MaxPacked)]
 }

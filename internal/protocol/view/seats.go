@@ -40,17 +40,19 @@ func (v *View) catchUp(now time.Duration) {
 	next := never
 	for i := range v.until {
 		// The alarm of a slot with a successor is that seat's start.
-		if at := v.alarms[i]; at < next && v.slots[i].successor() != nil {
-			if at <= now {
-				v.seat(i)
-			} else {
-				next = at
-			}
+		if v.alarms[i] <= now && v.slots[i].successor() != nil {
+			v.seat(i)
 		}
 		if until := v.until[i]; until > now {
 			next = min(next, until)
 		} else if until != vacant {
 			v.endSeat(i)
+		}
+	}
+	// Few alarms come before the first seat's end, so in a pass of their own few slots are fetched.
+	for i, at := range v.alarms {
+		if at < next && v.slots[i].successor() != nil {
+			next = at
 		}
 	}
 	v.nextChange = next

@@ -100,14 +100,15 @@ type View struct {
 	calledOff time.Duration
 }
 
+// slot begins with what a round reads, which so takes the fewest cache lines.
 type slot struct {
-	holder  Peer
-	contact exchange.Contact
 	// flags are those of the holder's answer.
 	flags wire.Flags
 	// sibling is the next slot that its prefix holds, and user the one that has taken its seat, if any.
 	sibling uint16
 	user    *user
+	holder  Peer
+	contact exchange.Contact
 	// ranking is that of the present search, or else of the holder.
 	ranking Ranking
 	// drawn is when it last tried a prefix, ends when the tenure is over, and term the length of the next.

@@ -28,8 +28,17 @@ func NewRecent(now time.Duration, bytes int, period time.Duration, hash keyed.Ha
 }
 
 // Add records an item, and reports whether it is new.
-func (r *Recent) Add(now time.Duration, a, b uint64) bool {
-	word, bit := r.locate(now, a, b)
+func (r *Recent) Add(now time.Duration, a, b uint64) bool { return r.AddSum(now, r.Sum(a, b)) }
+
+// Has reports whether an item was recorded.
+func (r *Recent) Has(now time.Duration, a, b uint64) bool { return r.HasSum(now, r.Sum(a, b)) }
+
+// Sum returns an item's hash, which serves every set that has the same key.
+func (r *Recent) Sum(a, b uint64) uint64 { return r.hash.Sum(a, b, 0) }
+
+// AddSum is Add for an item's Sum.
+func (r *Recent) AddSum(now time.Duration, sum uint64) bool {
+	word, bit := r.locate(now, sum)
 	if *word&bit != 0 {
 		return false
 	}
@@ -37,9 +46,9 @@ func (r *Recent) Add(now time.Duration, a, b uint64) bool {
 	return true
 }
 
-// Has reports whether an item was recorded.
-func (r *Recent) Has(now time.Duration, a, b uint64) bool {
-	word, bit := r.locate(now, a, b)
+// HasSum is Has for an item's Sum.
+func (r *Recent) HasSum(now time.Duration, sum uint64) bool {
+	word, bit := r.locate(now, sum)
 	return *word&bit != 0
 }
 
@@ -54,7 +63,7 @@ func (r *Recent) Warm() {
 	r.warmed = sum
 }
 
-func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint64) {
+func (r *Recent) locate(now time.Duration, sum uint64) (word *uint64, bit uint64) {
 	if r.words == nil {
 		r.words = make([]uint64, r.size)
 	}
@@ -66,6 +75,5 @@ func (r *Recent) locate(now time.Duration, a, b uint64) (word *uint64, bit uint6
 		r.words[r.next] = 0
 		r.next = (r.next + 1) % len(r.words)
 	}
-	sum := r.hash.Sum(a, b, 0)
 	return &r.words[keyed.Below(sum, len(r.words))], 1 << (sum % 64)
 }

@@ -29,17 +29,19 @@ func newContacts(x *exchange.Exchange) contacts {
 	}
 }
 
-// portBits folds a port into the low half of an address.
-func portBits(h prefix.Host) uint64 { return uint64(h.Port) << 48 }
+// sum hashes a host for both filters, which have one key. The port is folded into the low half of the address.
+func (c *contacts) sum(h prefix.Host) uint64 { return c[0].Sum(h.Hi, h.Lo^uint64(h.Port)<<48) }
 
 func (c *contacts) add(now time.Duration, h prefix.Host) {
+	sum := c.sum(h)
 	for i := range c {
-		c[i].Add(now, h.Hi, h.Lo^portBits(h))
+		c[i].AddSum(now, sum)
 	}
 }
 
 func (c *contacts) has(now time.Duration, h prefix.Host) bool {
-	return c[0].Has(now, h.Hi, h.Lo^portBits(h)) || c[1].Has(now, h.Hi, h.Lo^portBits(h))
+	sum := c.sum(h)
+	return c[0].HasSum(now, sum) || c[1].HasSum(now, sum)
 }
 
 // Warm changes nothing, but makes it cheaper to note many callers next.

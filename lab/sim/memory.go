@@ -23,9 +23,9 @@ const (
 	routerBytes = 1150 << 10
 )
 
-// The heap grows by so many percent between collections. Nearly all of it is tables
-// that live as long as their node, so the default of doubling is waste.
-const tightGrowth, roomyGrowth = 15, 50
+// The heap grows by so many percent between collections, as the room allows. Each collection
+// goes through every node's tables: that is an eighth of a run at tightGrowth, which Footprint includes.
+const tightGrowth, roomyGrowth = 15, 100
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
@@ -51,21 +51,22 @@ func Footprint(p *plan.Plan) int64 {
 
 // Reserve refuses a plan that needs more than limit bytes, and otherwise tunes
 // the whole process's heap for it. A limit of zero means this machine's memory,
-// which may be shared, so that the run takes little more than it needs.
+// which may be shared, so that the run takes over half only if it needs that.
 func Reserve(p *plan.Plan, limit int64) error {
-	growth := int64(roomyGrowth)
+	room := limit - limit/8
 	if limit == 0 {
-		growth = tightGrowth
 		var err error
 		if limit, err = machineMemory(); err != nil {
 			return fmt.Errorf("finding this machine's memory: %w", err)
 		}
+		room = limit / 2
 	}
 	need := Footprint(p)
 	if need > limit {
 		return fmt.Errorf("%d nodes need about %.1f GiB of memory, and there is %.1f GiB; use fewer nodes or a larger machine",
 			p.Scenario.Nodes, gibibytes(need), gibibytes(limit))
 	}
+	growth := min(max((100+tightGrowth)*room/need-100, tightGrowth), roomyGrowth)
 	debug.SetGCPercent(int(growth))
 	debug.SetMemoryLimit(limit - limit/16)
 	preferHugePages(min(need*(110+growth)/100, limit-limit/8))

@@ -30,8 +30,6 @@ const (
 	leastShare = 3
 	// leastBatch and mostBatch bound the stations that a worker takes at once.
 	leastBatch, mostBatch = 1, 64
-	// costTurns is about how many turns a batch's cost covers. That spans a rest.
-	costTurns = 4
 )
 
 // Options say how to run a plan. The zero value runs the product on all cores.
@@ -83,8 +81,6 @@ type route struct {
 type batch struct {
 	from, to int
 	trace    *trace.Writer // nil if the run is not traced
-	// cost is the real time that its latest turns took, the older ones counting less.
-	cost time.Duration
 }
 
 // Run simulates a plan to its end, and returns the record of what clients and
@@ -149,13 +145,7 @@ func (s *simulation) runTick(t tick, crew *crew) {
 		s.sacks = append(s.sacks, w.outbox.open(t))
 	}
 	batches := s.batches[t.group()]
-	// A seed or a victim can take as long as all else that a worker does in a tick, so it must not come last.
-	slices.SortFunc(batches, func(a, b batch) int { return cmp.Compare(b.cost, a.cost) })
-	crew.share(len(batches), func(member, job int) {
-		b, began := &batches[job], time.Now()
-		s.workers[member].run(t, b)
-		b.cost += time.Since(began) - b.cost/costTurns
-	})
+	crew.share(len(batches), func(member, job int) { s.workers[member].run(t, &batches[job]) })
 }
 
 // placeStations gives each lineage a station and a phase.

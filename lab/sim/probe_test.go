@@ -19,6 +19,7 @@ import (
 type probe struct {
 	config  core.Config
 	started core.Instant
+	pause   time.Duration
 	// steps and requests are times since it started.
 	steps, requests []time.Duration
 	heard           []heard
@@ -49,6 +50,10 @@ func (p *probe) Sample(now core.Instant, _ core.Request, buf []*core.Peer) (core
 
 func (p *probe) SetFloors(now core.Instant, f core.Floors) { p.floors[f.All] = now - p.started }
 
+func (p *probe) Pause() time.Duration { return p.pause }
+
+func (p *probe) Warm() {}
+
 func (p *probe) Serving(core.Instant) bool { return true }
 
 var savedHosts = []prefix.Host{prefix.V4(0x01020304, 5), {Hi: 0x2a00 << 48, Lo: 6, Port: 7}, prefix.V4(0xc8090a0b, 0xffff)}
@@ -61,6 +66,12 @@ func (p *probe) Snapshot() core.Snapshot {
 // runProbes runs a quiet network with the given faults. It returns the probes in
 // order of starting, by address; those behind a router have the zero address.
 func runProbes(t *testing.T, faults string) (*plan.Plan, map[prefix.Host][]*probe) {
+	t.Helper()
+	return runPausingProbes(t, core.Step, faults)
+}
+
+// runPausingProbes is runProbes with a given time between a node's steps.
+func runPausingProbes(t *testing.T, pause time.Duration, faults string) (*plan.Plan, map[prefix.Host][]*probe) {
 	t.Helper()
 	s, err := scenario.Parse([]byte(`nodes = 20
 duration = "200s"
@@ -78,7 +89,7 @@ links = {loss = 0.0, poor = 0.2, poor_loss = 0.0}
 	simulate(t, p, Options{Sampler: func(config core.Config, now core.Instant) Node {
 		mu.Lock()
 		defer mu.Unlock()
-		node := &probe{config: config, started: now, floors: map[int]time.Duration{}}
+		node := &probe{config: config, started: now, pause: pause, floors: map[int]time.Duration{}}
 		probes[config.Advertise] = append(probes[config.Advertise], node)
 		return node
 	}})
@@ -86,14 +97,21 @@ links = {loss = 0.0, poor = 0.2, poor_loss = 0.0}
 }
 
 func TestEveryPacketComesInOrderAtTheFirstStepAfterItsDelay(t *testing.T) {
-	p, probes := runProbes(t, "")
+	for pause := core.Step; pause <= core.Rest; pause += core.Step {
+		t.Run(pause.String(), func(t *testing.T) { checkDelivery(t, pause) })
+	}
+}
+
+func checkDelivery(t *testing.T, pause time.Duration) {
+	t.Helper()
+	p, probes := runPausingProbes(t, pause, "")
 	to := &p.Nodes[0]
 	last, counts := time.Duration(0), map[int]int{}
 	for _, h := range probes[to.Addr][0].heard {
 		owner, _ := p.Lookup(h.from)
 		from := &p.Nodes[owner.Index]
 		arrival := from.Start + h.sent + from.Link.Delay() + to.Link.Delay()
-		if wait := to.Start + h.at - arrival; wait < 0 || wait >= core.Step || arrival < last {
+		if wait := to.Start + h.at - arrival; wait < 0 || wait >= pause || arrival < last {
 			t.Fatalf("a packet that arrived at %v was read %v later, after one of %v", arrival, wait, last)
 		}
 		last = arrival
@@ -112,11 +130,13 @@ func TestEveryPacketComesInOrderAtTheFirstStepAfterItsDelay(t *testing.T) {
 }
 
 func TestClientsAskAtTheirRate(t *testing.T) {
-	p, probes := runProbes(t, "clients.greedy = 0.5")
-	for _, n := range p.Nodes {
-		got, want := len(probes[n.Addr][0].requests), n.RoundsPerSecond*200
-		if got > want || got < want-2*n.RoundsPerSecond {
-			t.Errorf("%d requests at %d a second", got, n.RoundsPerSecond)
+	for _, pause := range []time.Duration{core.Step, core.Rest} {
+		p, probes := runPausingProbes(t, pause, "clients.greedy = 0.5")
+		for _, n := range p.Nodes {
+			got, want := len(probes[n.Addr][0].requests), n.RoundsPerSecond*200
+			if got > want || got < want-2*n.RoundsPerSecond {
+				t.Errorf("%d requests at %d a second", got, n.RoundsPerSecond)
+			}
 		}
 	}
 }

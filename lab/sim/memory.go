@@ -11,10 +11,13 @@ import (
 
 // What a run needs, fitted to measured runs of the production core.
 const (
-	baseBytes = 64 << 20
+	baseBytes = 192 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 430 << 10
+	nodeBytes   = 560 << 10
 	prefixBytes = 25
+	// roundBytes comes on top of a node for each round a second beyond usualRounds, since it takes more slots.
+	roundBytes  = 16 << 10
+	usualRounds = 4
 	// wideBytes comes on top for an IPv6 prefix.
 	wideBytes = 80
 	// savedBytes is for each prefix on the disk of a node that restarts.
@@ -46,6 +49,7 @@ func Footprint(p *plan.Plan) int64 {
 	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
 	each := int64(prefixBytes + wideBytes*wide/len(p.Nodes))
 	node := nodeBytes + routerBytes*int64(routed)/int64(len(p.Nodes))
+	node += roundBytes * int64(max(p.Scenario.Clients.RoundsPerSecond-usualRounds, 0))
 	return baseBytes + int64(lineages)*(node+each*int64(prefixes)) + int64(restarting)*savedBytes*int64(prefixes)
 }
 

@@ -86,7 +86,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 
 | File | Decision |
 |---|---|
-| [simulator.md](simulator.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
+| [simulator.md](simulator.md), [simulator-speed.md](simulator-speed.md), [testbed.md](testbed.md), [judging.md](judging.md) | The lab |
 | [judging-by-reach.md](judging-by-reach.md) | Judging by each node's reach. It supersedes "What a fault excuses" in judging.md |
 | [judging-every-sample.md](judging-every-sample.md) | Counting every sample, in a cut too. It supersedes the excuses in both of those |
 | [judging-independence.md](judging-independence.md) | A verdict on independence, and on the rate that each client asks for |

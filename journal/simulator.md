@@ -49,6 +49,7 @@ what it saved. A sieve that spares dead addresses the directory, with entries un
 (`liars`, 3,000 nodes, 70 s). What remains is cache misses spread over many functions.
 
 [drop-path.md](drop-path.md) has the later work on the flood, which made `flood-1000` 1.5 times cheaper.
+[simulator-speed.md](simulator-speed.md) has the latest on time, and the present estimate of memory.
 
 ## After the core was rebuilt
 

@@ -100,17 +100,18 @@ func (b *build) reportSampling(out io.Writer) {
 	var asked, answered int64
 	var waits []time.Duration
 	var joined time.Duration
-	var peakKiB int
+	var peakKiB, ownKiB int
 	for _, n := range b.nodes {
 		kib, err := n.PeakKiB()
-		b.errs = append(b.errs, err)
+		own, errOwn := n.OwnKiB()
+		b.errs, ownKiB = append(b.errs, err, errOwn), ownKiB+own
 		n.mu.Lock()
 		waits, joined, peakKiB = append(waits, n.waits...), max(joined, n.joined), max(peakKiB, kib)
 		n.mu.Unlock()
 		asked, answered = asked+n.Asked.Load(), answered+n.Answered.Load()
 	}
-	fmt.Fprintf(out, "\n  answered %d of %d; %d rounds took %s; slowest start %.1f s; peak %.1f MiB\n",
-		answered, asked, len(waits), spread(waits), joined.Seconds(), float64(peakKiB)/1024)
+	fmt.Fprintf(out, "\n  answered %d of %d; %d rounds took %s; slowest start %.1f s; peak %.1f MiB, and %.1f of its own at the end\n",
+		answered, asked, len(waits), spread(waits), joined.Seconds(), float64(peakKiB)/1024, float64(ownKiB)/1024/float64(len(b.nodes)))
 	if answered != asked {
 		b.errs = append(b.errs, fmt.Errorf("%s: some honest requests got no answer", b.name))
 	}

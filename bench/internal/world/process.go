@@ -49,11 +49,16 @@ func (p Process) Faults() (int64, error) {
 }
 
 // PeakKiB returns the most that the process has had resident.
-func (p Process) PeakKiB() (int, error) {
+func (p Process) PeakKiB() (int, error) { return p.statusKiB("VmHWM:") }
+
+// OwnKiB returns what the process has resident apart from files, such as its program, which all daemons of a host share.
+func (p Process) OwnKiB() (int, error) { return p.statusKiB("RssAnon:") }
+
+func (p Process) statusKiB(name string) (int, error) {
 	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", p))
 	if err != nil {
 		return 0, err
 	}
 	words := strings.Fields(string(text))
-	return strconv.Atoi(words[slices.Index(words, "VmHWM:")+1])
+	return strconv.Atoi(words[slices.Index(words, name)+1])
 }

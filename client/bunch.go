@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tessellate/peersample"
@@ -16,6 +17,33 @@ const bunchedPeers = 128
 func cheapestBunch(r peersample.StreamRequest) int {
 	spare := min(r.Ahead, peersample.MaxAhead-r.Ahead)
 	return max(1, min(int(core.Rest/r.Interval), 1+int(spare/r.Interval), bunchedPeers/r.Count))
+}
+
+// askForBunch follows the use of an event. If a bunch is next, and the reader is left waiting for it, it asks for
+// all of it at the moment when it is to be drawn. So the daemon wakes once for a bunch, and not once for each round.
+func (c *Client) askForBunch(ctx context.Context, request peersample.StreamRequest, a arrival) {
+	p, most, untilDraw := a.turn.pace, cheapestBunch(request), a.nextBunch-clock.Now()
+	rounds := min(cmp.Or(request.Bunch, most), most)
+	if rounds == 1 || untilDraw <= 0 || p.ask == nil || p.distance() > 0 || c.sleep(ctx, untilDraw) != nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.bunchEnd = a.turn.place + uint64(rounds)
+	p.askUpTo(p.bunchEnd)
+}
+
+// lostWithBunch reports whether a round was asked for in a bunch, and it or an earlier one of that has been missed.
+// It was dealt as if the reader would use those, so its peers might come again too soon.
+func (t turn) lostWithBunch(overtaken bool) bool {
+	p := t.pace
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lost := t.place <= p.bunchEnd && (overtaken || t.place != p.settled+1)
+	if lost {
+		p.dropUpTo(p.bunchEnd)
+	}
+	return lost
 }
 
 // spaceOut holds an event that has come early in a bunch, until an interval after the last.

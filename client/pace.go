@@ -13,6 +13,7 @@ import (
 // The daemon sends one event of a paced stream for each that the client has asked for, so that none is
 // drawn for a reader that is busy. But a far daemon hears of that late. For a reader that keeps up, the
 // client therefore asks for as many events as fall due in a round trip. A slow one gets one at a time.
+// A near one that keeps up asks for a bunch at a time: see askForBunch.
 
 const (
 	// A daemon is near if the round trip takes less than nearTrip, or than an interval divided by nearPart.
@@ -43,6 +44,8 @@ type pace struct {
 	came, number uint64
 	// settled is the place of the latest event that has been either used or added to dropped.
 	settled uint64
+	// bunchEnd is the place of the last event that was asked for as part of a bunch.
+	bunchEnd uint64
 	// asked has a reading of clock.Now for each event that has been asked for and has not come.
 	asked []time.Duration
 	// late says that an event has been lost, or nearly, since the last measurement.

@@ -77,7 +77,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 		}
 		s.droppedRounds.Add(event.Number - sent - 1)
 		sent = event.Number
-		c.more = !c.holdsLarge && c.ready == nil && request.Early(event.Number+1) > 0
+		c.more = !c.holdsLarge && (c.ready == nil || len(c.ready) > 0) && request.Early(event.Number+1) > 0
 		reply := encoder.Event(event)
 		if c.holdsLarge { // only the messages of a small round are kept for the next
 			encoder = new(apiconv.Encoder)

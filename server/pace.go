@@ -59,7 +59,7 @@ func (c *call) awaitReady(ctx context.Context, interval time.Duration) {
 			return
 		case <-ctx.Done():
 			return
-		case <-time.After(watchEvery):
+		case <-time.After(max(watchEvery, time.Until(hung))):
 			// A reader may take its time. One that leaves its socket unread, or has hung, can be displaced.
 			if !c.behind(0) && time.Now().After(hung) {
 				c.waiting(hung)

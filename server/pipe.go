@@ -135,6 +135,11 @@ func (p *pipeEnd) readRequests(ctx context.Context, from io.Reader, requests cha
 
 // handOver waits until the last call has ended. Nothing is read meanwhile, so it asks the kernel whether the client has left.
 func (p *pipeEnd) handOver(ctx context.Context, request []byte, requests chan<- []byte) error {
+	select {
+	case requests <- request: // as is usual, and then no timer is needed
+		return nil
+	default:
+	}
 	for {
 		select {
 		case requests <- request:

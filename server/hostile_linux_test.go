@@ -64,7 +64,7 @@ func serveFakeNode(path string) {
 	// As in a daemon.
 	runtime.GOMAXPROCS(1)
 	debug.SetMemoryLimit(64 << 20)
-	debug.SetGCPercent(200)
+	debug.SetGCPercent(200) // a daemon collects sooner, unless its operator sets GOGC
 	if files, err := strconv.ParseUint(os.Getenv(filesVariable), 10, 64); err == nil {
 		if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: files}); err != nil {
 			panic(err)

@@ -35,4 +35,4 @@ A daemon of an earlier release does not grant the pace, and the client then read
 
 ## Cost
 
-One more write, and one more wake-up of the daemon, for each round of the Go client, whatever its bunch. A [far client](far-client-loses-rounds.md) must ask ahead. Single votes are not paced, since each would take a round trip. With `EachVote`, the results of a reader that took 30 ms a vote met 1.00, and those of one that stalled for 2 s at every tenth or fourth poll met 0.98 and 0.97. That leaves out the polls of which it saw votes and then `ErrExpired`, which count as seen.
+One more write, and one more wake-up of the daemon, for each round of the Go client. A reader that keeps up now [asks once for a bunch](../cost-without-the-protocol.md#asking-for-a-bunch). A [far client](far-client-loses-rounds.md) must ask ahead. Single votes are not paced, since each would take a round trip. With `EachVote`, the results of a reader that took 30 ms a vote met 1.00, and those of one that stalled for 2 s at every tenth or fourth poll met 0.98 and 0.97. That leaves out the polls of which it saw votes and then `ErrExpired`, which count as seen.

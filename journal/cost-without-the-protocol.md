@@ -12,13 +12,13 @@ Figures are shares of dc743fb's, with its own client, in the same minutes. *Befo
 
 | | Must | Before | Now | What only the protocol can gain, by the study |
 |---|---|---|---|---|
-| Sampler under the lab's flood | 0.70 | 0.90†, 0.97, 1.01 | 0.88@S | One signature for a step's challenges: times 0.9. That still misses |
-| Sampler under a flood of challenges | 0.55 | 0.97†, 0.96 | 0.93@C | The same: times 0.55 |
-| Voter at 4 rounds a second | 0.70 | 1.00†, 1.01, 1.04 | **1.06@V** | Sealed votes: times 0.74 to 0.80 |
+| Sampler under the lab's flood | 0.70 | 0.90†, 0.97, 1.01 | 0.88, 0.88 | One signature for a step's challenges: times 0.9. That still misses |
+| Sampler under a flood of challenges | 0.55 | 0.97†, 0.96 | 0.93, 0.95 | The same: times 0.55 |
+| Voter at 4 rounds a second | 0.70 | 1.00†, 1.01, 1.04, 1.02 | **1.06, 1.04** | Sealed votes: times 0.74 to 0.80 |
 | Voter at 20 | 0.90 | 1.07†, 1.05 | **1.09** | Sealed votes: times 0.57 |
-| The library, of 1accaed's | 1.0 | @L | The same | One signature for many, and keys that are remembered |
-| A voter's bytes | 0.85 | 1.00 to 1.01 | 0.99 to 1.00 | Sealed votes and an unpadded Pull: 0.70 to 0.86 |
-| A daemon's own memory | 0.75 | 1.02 to 1.07 | **0.69 to 0.72** | Without the verifier's garbage, `GOGC=50` costs 2%, and gives 0.65 |
+| The library, of 1accaed's, in `versus -nodes 300` | 1.0 | 1.34, and dc743fb 1.07 | Unchanged code | One signature for many, and keys that are remembered |
+| A voter's bytes | 0.85 | 0.99 to 1.01 | 0.99 to 1.00 | Sealed votes and an unpadded Pull: 0.70 to 0.86 |
+| A daemon's own memory | 0.75 | 1.02 to 1.09 | **0.69 to 0.73** | Without the verifier's garbage, `GOGC=50` costs 2%, and gives 0.65 |
 
 † Built without cgo, unlike the build beside it.
 
@@ -31,9 +31,9 @@ Figures are shares of dc743fb's, with its own client, in the same minutes. *Befo
 Nothing was found that could be taken back.
 
 - **Independent rounds take draws.** At 20 rounds a second a node draws 30 times a second, not 20. Among few prefixes it also draws for the picks that repeat one: `versus` sent 0.62 packets a sample for 0.58, and took 1.11 times dc743fb's time. With `-nodes 300`, which is 50 prefixes, that was 0.74 packets and 1.25 times. A second seed there overloaded the cores, and both builds fell short of 80 samples a second.
-- **A voter at four rounds** may be 1 to 4% dearer. Its profile shows no new function over 1%.
-- **Saves** no longer count prefixes, since a map no longer converts the usual size. What is left is under 1% of a profile.
-- **Pings** have not grown in samplers, though one lone daemon sent 17 a second beside 4. Over seven pairs of runs the means were 4.8 to 8.5, against 5.5 to 10.5. Voters sent up to 3 more.
+- **A voter at four rounds** took 1 to 4% more in each of three runs. The cause was not found.
+- **Saves** no longer count prefixes, since a map no longer converts the usual size. What is left does not show in a profile of a minute.
+- **Pings** have not grown in samplers, though one lone daemon sent 17 a second beside 4. Over eight pairs of runs the means were 4.8 to 8.5, against 5.5 to 10.5. Voters sent up to 3 more.
 
 ## Each change by itself
 
@@ -89,7 +89,7 @@ The live heap is about 2.3 MiB, and its largest part, the census, is 0.4. The re
 
 75 is the largest of these that meets the target. **100 is the better buy,** and would need no code: the last MiB costs up to 3% of the processor. A host that is short of cores can set `GOGC`. Two thirds of a voter's garbage are tables that the verifier's library allocates for each batch, so sealed votes would remove most of that price.
 
-*Own* is the anonymous resident memory, which `steady` now prints. It does not depend on the neighbours: @M
+*Own* is the anonymous resident memory, which `steady` now prints. Among 70 samplers, half of each build, it was 8.3 MiB against 11.9.
 
 ## What lost
 

@@ -9,6 +9,9 @@ Figures are user CPU seconds on a busy AMD EPYC virtual machine. The versions of
 |---|---|---|---|---|
 | `tessellate`, 1,000 nodes, all 10 minutes | 813 | 412 | 289 | 0.74, 1.19 GiB |
 | Its first 100 s, at 20 rounds a second | 812 | 120 | 84 | 0.87, 1.41 GiB |
+| `prefixes-12000.toml`, 12,000 nodes, the first 50 s | 814 | 667 | 459 | 10.0, 16.0 GiB |
+
+Wall times, on two cores each, fell by 27%, 25% and 20%. The last row is nearly all cold start, and shared its cores with tests.
 
 ## Where the time went
 
@@ -43,7 +46,7 @@ An even and an odd second are now kept apart, so a processor merges once a secon
 
 | Tried | Result |
 |---|---|
-| Start a tick's dearest batches first | Measured steps of 6,000 nodes were replayed eight ticks at a time on 32 modelled workers. Those were busy for 83.8% of the cold start and 93.9% afterwards; sorted, for 84.1% and 93.6%. Batches of at most 8 gave 84.2% and 94.3%. So barriers do not seem to be the limit, though the model leaves out that seeds are busier at the full size. |
+| Start a tick's dearest batches first (`2713f84a`) | Measured steps of 6,000 nodes were replayed eight ticks at a time on 32 modelled workers. Those were busy for 83.8% of the cold start and 93.9% afterwards; sorted, for 84.1% and 93.6%. Batches of at most 8 gave 84.2% and 94.3%. So barriers do not seem to be the limit, though the model leaves out that seeds are busier at the full size. |
 | Warm the view's slots too | 3% of a steady step. Not kept: every daemon would read 115 KB more at each wake, and that was not measured. |
 | Warm the sector, the silent hosts, the callers and the open requests too | 2.5%. Not kept, for the same reason. |
 
@@ -51,6 +54,7 @@ An even and an odd second are now kept apart, so a processor merges once a secon
 
 The estimate was a fifth too low: 6,000 nodes and prefixes peaked at 4.2 GiB at 15% growth, and were put at 3.4. It is now 560 KiB a node, and 16 more for each round a second over four.
 Of the live heap, the slots were a fifth, the prefix memory 18%, the filters 9% and the judge's tables 7%. None was made smaller.
+The run of 12,000 nodes came after that fit. It was put at 9.9 GiB, and took 10.0 at 15% growth.
 
 | `tessellate`, by the estimate alone | 4 rounds a second | 20 |
 |---|---|---|
@@ -60,4 +64,4 @@ Of the live heap, the slots were a fifth, the prefix memory 18%, the filters 9% 
 ## A broken promise on the way
 
 `prefixes-12000.toml` with 6,000 nodes, 5,400 honest prefixes, no faults and `--duration 80s` (seed 1) breaks independence, at `4cd1430e` too.
-0.55% of rounds share over half with an earlier one, and the limit is 0.5%. All its rounds are of a node's first minute. The cause was not sought here.
+0.55% of rounds share over half with an earlier one, and the limit is 0.5%. All its rounds are of a node's first minute. The 50 s of 12,000 nodes gave 0.69%. The cause was not sought here.

@@ -107,7 +107,8 @@ func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 }
 
 func TestAFileThatBothSidesSignReachesBothSides(t *testing.T) {
-	for _, serials := range [][2]int{{2, 3}, {3, 2}, {2, 2}} {
+	// The last number is the rotation of the cure.
+	for _, serials := range [][3]int{{2, 3, 1}, {3, 2, 1}, {2, 2, 1}, {2, 3, 0}, {3, 2, 0}, {2, 2, 0}} {
 		t.Run(fmt.Sprint(serials), func(t *testing.T) {
 			inBubble(t, func(t *testing.T, m *memNet) {
 				alice, bob, carol := newPublisher(t, 1), newPublisher(t, 2), newPublisher(t, 3)
@@ -119,7 +120,11 @@ func TestAFileThatBothSidesSignReachesBothSides(t *testing.T) {
 				m.setMeddler(nil)
 				awaitAll(t, nodes, "all serve again", func(s Status) bool { return s.Serving })
 
-				wantNoError(t, nodes[0].Publish(carol.sign(t, bob.sign(t, bob.rotation(1, 4, 8, 0))), PublishOptions{}))
+				cure, options := bob.rotation(1, 4, 8, 0), PublishOptions{}
+				if serials[2] == 0 {
+					cure, options = bob.file(4, 8, 0), forced
+				}
+				wantNoError(t, nodes[0].Publish(carol.sign(t, bob.sign(t, cure)), options))
 				awaitSerial(t, nodes, 4)
 			})
 		})

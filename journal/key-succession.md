@@ -113,3 +113,7 @@ The census also called a change of keys older if its serial was lower, and the a
 ### The changed tests
 
 Four cases had been deleted though they still apply, and are back: a draft after a change without `publishers-at`, a draft on the disk, a change that ties with an everyday file, and the cure of any history by one file. The rest showed exceptions and shell functions that are gone, or need `--force` or a rotation to set up the same case. Old unnumbered rivals no longer settle by themselves, only by the first rotation.
+
+## The audit's trial of cures
+
+On quiet cores, `audit/trials cures` left 21 of 42 daemons without the file that both sides of a rivalry had signed. That file had no rotation, and only a higher rotation let a node skip the rival's change. dc743fb had cured this, and the test that showed so had been moved to a rotation. A node may now skip to the newest file among unnumbered lists too, and the test has both cures.

@@ -39,6 +39,8 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 	case ahead > 0 && way == skip:
 		after := wire.Rank{Rotation: own + s.x.Random.IntN(ahead), Edition: wire.Edition{Serial: math.MaxUint32}}
 		s.newTransfer(peer, false).askAfter(after)
+	case said.Rank.Rotation == 0 && said.Rank.Serial > s.rank.Serial && way == skip:
+		s.newTransfer(peer, false).askAfter(wire.Rank{Edition: wire.Edition{Serial: said.Rank.Serial}})
 	case ahead > 0 && way == rewind && own == 0:
 		t := s.newTransfer(peer, true)
 		t.askAfter(t.from)

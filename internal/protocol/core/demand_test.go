@@ -191,7 +191,11 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				for _, caller := range callers {
 					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
 				}
-				challenges := s.serve(time.Minute, callers...)
+				// A caller that misses at random misses far more than its share in some minutes, and draws more for that.
+				if span = time.Minute; c.missOneIn > 0 {
+					span = 5 * time.Minute
+				}
+				challenges := s.serve(span, callers...)
 				t.Logf("%s, %.1f challenges a second, %d seats too soon", seen.wantIndependent(t, prefixes), challenges, tooSoon)
 				if prefixes == 3000 && (challenges > 1.01*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
 					t.Errorf("want at most %v challenges, and seats too soon only past the cap", c.mostChallenges)
@@ -285,7 +289,10 @@ func TestGreedyCallerUsesUpNobodyElsesDraws(t *testing.T) {
 		if s.serve(time.Minute, greedy, before); before.tooSoon > 0 {
 			t.Errorf("as it begins, %d of another's seats come too soon", before.tooSoon)
 		}
-		s.serve(jumpTime, greedy, before, after, rare)
+		// A user's first round is an unstated one, so it shares the lot of an unstated greedy caller.
+		if s.serve(jumpTime, greedy, before, after, rare); rare.tooSoon > 0 && !unstated {
+			t.Errorf("%d seats of a new user's first round come too soon", rare.tooSoon)
+		}
 		challenges := s.serve(2*time.Minute, greedy, before, after, rare)
 		spells{before.seen, after.seen}.wantIndependent(t, s.prefixes)
 		if others := before.tooSoon + after.tooSoon + rare.tooSoon; others > 0 || greedy.tooSoon == 0 || challenges > view.MostDraws+1 {

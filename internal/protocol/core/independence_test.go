@@ -56,26 +56,32 @@ func (all spells) breadth() float64 {
 	return float64(sum) / float64(len(runs))
 }
 
-// echoes returns the share of rounds that have over half of their prefixes in common with any earlier one.
+// echoes returns the numbers of the rounds that have over half of their prefixes in common with any earlier one.
 // Small rounds do by chance.
+func (h history) echoes() (numbers []int) {
+	cameIn, shared := map[int][]int{}, make([]uint8, len(h))
+	for n, round := range h {
+		most := uint8(0)
+		clear(shared)
+		for _, p := range round {
+			for _, earlier := range cameIn[p] {
+				shared[earlier]++
+				most = max(most, shared[earlier])
+			}
+			cameIn[p] = append(cameIn[p], n)
+		}
+		if len(round) >= 20 && 2*int(most) > len(round) {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+// echoes returns the share of such rounds.
 func (all spells) echoes() float64 {
 	echoes, rounds := 0, 0
 	for _, h := range all {
-		cameIn, shared := map[int][]int{}, make([]uint8, len(h))
-		for n, round := range h {
-			most := uint8(0)
-			clear(shared)
-			for _, p := range round {
-				for _, earlier := range cameIn[p] {
-					shared[earlier]++
-					most = max(most, shared[earlier])
-				}
-				cameIn[p] = append(cameIn[p], n)
-			}
-			if rounds++; len(round) >= 20 && 2*int(most) > len(round) {
-				echoes++
-			}
-		}
+		echoes, rounds = echoes+len(h.echoes()), rounds+len(h)
 	}
 	return float64(echoes) / float64(rounds)
 }

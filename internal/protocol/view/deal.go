@@ -10,6 +10,9 @@ import (
 // 19 more rounds. A user picks at random among its seats that have rested and the unused ones that it has room
 // for. Callers that state no user get only unused seats. The draws follow what all that takes: see demand.go.
 //
+// The seats of one round wake together, and would come together again whenever the user has few others. So a round takes
+// under half of its peers from any earlier one. If it then lacks seats it borrows, and failing that cuts the longest rests short.
+//
 // Who holds a seat plays no part in when it is picked. So a seat whose prefix the round already has is spent
 // like any other: if it were put back, prefixes with many seats would be left over for the small rounds.
 
@@ -17,10 +20,6 @@ const (
 	// mostPicks for each of its peers bound the seats that a round spends. Only a round
 	// that holds nearly every prefix of the view needs more, and it has little left to choose.
 	mostPicks = 3
-	// The seats of one round wake together, and must scatter over the next. That takes a choice among choiceRounds' worth.
-	choiceRounds = 4
-	// A round that has one in clumpParts of its peers from one earlier round picks again, up to repicks times, before it takes another.
-	clumpParts, repicks = 3, 3
 	// Unstated callers may be many, and to seek out the last seats that none has met would bring each its own
 	// round again. So they look at unstatedTries seats for each that they borrow, or at mostPicks if they take very much.
 	unstatedTries = 9
@@ -74,7 +73,7 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	u, r, size := v.userOf(now, client), &v.round, v.seatedFor(count)
 	r.begin(count, v.memory.PerRound())
 	r.size = size
-	tooSoon := v.dealSeats(now, u, r, count)
+	v.dealSeats(now, u, r, count)
 	if client != nil && !client.known {
 		*client = Client{known: true, first: slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), samples: count}
 	}
@@ -87,75 +86,67 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	for len(peers) < count {
 		peers = append(peers, r.peers[:min(len(r.peers), count-len(peers))]...)
 	}
-	return Dealt{peers, len(r.peers), tooSoon}
+	return Dealt{peers, len(r.peers), r.tooSoon}
 }
 
 // dealSeats fills a round for a user who has asked for count samples.
-func (v *View) dealSeats(now time.Duration, u *user, r *round, count int) (tooSoon int) {
+func (v *View) dealSeats(now time.Duration, u *user, r *round, count int) {
 	u.pace.moveTo(now)
 	claim, full := u.pace.claim()
 	full = max(full, count)
 	v.beginRound(&u.hand, count, full)
 
-	hand, most := v.withSurplus(claim), mostPicks*r.size
-	own := most
-	// A user that is short of seats keeps a choice of its own ones, and borrows the rest.
-	if open := v.openTo(u); u.stated && u.owned+open < claim-choiceRounds*full {
-		own = min(most, r.size*(len(u.rested)+open)/(choiceRounds*full))
-	}
-	v.addOwn(u, r, hand, own)
+	hand, most, spentBefore := v.withSurplus(claim), mostPicks*r.size, len(u.resting)
+	v.addOwn(u, r, hand, most)
 	if r.picks < most {
-		lacked := r.lacks()
 		v.borrow(u, r, claim)
-		tooSoon = lacked - r.lacks()
-		if v.addOwn(u, r, hand, most); r.picks < most || tooSoon > 0 {
-			tooSoon += r.lacks()
-		}
+	}
+	for r.lacks() > 0 && r.picks < most && u.woken < spentBefore {
+		u.wakeNext()
+		v.addOwn(u, r, hand, most)
+	}
+	if r.picks < most || r.tooSoon > 0 {
+		r.tooSoon += r.lacks()
 	}
 	v.fillUp(r)
 	u.endRound(count, min(r.picks, most))
-	return tooSoon
 }
 
-// addOwn spends the user's seats until the round is whole, has had so many picks, or there are none left.
+// addOwn spends the user's seats until the round is whole, has had so many picks, or there are none left that fit.
 func (v *View) addOwn(u *user, r *round, hand, picks int) {
 	for r.lacks() > 0 && r.picks < picks {
-		s, found := v.pick(u, r, hand)
+		t, found := v.pick(u, r, hand)
 		if !found {
 			return
 		}
-		u.spend(s)
-		r.offer(s, v.slots[s.slot])
+		u.spend(t.seat(), t.past)
+		r.offer(t.seat(), v.slots[t.slot], t.past, u.rests(t))
 	}
 }
 
-// pick takes one of a user's rested seats, or an unused one. While it has rested ones, it owns no more than a hand of so many.
-func (v *View) pick(u *user, r *round, hand int) (s seat, found bool) {
+// pick takes one of a user's rested seats that fits, or an unused one. While it has such rested ones, it owns no more than a hand of so many.
+func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 	open := v.openTo(u)
 	room := max(min(open, hand-u.owned), 0)
-	for passed := 0; len(u.rested) > 0; {
-		k, last := v.x.Random.IntN(len(u.rested)+room), len(u.rested)-1
+	for len(u.rested) > r.unfit {
+		k, last := r.unfit+v.x.Random.IntN(len(u.rested)-r.unfit+room), len(u.rested)-1
 		if k > last {
 			break
 		}
-		t := u.rested[k]
-		clump := &r.clumps[t.round%uint8(len(r.clumps))]
-		if clumpParts*int(*clump) >= r.size && passed < repicks {
-			passed++
-			continue
-		}
-		if u.rested[k], u.rested = u.rested[last], u.rested[:last]; v.lasts(t.seat()) {
-			*clump++
-			return t.seat(), true
+		if t = u.rested[k]; !r.fits(t.past) {
+			u.rested[k], u.rested[r.unfit] = u.rested[r.unfit], t
+			r.unfit++
+		} else if u.rested[k], u.rested = u.rested[last], u.rested[:last]; v.lasts(t.seat()) {
+			return t, true
 		}
 	}
 	if open == 0 {
-		return seat{}, false
+		return turn{}, false
 	}
 	i := v.unused.pick(v.x.Random)
 	v.unused.remove(i)
 	v.give(i, u)
-	return v.seatAt(i), true
+	return turn{number: v.numbers[i], slot: i, due: u.dealt}, true
 }
 
 // borrow adds used seats that the user has not lately met, so that its own rounds stay apart while it
@@ -171,9 +162,10 @@ func (v *View) borrow(u *user, r *round, claim int) {
 		tries = unstatedTries * r.size
 	}
 	for tried, i := range v.held.shuffled(v.x.Random) {
-		if s, owner := v.seatAt(i), v.slots[i].user; owner != nil && (owner != u || !u.stated) && !u.hasMet(s) {
+		s, owner := v.seatAt(i), v.slots[i].user
+		if owner != nil && (owner != u || !u.stated) && !u.hasMet(s) && r.fits(u.lastMet(s)) {
+			r.offer(s, v.slots[i], u.lastMet(s), true)
 			u.meet(s)
-			r.offer(s, v.slots[i])
 		}
 		if r.lacks() == 0 || tried >= tries {
 			break

@@ -11,6 +11,10 @@ import (
 // goldenRatio spreads neighbouring prefixes over a round's table.
 const goldenRatio = 0x9e3779b97f4a7c15
 
+// A round takes at most sharedPercent of its peers from any earlier one. That keeps it within half, though a prefix or
+// two come again by chance, in other seats. It may always take fewShared, or a small round would find no seat that fits.
+const sharedPercent, fewShared = 40, 4
+
 // round collects peers, with no prefix twice. Keys play no part: attackers
 // have one for each address, so any rule about keys would cost only honest hosts.
 type round struct {
@@ -19,10 +23,14 @@ type round struct {
 	size, perAS int
 	// table has the peers' prefixes, open-addressed. With a Go map, a round takes half as long again.
 	table []prefix.Key
-	// picks counts the seats that were offered or that filled it up, and clumps those of them that each earlier round had.
+	// picks counts the seats that were offered or that filled it up.
 	offered []seat
 	picks   int
-	clumps  [64]uint16
+	// shared counts the peers that each earlier round had, by its number, and tooSoon is that of Dealt.
+	shared  [256]uint16
+	tooSoon int
+	// The first unfit of the user's rested seats are known not to fit.
+	unfit int
 	// lostStandby is set once it has had no room for a peer on standby.
 	lostStandby bool
 }
@@ -36,16 +44,34 @@ func (r *round) begin(size, perAS int) {
 
 func (r *round) lacks() int { return r.size - len(r.peers) }
 
+// fits reports whether the round has room for one more peer of each of these earlier ones.
+func (r *round) fits(p past) bool {
+	most := uint16(max(r.size*sharedPercent/100, fewShared))
+	for _, earlier := range p {
+		if earlier != 0 && r.shared[earlier] >= most {
+			return false
+		}
+	}
+	return true
+}
+
 // offer adds the holder of a seat that was picked. Prefixes on standby hold few seats, so they would gain
 // by standing in for the repeats of others. They don't, unless they are so many that they have repeats too.
-func (r *round) offer(picked seat, s *slot) {
+func (r *round) offer(picked seat, s *slot, p past, tooSoon bool) {
 	r.offered = append(r.offered, picked)
 	standby := s.flags&wire.Standby != 0
 	if r.picks++; standby && r.picks > r.size && !r.lostStandby {
 		return
 	}
-	if !r.add(&s.holder) && standby {
-		r.lostStandby = true
+	if !r.add(&s.holder) {
+		r.lostStandby = r.lostStandby || standby
+		return
+	}
+	for _, earlier := range p {
+		r.shared[earlier]++
+	}
+	if tooSoon {
+		r.tooSoon++
 	}
 }
 

@@ -45,11 +45,13 @@ func (n *smallNetwork) draw(standing int) {
 	n.weighDemand()
 }
 
-const rounds, run = 10_000, 20
+const run = 20
 
 // sharedByLag returns how many hosts two rounds so far apart share, as a multiple of chance, if so
 // many seats are drawn between two rounds. The client takes rounds of the other sizes there too.
 func (n *smallNetwork) sharedByLag(size, drawsBetween int, others ...int) (shared [run]float64) {
+	// Rounds seldom share one of many hosts, so it takes more of them to keep luck well under two points.
+	rounds := max(10_000, 30*n.prefixes*n.hostsEach)
 	client, met := new(Client), map[prefix.Host][]int{}
 	for round := range rounds {
 		n.draw(drawsBetween)

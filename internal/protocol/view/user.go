@@ -41,20 +41,31 @@ type user struct {
 type hand struct {
 	// dealt counts the user's samples, less those that it has missed, and may wrap. Seats of the present round will have rested when that is due.
 	dealt, due uint32
-	round      uint8
+	// round numbers the present one. It wraps, and is never zero.
+	round uint8
 	// resting is a queue, of which the first woken have left.
 	resting, rested []turn
 	woken           int
-	// met has the low bits of each seat's due, by its number, for borrowed seats too.
-	met [metPlaces]uint16
+	// met has the low bits of each seat's due, by its number, for borrowed seats too, and metIn its last round.
+	met   [metPlaces]uint16
+	metIn [metPlaces]uint8
 }
 
 // turn is a seat, and the count of its user's samples from which it may be dealt again.
 type turn struct {
 	number, due uint32
 	slot        uint16
-	// round tells its last round from the others of late.
-	round uint8
+	past        past
+}
+
+// past has the numbers of the user's last rounds that picked a seat, the latest first, or else zeros.
+// A fast user of a new view meets a seat about that often before more draws arrive.
+type past [6]uint8
+
+func (p past) then(round uint8) past {
+	copy(p[1:], p[:])
+	p[0] = round
+	return p
 }
 
 func (t turn) seat() seat { return seat{t.number, t.slot} }
@@ -88,7 +99,7 @@ func (v *View) adoptFirst(c *Client) {
 		}
 		v.changeOwned(unstated, -1)
 		v.give(s.slot, u)
-		u.spend(s)
+		u.spend(s, past{})
 	}
 	u.endRound(c.samples, len(first))
 	unstated.pace.discount(len(first), 0)
@@ -102,7 +113,7 @@ func (v *View) give(i uint16, u *user) {
 
 // beginRound wakes the seats that have rested, for a round of count samples.
 func (v *View) beginRound(h *hand, count, full int) {
-	h.round++
+	h.round = max(h.round+1, 1)
 	h.due = h.dealt + uint32(count+restRounds*full)
 	for ; h.woken < len(h.resting); h.woken++ {
 		if t := h.resting[h.woken]; v.lasts(t.seat()) {
@@ -117,14 +128,25 @@ func (v *View) beginRound(h *hand, count, full int) {
 	}
 }
 
+// wakeNext cuts short the rest that has lasted longest.
+func (h *hand) wakeNext() {
+	h.rested = append(h.rested, h.resting[h.woken])
+	h.woken++
+}
+
 // spend has one of the user's own seats rest.
-func (u *user) spend(s seat) {
+func (u *user) spend(s seat, p past) {
 	if u.meet(s); u.stated {
-		u.resting = append(u.resting, turn{s.number, u.due, s.slot, u.round})
+		u.resting = append(u.resting, turn{s.number, u.due, s.slot, p.then(u.round)})
 	}
 }
 
-func (h *hand) meet(s seat) { h.met[s.number%metPlaces] = uint16(h.due) }
+func (h *hand) meet(s seat) {
+	h.met[s.number%metPlaces], h.metIn[s.number%metPlaces] = uint16(h.due), h.round
+}
+
+// lastMet is what the user knows of a borrowed seat's past.
+func (h *hand) lastMet(s seat) past { return past{h.metIn[s.number%metPlaces]} }
 
 // hasMet reports whether the user has picked a seat too lately for it to have rested.
 func (h *hand) hasMet(s seat) bool {

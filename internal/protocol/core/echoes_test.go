@@ -1,0 +1,75 @@
+package core
+
+import (
+	"testing"
+	"time"
+)
+
+// A user is short of seats for some seconds after each of these events, which an average over a minute would hide.
+func TestRoundsDoNotEchoWhileAUserIsShortOfSeats(t *testing.T) {
+	t.Parallel()
+	const seeds, stretch, span = 10, 5 * time.Second, 40 * time.Second
+	start := func(*siege, *caller) {}
+	heal := func(s *siege, c *caller) {
+		s.serve(10*time.Second, c)
+		s.blocked = s.prefixes
+		s.serve(time.Minute + notice)
+		s.blocked = 0
+		s.passUntil(true, time.Minute)
+	}
+	idle := func(s *siege, _ *caller) { s.serve(30 * time.Second) }
+	jump := func(s *siege, c *caller) {
+		s.serve(30*time.Second, c)
+		c.gap = fastGap
+	}
+	usual, fast := habit{gap: usualGap}, habit{gap: fastGap}
+	for name, event := range map[string]struct {
+		habit
+		happen func(*siege, *caller)
+	}{
+		"a start": {usual, start}, "a fast start": {fast, start}, "an unstated start": {habit{gap: usualGap, unstated: true}, start},
+		"a heal": {usual, heal}, "a fast heal": {fast, heal},
+		"a jump from idleness": {fast, idle}, "a jump from four a second": {usual, jump},
+	} {
+		for dead, ghosts := range map[string]float64{"every lie": 0, "a tenth dead": 0.11, "a third dead": 0.5} {
+			t.Run(name+", "+dead, func(t *testing.T) {
+				t.Parallel()
+				var echoes, rounds [span / stretch]int
+				for seed := range uint64(seeds) {
+					s, c := hauntedStart(t, seed, ghosts), &caller{habit: event.habit}
+					event.happen(s, c)
+					s.serve(span, c)
+					each := int(stretch / c.gap)
+					for n := range c.seen {
+						rounds[n/each]++
+					}
+					for _, n := range c.seen.echoes() {
+						echoes[n/each]++
+					}
+				}
+				// At four rounds a second, that allows none.
+				for k := range echoes {
+					if 200*echoes[k] >= rounds[k] {
+						t.Fatalf("of %d rounds in each %v, these share over half with an earlier one: %v", rounds[k], stretch, echoes)
+					}
+				}
+				t.Log(echoes)
+			})
+		}
+	}
+}
+
+// hauntedStart returns a siege whose victim has just begun to serve, with so many ghosts for each live prefix, or else under every lie.
+func hauntedStart(t *testing.T, seed uint64, ghosts float64) *siege {
+	t.Helper()
+	s := newSiege(t, 3000, seed)
+	if ghosts == 0 {
+		s.tellEveryLie()
+		s.join(Config{})
+	} else {
+		s.haunt(ghosts)
+		s.join(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts}})
+	}
+	s.passUntil(true, time.Minute)
+	return s
+}

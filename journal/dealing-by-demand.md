@@ -142,6 +142,48 @@ So one rule was not enough. A voter still needs the polls' two signals, since a 
 ### Still left
 
 - On a link that a flood fills, half of an unstated caller's peers come too soon. With queries within their quotas beyond what the link carries, there are no extra draws.
-- Among 3,000 prefixes whose nodes all ask 20 times a second from their start, 1.7% of the first minute's rounds share over half with an earlier one, and hardly any later. A run of 150 s so has 0.98%, and the lab fails it.
 - The filter of contacts is large enough: by calculation it takes at most 28% of strangers for contacts at the cap. But where every node is alone in its prefix, a fast node really calls everybody. Among 5,000 such prefixes, 0.03% of its callers are strangers at 90 draws a second, and it may then doubt its address. In a network shaped like Ethereum's, over a quarter are at any rate. This was not run.
-- Under every lie, a new node's first minute has such rounds at four a second too: 0.55% in a run of 80 s among 5,400 prefixes. A smaller run gave the same before and after these changes. The first view is probably short of seats.
+
+## Echoes
+
+An *echo* is a round that shares over half of its peers with an earlier one. Two short simulations had more than the 1 in 200 allowed. The core's tests had missed that, since they averaged over a minute, and gave a new node no dead prefixes.
+
+Counted by time, the echoes at four rounds a second came from 4 to 8 s after a start or a heal, and were of the round 20 before. The seats of one round wake together. A user with only 400 seats has no others to choose, so picking again was no help, and it got whole rounds back. They had rested, so `TooSoon` was zero. A first view is that short whenever some of its draws are silent.
+
+Now a round takes at most 8 of its 20 from any earlier one. If too few seats fit, it borrows, and then wakes those that have rested longest, which count as too soon. That replaces picking again, and the choice that a short user kept in hand.
+
+These are the echoes of one node in the 30 s after each event, among 3,000 prefixes with a tenth of the memory dead, as the mean of 12 seeds. The losers differ by two constants, and were not committed.
+
+| Most from one round; rounds that a seat remembers | Start, at 4 a second | Heal, at 4 | Start, at 20 | Heal, at 20 | Jump from 4 to 20 |
+|---|---|---|---|---|---|
+| Before | 6.3 | 6.6 | 52 | 52 | 3.5 |
+| 9; 2 | 0 | 0 | 33 | 43 | 0.2 |
+| 8; 2 | 0 | 0 | 20 | 24 | 0 |
+| 9; 6 | 0 | 0 | 0.5 | 1.1 | 0.2 |
+| **8; 6** | 0 | 0 | 0 | 0.1 | 0 |
+
+With 9, two prefixes that come again by chance make an echo. With a short memory, seats that were parted meet again three turns later. A first version also woke the seats that the same round had just spent. That wasted picks, and four fast users of 40 then drew 300 a second for 245.
+
+| Simulation, under every lie | Echoes before | After |
+|---|---|---|
+| 4 a second, 5,400 prefixes, 80 s | 0.55% | None |
+| 20 a second, 3,000 prefixes, 60 s | 4.9% | 6 in a million |
+| The same for 150 s | 0.98%, in a like run | 5 in a million |
+
+`TestRoundsDoNotEchoWhileAUserIsShortOfSeats` judges every 5 s by itself. The old dealing fails 17 of its 21 cases.
+
+### Two tests that luck could fail
+
+Both failed after this change. Each keeps its limit and its seed, and now measures for longer.
+
+| Test | Limit | Old dealing, on fresh seeds | New |
+|---|---|---|---|
+| Shared hosts, among 300 prefixes of 8, in 10,000 rounds (now 72,000) | 2% either way | −0.1 ± 1.2%, and 2 of 24 beyond the limit | +0.1 ± 1.0%, and 2 of 24 |
+| Challenges of a caller that misses a third, in one minute (now five) | 52 a second | 48.3 ± 1.3 | 48.2 ± 1.1. In the failed run it had missed 41% for 20 s |
+
+### What this leaves
+
+- A node begins to serve with about 160 seats, and has all within 5 s. A user that takes 20 rounds a second from then on meets each again within 20 rounds, and is told so. The 60 s run above is mostly starts, so the lab still fails its lucky streaks: 1.46 times those of independent draws, for 1.58 before. In 150 s they are 1.07.
+- With a third of the memory dead, 4 in 1,000 of such a user's rounds from 5 to 10 s are echoes.
+- Silent draws of a first view are made up for only after 10 s or more. With a tenth dead, about 45 of a usual user's first samples so come a round or two early.
+- Among 24 prefixes, 8 seats in 100,000 now come too soon at four rounds a second, for 1.

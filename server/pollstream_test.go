@@ -10,9 +10,14 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
-// A result that a schedule has given counts as used, though its reader may have left.
-func TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult(t *testing.T) {
+// A result that a schedule has given counts as used, unless the stream reports it as dropped.
+func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 	const ms = time.Millisecond
+	result := func(number uint64) (event peersample.PollEvent) {
+		event.Number, event.Votes = number, make([]peersample.Vote, 1)
+		event.Votes[0].Peer.ExpiresAt = time.Now().AddDate(100, 0, 0)
+		return event
+	}
 	for _, c := range []struct {
 		interval, pollTime, hangUp time.Duration
 		results                    uint64
@@ -35,16 +40,14 @@ func TestScheduleIsNotAskedOnForAReaderThatHangsUpAtAResult(t *testing.T) {
 			}
 			asked := uint64(0)
 			_ = s.whileRead(ctx, func(yield func(peersample.PollEvent, error) bool) {
-				for more := true; more && ctx.Err() == nil; more = yield(peersample.PollEvent{Number: asked}, ctx.Err()) {
+				for more := true; more; more = yield(result(asked), ctx.Err()) {
 					asked++
 					sleep(ctx, time.Until(s.start(asked))+c.pollTime)
 				}
-				if asked == c.results {
-					yield(peersample.PollEvent{}, ctx.Err())
-				}
 			}, 0)
-			if asked != c.results {
-				t.Errorf("%+v: it was asked for %d results", c, asked)
+			given := asked - 1 // the last was the error
+			if counted := given - uint64(s.dropped.Take()); counted == 0 || counted > c.results {
+				t.Errorf("%+v: %d of %d results count", c, counted, given)
 			}
 		})
 	}

@@ -28,9 +28,37 @@ The last also held on seed 7342, with 103 s. It was not run with the crowd of 2,
 
 Two more were not built. A node could avoid the hosts that it has lately seated, but in a large network it draws the crowd's prefix only once in ten minutes. Or a starving node could ask for a seat, which [was removed](../superseded/evenness.md) because fakes can ask too, and can pretend to seat it.
 
+### The first listed host that may enter
+
+A list has one entry for each prefix, and spends it on the first host that it names, even if that host's rank may not enter. With 1,200 prefixes six ranks in seven may not. A node that is seldom called reads five lists for each contest, so by arithmetic about half of its contests are empty.
+
+We gave the entry to the first host that may enter instead: `OfferHost` reports whether the rank passed, and `sift` marks the prefix only then. These runs are of the whole `crowd-2500`, at 0883b9b0:
+
+| | Starved | Longest wait | Challenges a second | Neighbours of fakes, of their due: mean; first percentile |
+|---|---|---|---|---|
+| **As it is,** seed 9101 | 4 | 136 s | 25.9 | 0.86; 0.55 |
+| The first that may enter, seed 9101 | 3 | 130 s | 26.1 | 0.95; 0.75 |
+
+It was not kept, for want of runs: it needs five seeds, `neighbours`, `next-door` and the tests of standby. It also lets a hostile list enter a host every time, as it already can in a large network, and so would change nothing there.
+
+A fifth place, for the best caller since the prefix's last draw, was not built. The nodes whose contests are empty are the ones that hear few callers.
+
+## The largest crowd that can be covered
+
+A prefix gets S samples in 2 minutes: nodes × samples a second × 120 / prefixes. No prefix-fair sampler covers more than S hosts, and to come near that, nodes would have to agree on whose turn it is.
+
+With even, independent samples, each of N hosts is due m = S / N. Over T seconds, about N × exp(−m) × (1 + m × (T − 120) / 120) of them wait for over 2 minutes. For 50,000 nodes and 12,222 prefixes, a tenth of them hostile, that gives:
+
+| Rounds a second | S | Largest crowd of which one is expected to starve in 340 s | In a day |
+|---|---|---|---|
+| 4 | 39,000 | 3,500 | 2,300 |
+| 20 | 196,000 | 15,300 | 10,500 |
+
 ## What is left
 
-For a large enough crowd none can exist, since a larger share for a crowd would be one for fakes too. At this size, nodes would have to agree on whose turn it is.
+For a large enough crowd no cure can exist, since a larger share for a crowd would be one for fakes too. But a crowd of 2,500 is not that large. Each is due 15.9 samples, so the formula expects 0.01 to starve in a run, or 0.04 if half of the samples go by /24. Our four are what a due of 9 to 10 would give: we make about three fifths of the prefix's samples count.
+
+A host must be chosen afresh for each sample to do better. One even choice for each seat of four samples would starve about 390.
 
 ## Test
 

@@ -118,3 +118,7 @@ Each client read from today's daemon and from dc743fb's, a second ahead, in one 
 No reader lost a round in the quiet seconds, got an expired one, or hung.
 
 A daemon whose wall clock is ahead now has its test, `TestShortDelaysDoNotAddUpOverBunchesWhenTheWallClocksDiffer`. With each request timed from the last arrival, it loses rounds. Its first form delayed every bunch by four intervals, and today's code lost the 76th round too. With such a clock a bunch is spaced out from its arrival, so each wins back only one interval. That is left as it is, and the test delays by half an interval.
+
+## On an idle machine
+
+b0fa29f and dc743fb took turns, three times each. The flooded sampler took 0.86 of the old time, the one under challenges 0.95, and the voter **1.06**. The voter's ranges do not overlap, so that loss is real. Up to four points of it buy the smaller heap.

@@ -39,7 +39,7 @@ We gave the entry to the first host that may enter instead: `OfferHost` reports 
 | **As it is,** seed 9101 | 4 | 136 s | 25.9 | 0.86; 0.55 |
 | The first that may enter, seed 9101 | 3 | 130 s | 26.1 | 0.95; 0.75 |
 
-It was not kept, for want of runs: it needs five seeds, `neighbours`, `next-door` and the tests of standby. It also lets a hostile list enter a host every time, as it already can in a large network, and so would change nothing there.
+Three against four is within chance, so it was not kept. Empty contests were not counted, and may be a wrong guess: five of the six starved nodes that the runs name were due only 8 or 9 samples by /24, so the contests by host seem to make up too little for a full /24. The change also lets a hostile list enter a host every time, as it already can in a large network, and so would change nothing there.
 
 A fifth place, for the best caller since the prefix's last draw, was not built. The nodes whose contests are empty are the ones that hear few callers.
 

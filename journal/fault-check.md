@@ -1015,3 +1015,18 @@ The checker catches each of 39 faults that are planted in a record. dc743fb is a
 | 6 | Draws that seemed to come again, and two broken calls | The check. One step can draw a host twice, and two keys can answer. Polls of one millisecond have no known order, and open ones are rounds too. A node that nobody calls finds a restarted peer late. The relay's stamps were early, and a pipe outlived its daemon |
 
 Every other rule held in all four runs. **No run has held every rule.**
+
+## Four trials of the audit after the redesigns
+
+All four first failed beside other work. These are their later runs.
+
+| Trial | Commit | Result |
+|---|---|---|
+| `idle` | 8b48bc2 | Held, on seven cores |
+| `signed` | 56d860b | Held |
+| `cures` | 56d860b | **A real fault:** half of the nodes never took [the cure for rival publishers](key-succession.md#the-audits-trial-of-cures) |
+| `cures` | b0fa29f | Held |
+| `sync` | 56d860b | **Four checks failed** on four cores that it shared with `cures`, where daemons waited for up to 1.1 s. Among them, six pollers counted one node's reply after the judge's 0.25 s for replacing it. I did not trace whether that `SetReply` had returned |
+| `sync` | b0fa29f | Held, on eight cores, with no change aimed at it |
+
+CI's fuzzers of packets and files had not fuzzed since 2a95d17 moved their packages: their pattern matched no function, and `go test` passes then. They do now.

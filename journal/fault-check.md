@@ -1030,3 +1030,14 @@ All four first failed beside other work. These are their later runs.
 | `sync` | b0fa29f | Held, on eight cores, with no change aimed at it |
 
 CI's fuzzers of packets and files had not fuzzed since 2a95d17 moved their packages: their pattern matched no function, and `go test` passes then. They do now.
+
+## The record again, at e91ead3
+
+Seed 108731, on six cores. **Two of the checker's rules broke, and neither is traced.** All others held, with 11.9% at the worst node.
+
+- 6 of 88,215 rounds said `tooSoon` over 20 s after any jump in demand, at three nodes, while peers were being killed.
+- Polls with a quorum at 20 a second shared 0.63% more peers than chance. The checker allows 0.5%, and the promise 2%.
+
+Neither showed in the two runs before 0975e8e, which limits what a round may take from an earlier one. Among these 40 prefixes that is the first suspect.
+
+The simulator kept every promise at the same commit: `tessellate` with 5,000 nodes (seed 108857), and 1,500 nodes at 20 rounds a second (seed 108901), whose streaks were 1.00±0.03 times those of independent draws.

@@ -81,3 +81,16 @@ One simulated node among 3,000 prefixes kept 64 slots. Shares count only the tim
 | All honest prefixes are cut off for 12 s, within 4 s of each return to service | 60 | 11.2%. Honest holders miss calls before each halt, and hostile ones don't. |
 | Each step is up to 0.6 s late, a tenth of exchanges are lost, and peers leave | 6 | No `catching_up`. The oldest proof was 25.25 s old. |
 | A third of the prefixes are IPv6 | 6 | They hold 36% of the slots. |
+
+## Calls end with a halt
+
+The 11.2% hid a worse fault. A holder missed one call just before a halt and the other just before the next, so twelve such cuts replaced 57 to 61 of 64 neighbours, on five seeds. That is every honest one.
+
+A halt now ends each call and forgets each miss. The same cuts then replace 4, which are the slots' own turns. The next figures are of 30 seeds, with 15 minutes of such cuts among 3,000 prefixes.
+
+| Prefixes cut off | Hostile, before; after | Neighbours replaced | Time in `catching_up` |
+|---|---|---|---|
+| 90% | 10.1%; 9.3% | 215; 14 | 5.6%; 8.0% |
+| 40% | 10.4%; 9.4% | 315; 68 | 3.4%; 10.4% |
+
+So the fault costs time now: a holder that was kept must be verified before the refusal ends. In a cut that the node serves through, a holder that misses two calls still loses its slot until it is called again.

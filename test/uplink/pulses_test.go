@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -26,6 +27,18 @@ func askInPulses(p *harness.Puppets, from prefix.Host, s pulses, tries ...time.D
 			p.After(s.spread*time.Duration(i)/time.Duration(s.size), func() { p.AskOnce(from, tries...) })
 		}
 		p.After(s.period, pulse)
+	}
+	p.Locked(pulse)
+}
+
+// askUnprovenInPulses sends so many queries without a cookie in each period, until the test ends.
+func askUnprovenInPulses(p *harness.Puppets, from prefix.Host, size int, period time.Duration) {
+	var pulse func()
+	pulse = func() {
+		for range size {
+			p.AskUnproven(from)
+		}
+		p.After(period, pulse)
 	}
 	p.Locked(pulse)
 }
@@ -112,18 +125,22 @@ func TestALinkIsNotForOneAddressToTakeWithQueriesThatLackCookies(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 		flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: 300 * time.Millisecond})
 		askInPulses(p, flooder, pulses{900, 10 * time.Millisecond, time.Second}, 0)
-		var flood func()
-		flood = func() {
-			for range 3000 {
-				p.AskUnproven(flooder)
-			}
-			p.After(4*time.Second, flood)
-		}
-		p.Locked(flood)
+		askUnprovenInPulses(p, flooder, 3000, 4*time.Second)
 		time.Sleep(15 * time.Second)
 		share := p.ShareIn(time.Minute)
 		if t.Logf("the others get %.1f%% of its votes", 100*share); share < 0.9 {
 			t.Error("that is under 90%")
 		}
+	})
+}
+
+func TestSteadyQueriesThatLackCookiesFillAThinLink(t *testing.T) {
+	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+		flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: time.Second})
+		wantVotes(p, 5*time.Second)
+		askUnprovenInPulses(p, flooder, 20, 10*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		share := p.ShareIn(10 * time.Second)
+		knownbug.Shows(t, "unproven-flood-fills-uplink", share < 0.9, "the others get %.0f%% of its votes", 100*share)
 	})
 }

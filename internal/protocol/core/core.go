@@ -116,8 +116,8 @@ func (c *Core) Advance(now Instant, out Outbox) {
 		c.self.ForgetWithdrawn()
 	}
 	c.view.Advance()
-	if c.neighbours != nil && c.serving {
-		c.neighbours.Advance()
+	if c.neighbours != nil {
+		c.neighbours.Advance(c.serving)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -240,7 +241,7 @@ func TestNewSeedsBoundWhatTradingPrefixesGains(t *testing.T) {
 // The cloud keeps the prefixes that hold slots, and shows a few others for a minute each. So the quota sees few at a time.
 func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
 	t.Parallel()
-	const shown, slots = 20, 16
+	const shown, slots, turns = 20, 16, 64
 	s := besideACloud(t, 1000, *hoodSeed)
 	s.hidden = s.hostile
 	var (
@@ -253,8 +254,8 @@ func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
 	}
 	s.keepNeighbours(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)}, slots)
 	s.victim.SetMap(s.now, oneCloud(s.isHostile))
-	most := 0
-	for range 64 {
+	most, sum := 0, 0
+	for range turns {
 		first += shown
 		for i := first; i < first+shown; i++ {
 			s.victim.memory.Vouch(s.victim.x.Rules.Of(s.host(i)), s.host(i))
@@ -264,9 +265,37 @@ func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
 			t.Fatalf("only %d slots are filled", len(hood))
 		}
 		hood = slices.DeleteFunc(hood, func(h prefix.Host) bool { return !s.isHostile(h) })
-		most = max(most, len(hood))
+		most, sum = max(most, len(hood)), sum+len(hood)
 	}
 	if most == 0 || most > slots/8 {
 		t.Errorf("the cloud had up to %d of %d slots", most, slots)
+	}
+	mean := 100 * float64(sum) / (turns * slots)
+	knownbug.Shows(t, "cloud-rotates-neighbours", mean > 2, "it has %.1f%% of the slots, and a cap of 2%%", mean)
+}
+
+// Attackers stay in reach throughout, so they would take a tenth of each slot that came free, and lose none.
+func TestCutsInQuickSuccessionCostNoNeighbourItsSlot(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, *hoodSeed)
+	s.keepNeighbours(Config{}, MaxNeighbours)
+	first, began := s.neighbourhood(MaxNeighbours), s.now
+	var healed Instant
+	s.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return silentIf(s.now < healed) }
+	kept := slices.Clone(first)
+	for i := range 12 {
+		for healed = s.now + 12*time.Second; s.now < healed || !s.serving(); s.step() {
+			if s.now > healed+time.Minute {
+				t.Fatalf("it does not serve again: %s", s.describe())
+			}
+		}
+		s.passWhile(true, time.Duration(i%4)*time.Second)
+		peers, _ := s.victim.Neighbours(s.now, MaxNeighbours, nil)
+		kept = slices.DeleteFunc(kept, func(h prefix.Host) bool {
+			return !slices.ContainsFunc(peers, func(p Peer) bool { return p.Host == h })
+		})
+	}
+	if lost, turns := len(first)-len(kept), int((s.now-began)/time.Minute)+1; lost > 2*turns { // a new holder may come from a later slot
+		t.Errorf("%d neighbours are lost in %d turns", lost, turns)
 	}
 }

@@ -72,8 +72,15 @@ func (s *Set) Append(peers []exchange.Peer, count int) []exchange.Peer {
 	return peers
 }
 
-// Advance does what is due. Call it only while the node serves: the holders stay as they are otherwise.
-func (s *Set) Advance() {
+// Advance does what is due. While the node does not serve, the holders stay as they are, and the
+// calls that they have just missed do not count: whatever stopped the node may have spared attackers.
+func (s *Set) Advance(serving bool) {
+	if !serving {
+		for _, c := range s.contacts {
+			c.call, c.missed = nil, false
+		}
+		return
+	}
 	now := s.x.Now()
 	if now < s.nextPass {
 		return

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/tessellate/peersample/lab/check"
@@ -65,8 +64,7 @@ func Merge(dirs []string, out string) (*check.Summary, error) {
 	case len(parts) == 0:
 		return nil, fmt.Errorf("no host's result (%s) in %s", partPattern, strings.Join(dirs, ", "))
 	}
-	// A settlement holds no scenario.
-	world, err := check.Rebuild(slices.MaxFunc(parts, func(a, b *check.Part) int { return len(a.Source) - len(b.Source) }))
+	world, err := check.Rebuild(parts[0])
 	if err != nil {
 		return nil, err
 	}

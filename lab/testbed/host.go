@@ -166,12 +166,12 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if lost := h.attackersLost(); lost > 0 {
 		h.observer.note(fmt.Sprintf("the attackers were short of CPU and lost %d packets, which may have lowered their share", lost))
 	}
-	part, err := h.checkpoint()
-	if err == nil && h.handover != nil {
+	// Saved before the handover, the part would pass for whole while it lacks what the others gave up.
+	part := h.part()
+	if h.handover != nil {
 		part.Sightings = h.handover.Swap(ctx, part.Sightings)
-		err = h.save(part)
 	}
-	return &Result{h.observer.world, part, int(h.crashes.Load())}, err
+	return &Result{h.observer.world, part, int(h.crashes.Load())}, h.save(part)
 }
 
 func (h *host) prepare() (err error) {
@@ -238,7 +238,7 @@ func (h *host) openHandover(run string) error {
 	if err != nil {
 		return err
 	}
-	layout := sighting.Layout{Run: run, Self: h.Index, Seconds: int(h.plan.Duration/time.Second) + 1}
+	layout := sighting.Layout{Run: run, Self: h.Index, Width: newGrid(len(h.Hosts), true).width, Seconds: int(h.plan.Duration/time.Second) + 1}
 	for i, base := range h.Hosts {
 		layout.Hosts = append(layout.Hosts, offset(base, h.placement.uplink(i)))
 	}
@@ -344,7 +344,7 @@ func (h *host) supervise(ctx context.Context) error {
 			h.Progress(progress)
 		}
 		if progress.Elapsed >= saveAt && h.expects(scenario.Kill, progress.Elapsed, progress.Elapsed) {
-			if _, err := h.checkpoint(); err != nil {
+			if err := h.save(h.part()); err != nil {
 				return err
 			}
 			saveAt = progress.Elapsed + checkpointEvery
@@ -353,14 +353,13 @@ func (h *host) supervise(ctx context.Context) error {
 	return nil
 }
 
-// checkpoint writes what this host has seen so far over its last checkpoint.
-func (h *host) checkpoint() (*check.Part, error) {
+// part returns what this host has seen so far.
+func (h *host) part() *check.Part {
 	var attackers time.Duration
 	for _, p := range h.attackers {
 		attackers += p.CPU()
 	}
-	part := h.observer.part(h.describe(attackers))
-	return part, h.save(part)
+	return h.observer.part(h.describe(attackers))
 }
 
 func (h *host) save(part *check.Part) error {

@@ -14,10 +14,12 @@ import (
 )
 
 const (
-	// A host sends to atOnce others at a time, and gives each sendTime. The whole handover ends after swapTime.
-	atOnce   = 128
+	// Sightings pass along a row, then a column, then a row again. The last leg
+	// is for those whose first found no host, so they take the square's other corner.
+	legs = 3
+	// A host waits sendTime for a receipt. Each leg adds legTime to the time that it waits for others' sightings.
 	sendTime = 20 * time.Second
-	swapTime = 2 * time.Minute
+	legTime  = 2 * sendTime
 )
 
 // Layout is what the hosts of a run agree on, and which of them this is.
@@ -26,20 +28,37 @@ type Layout struct {
 	Run   string
 	Hosts []netip.AddrPort
 	Self  int
+	// Width is how many hosts make a row. Those left over join the last, so that every pair has two corners.
+	Width int
 	// HostOf has each node's host, and Seconds is the length of a Set.
 	HostOf  []int
 	Seconds int
 }
 
+// next returns who takes this host's sightings for another in a leg. That may be itself.
+func (l Layout) next(leg, to int) int {
+	row := func(host int) int { return min(host/l.Width, len(l.Hosts)/l.Width-1) }
+	at := func(rowOf, columnOf int) int { return row(rowOf)*l.Width + columnOf%l.Width }
+	corner := at(l.Self, to)
+	if leg%2 == 1 {
+		corner = at(to, l.Self)
+	}
+	if corner == at(to, to) {
+		return to
+	}
+	return corner
+}
+
 // Handover makes the hosts' results small, and loses nothing. Each of 1,000 hosts sees
 // nearly every node, which takes megabytes to say. What all of them saw of one host's nodes takes a few
 // kilobytes, since they saw much the same. So at the end each sighting goes to the host of its node.
+// It goes by rows and columns, as relayed packets do, so 1,000 hosts use 62 paths each and not 999.
 // One that can't be delivered stays where it is.
 type Handover struct {
 	layout Layout
 	server http.Server
-	// heard has a value for each host whose sightings have come.
-	heard []chan struct{}
+	// heard has a value for each host whose sightings have come, by leg.
+	heard [legs][]chan struct{}
 
 	mu   sync.Mutex
 	held Set
@@ -48,20 +67,22 @@ type Handover struct {
 // Receive takes the other hosts' sightings from now until Swap or Close.
 func Receive(listener net.Listener, layout Layout) *Handover {
 	h := &Handover{layout: layout, held: make(Set, layout.Seconds)}
-	for range layout.Hosts {
-		h.heard = append(h.heard, make(chan struct{}, 1))
-	}
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST /"+layout.Run+"/{host}", h.receive)
+	for leg := range legs {
+		routes.HandleFunc(fmt.Sprintf("POST /%s/%d/{host}", layout.Run, leg), func(w http.ResponseWriter, r *http.Request) { h.receive(leg, w, r) })
+		for range layout.Hosts {
+			h.heard[leg] = append(h.heard[leg], make(chan struct{}, 1))
+		}
+	}
 	h.server.Handler, h.server.ReadTimeout = http.MaxBytesHandler(routes, int64(layout.Seconds*len(layout.HostOf))), sendTime
 	go func() { _ = h.server.Serve(listener) }() // if it fails, the others keep their sightings
 	return h
 }
 
-func (h *Handover) receive(w http.ResponseWriter, r *http.Request) {
+func (h *Handover) receive(leg int, w http.ResponseWriter, r *http.Request) {
 	from, notNumber := strconv.Atoi(r.PathValue("host"))
 	share, err := io.ReadAll(r.Body)
-	if notNumber != nil || from < 0 || from >= len(h.heard) || err != nil || h.hold(share) != nil {
+	if notNumber != nil || from < 0 || from >= len(h.layout.Hosts) || err != nil || h.hold(share) != nil {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
@@ -69,7 +90,7 @@ func (h *Handover) receive(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusNoContent)
 	_ = http.NewResponseController(w).Flush() // without a receipt both hosts hold the sightings
 	select {
-	case h.heard[from] <- struct{}{}:
+	case h.heard[leg][from] <- struct{}{}:
 	default:
 	}
 }
@@ -82,41 +103,56 @@ func (h *Handover) hold(share []byte) error {
 
 // Swap hands over what [Set.Encode] wrote of this host's sightings, and returns those that it must report.
 func (h *Handover) Swap(ctx context.Context, own []byte) []byte {
-	ctx, cancel := context.WithTimeout(ctx, swapTime)
-	defer cancel()
-	nodes, hosts := len(h.layout.HostOf), len(h.layout.Hosts)
-	seen := make(Set, h.layout.Seconds)
-	if err := seen.Decode(own, nodes); err != nil {
+	if err := h.hold(own); err != nil {
 		panic(err)
 	}
-	shares, turns := seen.split(h.layout.HostOf, hosts), make(chan struct{}, atOnce)
+	deadline := time.Now()
+	for leg := range legs {
+		deadline = deadline.Add(legTime)
+		ctx, cancel := context.WithDeadline(ctx, deadline)
+		h.pass(ctx, leg)
+		cancel()
+	}
+	h.Close() // no receipt leaves after this
+	return h.take().Encode(len(h.layout.HostOf))
+}
+
+func (h *Handover) take() (held Set) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	held, h.held = h.held, make(Set, h.layout.Seconds)
+	return held
+}
+
+// pass swaps sightings with the other hosts of a leg's row or column.
+func (h *Handover) pass(ctx context.Context, leg int) {
+	takers := make([]int, len(h.layout.HostOf))
+	for node, host := range h.layout.HostOf {
+		takers[node] = h.layout.next(leg, host)
+	}
 	var swaps sync.WaitGroup
-	for i := range hosts {
-		to := (h.layout.Self + i) % hosts // or all would begin with the same host
-		turns <- struct{}{}
+	for to, share := range h.take().split(takers, len(h.layout.Hosts)) {
+		if h.layout.next(leg, to) != to {
+			continue
+		}
 		swaps.Go(func() {
-			delivered := to != h.layout.Self && h.send(ctx, to, shares[to])
-			if <-turns; !delivered {
-				_ = h.hold(shares[to]) // split encoded them
+			if to == h.layout.Self || !h.send(ctx, leg, to, share) {
+				_ = h.hold(share) // split encoded it
 				return
 			}
 			// That host is alive, so its own are on the way.
 			select {
-			case <-h.heard[to]:
+			case <-h.heard[leg][to]:
 			case <-ctx.Done():
 			}
 		})
 	}
 	swaps.Wait()
-	h.Close() // no receipt leaves after this
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	return h.held.Encode(nodes)
 }
 
 // send reports whether a host has given its receipt.
-func (h *Handover) send(ctx context.Context, to int, share []byte) bool {
-	url := fmt.Sprintf("http://%s/%s/%d", h.layout.Hosts[to], h.layout.Run, h.layout.Self)
+func (h *Handover) send(ctx context.Context, leg, to int, share []byte) bool {
+	url := fmt.Sprintf("http://%s/%s/%d/%d", h.layout.Hosts[to], h.layout.Run, leg, h.layout.Self)
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, bytes.NewReader(share))
 	if err != nil {
 		return false

@@ -86,7 +86,7 @@ Only the first was seen to stop a run, and none was measured alone. The lab's ow
 
 With the new locks we first read a round's time after taking them. A run that had collapsed then showed stale samples at its end, which we put down to a client that waited for seconds with a round in its hands. The time is read first again.
 
-[The results](../docs/results.md#one-large-machine) have the sizes that count. These runs came before them:
+[The results](earlier-figures.md#one-large-machine) have the sizes that count. These runs came before them:
 
 | Run | What happened |
 |---|---|

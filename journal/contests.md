@@ -21,7 +21,7 @@ That rule is exact only for hosts that have been heard of, and fakes can call ev
 | A caller is wanted as often as its prefix's other turns are used up | 441dd3a | | | 0.21 |
 | Every host of a crowded prefix in a list is heard, not only the first | | | 0.55 | |
 
-`next-door` went from waits of 477 s to 8 s, at 1.05 of the due. [Results](../docs/results.md#crowds) has the largest runs.
+`next-door` went from waits of 477 s to 8 s, at 1.05 of the due. [Results](earlier-figures.md#crowds) has the largest runs.
 
 ## Wrong guesses
 

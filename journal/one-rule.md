@@ -24,7 +24,7 @@ No guard could close the first: one hostile seed among silent honest ones looks 
 | Warnings, probation | Most newcomers inside a split | Attackers in a fifth of the prefixes could keep every newcomer out |
 | Usual size following growth at once, and shrinking 3% a minute | A cut seen without any setting | A visit halted the network, and a slow cut was never seen |
 
-All are gone. What they protected beyond a right floor is a stale one: see the figures for a half and a tenth in [results](../docs/results.md#a-stale-floor).
+All are gone. What they protected beyond a right floor is a stale one: see the figures for a half and a tenth in [results](earlier-figures.md#a-stale-floor).
 
 ## What was built
 

@@ -13,7 +13,7 @@ Under the hundredfold flood a node sent 946 bytes a sample, and about 200 withou
 | A list only for a cookie that came in an Answer | It would beat the lab's attackers, who ping for theirs, and no real one |
 | **Packed gossip in half a packet, for anyone; whole packets by turn** | Built. 169 addresses where there were 194 |
 
-At 2,000 nodes in `tessellate`, seed 1: 765 bytes a sample at a150881, and 438 at 5fd7204 with a cold start that was still dear. [Results](../docs/results.md#traffic) has today's.
+At 2,000 nodes in `tessellate`, seed 1: 765 bytes a sample at a150881, and 438 at 5fd7204 with a cold start that was still dear. [Later figures](earlier-figures.md#traffic) are of real hosts.
 
 Writing a slice scans the memory. At first a caller over its allowance got a short one, and the flood bought 20 scans a second, 9% of a simulation's time. It now gets a cached list.
 

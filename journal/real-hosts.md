@@ -61,7 +61,7 @@ After the faster join ([faster-joins.md](superseded/faster-joins.md), f6531d7) o
 
 ## 300 hosts, and why not 1,000
 
-[docs/results.md](../docs/results.md#real-hosts) has the runs. 300 × 40 started one node at 62 s: its median host peaked at 89%, where the stand-in for 1,000 had 81%.
+[The figures of the time](earlier-figures.md#real-hosts) have the runs. 300 × 40 started one node at 62 s: its median host peaked at 89%, where the stand-in for 1,000 had 81%.
 So the stand-ins are optimistic by about ten nodes a host, the larger network's longer crawl being the likely cause. Other machines were also being taken out of that cluster during its cold start, which makes the tunnels
 reconfigure. 300 × 30 held everything, with a peak of 62%. Nothing predicts a pass at 1,000 × 50, so it was not run. Real faults were applied at 100 hosts only.
 
@@ -162,7 +162,7 @@ At 75 and 85 it is the heal that breaks "steady", not the cold start. A likely r
 
 ## 994 hosts
 
-This core ran at full size for the first time, twice. [Results](../docs/results.md#real-hosts) has both runs. Fairness and verification held, and "steady" and "recovers" did not.
+This core ran at full size for the first time, twice. [Results](earlier-figures.md#real-hosts) has both runs. Fairness and verification held, and "steady" and "recovers" did not.
 
 - **The cause is CPU.** The median host was 89% busy in its worst 10 s. At 4,200 nodes the previous release had been at 64%, so a large network costs much more than a small one at the same 50 to a core. Hosts 448 and 692 were over 80% busy for the whole of both runs, with 7 to 12% stolen, and have most of the worst failures.
 - **165 nodes on the large side of the real partition refused.** That side had lost a tenth of the hosts, and relayed packets that passed through them. We think that these are the nodes of [silent-news.md](silent-news.md), whose mend came later, but did not check.

@@ -29,7 +29,7 @@ One run each:
 | Challenges a node and second there | 25.4 | 24.0 |
 | `tessellate`, 800 nodes, 200 s: challenges a node and second | 34.0 | 30.0 (with the other changes up to 037c6de) |
 
-[Results](../docs/results.md#crowds) has the five fresh seeds.
+[Results](earlier-figures.md#crowds) has the five fresh seeds.
 
 ## The crowd of 2,500
 

@@ -75,7 +75,7 @@ Making short waits likelier than long ones showed no gain in one cold start, and
 ## Where it ended
 
 Six machines ran whole `tessellate`s on four cores each, in this order: f516dca at 600 nodes, db8106c at 400, f516dca at 660, db8106c at 440, 44d93eb at 660 and 740, and e290cef at 600.
-They held 6, 6, 6, 4, 5, 3 and 5 times of 6. [Results](../../docs/results.md#nodes-on-a-core) has the sums. On other machines, 86ae4a9 had held two of three at both 600 and 660, and db8106c none of four at 440.
+They held 6, 6, 6, 4, 5, 3 and 5 times of 6. [Results](../earlier-figures.md#nodes-on-a-core) has the sums. On other machines, 86ae4a9 had held two of three at both 600 and 660, and db8106c none of four at 440.
 
 The machines differ from minute to minute by more than these sizes do: one that failed at 660 then held at 740. The two failures under 740 were in the last two commits, which changed only the stated reach and the surveys of a node that is cut off. Two runs can't tell that from chance.
 What breaks is still the end of the cold start, when every first view must be drawn before the 60 s are up.

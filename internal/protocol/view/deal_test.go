@@ -195,3 +195,19 @@ func TestPicksFavourNoMixOfFlags(t *testing.T) {
 		}
 	}
 }
+
+// The user takes 80 samples a second from 100 draws, so it never needs a seat again.
+func TestHandOfAUserWithSeatsToSpareIsBounded(t *testing.T) {
+	v, client := filled(standingSlots), &Client{known: true}
+	for v.leastDraws = 100; len(v.slots) < v.leastDraws*tenureSeconds; {
+		v.addSlot(new(slot))
+	}
+	for i := range 20 * len(v.slots) {
+		if v.hold(i%len(v.slots), peer(1+i%standingSlots, 0)); i > standingSlots && i%25 == 0 {
+			v.Deal(0, client, 20, 8, nil)
+		}
+	}
+	if rested := len(client.user.rested); rested == 0 || rested > len(v.slots) {
+		t.Errorf("its hand has %d rested seats, in a view of %d", rested, len(v.slots))
+	}
+}

@@ -126,6 +126,10 @@ func (v *View) beginRound(h *hand, count, full int) {
 	if h.woken > len(h.resting)/8 {
 		h.resting, h.woken = slices.Delete(h.resting, 0, h.woken), 0
 	}
+	// Picks drop the seats that have ended, but a user who always finds unused ones makes none.
+	if len(h.rested) > len(v.slots) {
+		h.rested = slices.DeleteFunc(h.rested, func(t turn) bool { return !v.lasts(t.seat()) })
+	}
 }
 
 // wakeNext cuts short the rest that has lasted longest.

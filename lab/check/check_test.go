@@ -47,6 +47,7 @@ func TestFairRunPasses(t *testing.T) {
 	}{
 		{"mean share", s.MeanShare, 0.097, 0.103},
 		{"worst window", s.WorstWindowShare, 0.105, 0.125},
+		{"its samples a draw", 24_000 / float64(s.WorstWindow.Draws), 4.5, 6},
 		{"rate", s.MinSamplesPerSecond, 80, 80},
 		{"age", s.MaxHandshakeAgeSeconds, 7.9, 8.1},
 		{"recovery", s.MaxRecoverySeconds, 10, 10},
@@ -72,6 +73,23 @@ func TestFairRunPasses(t *testing.T) {
 		if keys[key] == nil {
 			t.Errorf("the summary lacks %s", key)
 		}
+	}
+}
+
+func TestWorstWindowHasItsOwnDrawsAndReach(t *testing.T) {
+	w := flatWorld(2, 900*sec)
+	f := newFairness(w)
+	for second := range 900 {
+		if second/300 == 1 {
+			f.add(second, 80, 11, 80)
+			f.state(0.75)
+		} else {
+			f.add(second, 80, 8, 320)
+			f.state(1)
+		}
+	}
+	if got := f.finish(900, make([]Bin, w.bins())).Full; got.From != 300 || got.Draws != 24_000 || got.Reach != 0.75 {
+		t.Errorf("the worst window is %+v", got)
 	}
 }
 

@@ -31,6 +31,8 @@ type Window struct {
 	// Seconds is how many of them hold samples; zero means no window.
 	Seconds int
 	Share   float64
+	// Its samples vary like so many independent Draws, and Reach is the mean that the node stated. They tell luck from a fault.
+	Draws, Reach float32
 	// A broken window has its Limit, and the largest share that so many samples are Allowed.
 	Limit, Allowed float64
 }
@@ -69,9 +71,17 @@ type fairness struct {
 	sums
 	fresh sums
 	back  int
+	// squares sums the square of each handshake's samples over the ring, and reach what was stated in each second.
+	squares int
+	reach   float64
 	Fairness
 	plot []struct{ worst, young uint16 }
-	ring [windowSeconds]struct{ all, hostile uint32 }
+	ring [windowSeconds]oneSecond
+}
+
+type oneSecond struct {
+	all, hostile, squares uint32
+	reach                 float32
 }
 
 func newFairness(w *World) fairness {
@@ -81,7 +91,7 @@ func newFairness(w *World) fairness {
 	}
 }
 
-func (f *fairness) add(sec, samples, hostile int) {
+func (f *fairness) add(sec, samples, hostile, squares int) {
 	if samples == 0 {
 		return
 	}
@@ -97,6 +107,15 @@ func (f *fairness) add(sec, samples, hostile int) {
 	f.sums.add(int(b.all), samples, hostile)
 	f.fresh.add(int(b.all), samples, hostile)
 	b.all, b.hostile = b.all+uint32(samples), b.hostile+uint32(hostile)
+	b.squares, f.squares = b.squares+uint32(squares), f.squares+squares
+}
+
+// state notes the reach that came with the latest samples. A second goes by its last.
+func (f *fairness) state(reach float64) {
+	if b := &f.ring[f.open%windowSeconds]; b.all > 0 {
+		f.reach += float64(float32(reach)) - float64(b.reach)
+		b.reach = float32(reach)
+	}
 }
 
 func (f *fairness) slideTo(sec int, plot bool) {
@@ -107,7 +126,8 @@ func (f *fairness) slideTo(sec int, plot bool) {
 			f.all, f.hostile = f.all-int(b.all), f.hostile-int(b.hostile)
 			f.capped -= min(int(b.all), MinRate)
 			f.active--
-			b.all, b.hostile = 0, 0
+			f.squares, f.reach = f.squares-int(b.squares), f.reach-float64(b.reach)
+			*b = oneSecond{}
 		}
 	}
 	f.open = max(f.open, sec)
@@ -118,6 +138,7 @@ func (f *fairness) judge(plot bool) {
 	w := Window{
 		From: max(f.first, f.open+1-windowSeconds), To: f.last + 1,
 		Seconds: f.active, Share: float64(f.hostile) / float64(f.all),
+		Draws: float32(f.all) * float32(f.all) / float32(f.squares), Reach: float32(f.reach) / float32(f.active),
 	}
 	full := f.active >= fullSeconds && f.last+1-f.first >= windowSeconds
 	if full && (f.Full.Seconds == 0 || w.Share > f.Full.Share) {
@@ -220,7 +241,7 @@ func (s *Summary) judgeFair(r *run) Verdict {
 		}
 		if w.Seconds > 0 && (s.WorstWindow == nil || w.Share > s.WorstWindowShare) {
 			s.WorstWindowShare = w.Share
-			s.WorstWindow = &WorstWindow{r.name(row.Node), w.From, w.To, s.NodesWithFullWindow > 0}
+			s.WorstWindow = &WorstWindow{r.name(row.Node), w.From, w.To, s.NodesWithFullWindow > 0, int(w.Draws), w.Reach}
 		}
 	}
 	s.MeanShare = measure.Ratio(r.totals.Hostile, r.totals.Samples)
@@ -244,4 +265,7 @@ type WorstWindow struct {
 	From int    `json:"from_seconds"`
 	To   int    `json:"to_seconds"`
 	Full bool   `json:"full"`
+	// Draws and Reach are those of Window.
+	Draws int     `json:"independent_draws"`
+	Reach float32 `json:"stated_reach"`
 }

@@ -129,7 +129,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	defer r.judge.giveBack(tally)
 
 	// Age is judged by the true time, even of a reply that comes after the end or is reported late.
-	bad, dead := r.inspect(tally, t, second(now), peers)
+	bad, dead, squares := r.inspect(tally, t, second(now), peers)
 	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
 	r.starts.Served(now, len(peers), bad)
@@ -153,7 +153,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	}
 
 	r.life.served(now, len(peers), bad)
-	r.fair.add(second(now), len(peers), bad)
+	r.fair.add(second(now), len(peers), bad, squares)
 	tally.Samples += uint64(len(peers))
 	tally.Hostile += uint64(bad)
 	tally.Dead += uint64(dead)
@@ -168,9 +168,9 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	return bad
 }
 
-// inspect does the work that each sample needs, and counts the hostile and the
-// departed. It leaves the round's prefixes in the tally.
-func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead int) {
+// inspect does the work that each sample needs, and counts the hostile, the departed, and what
+// the round adds to a window's squares. It leaves the round's prefixes in the tally.
+func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead, squares int) {
 	j, d := r.judge, r.judge.directory
 	seen := &tally.seen[sec%len(tally.seen)]
 	if sec != seen.second {
@@ -190,7 +190,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 		if e.value == 0 {
 			e.value = d.lookUp(p.Host)
 		}
-		if e.value == hostile {
+		if squares += e.use(allUses); e.value == hostile {
 			bad++
 			continue
 		}
@@ -211,22 +211,19 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 		if !j.counted[sec] {
 			continue
 		}
-		uses := e.tag & usesMask
-		if uses < usesMask {
-			e.tag++
-		}
 		tally.Counted++
-		tally.Squares += 2*uses + 1
+		tally.Squares += uint64(e.use(countedUses))
 		tally.byPrefix[h.prefix]++
 		if sec >= int(h.mature) && !left {
 			tally.byNode[index]++
 		}
 	}
-	return bad, dead
+	return bad, dead, squares
 }
 
 // Reach notes the reach that came with the node's latest round.
 func (r *Recorder) Reach(stated float64) {
+	r.fair.state(stated)
 	if truth := r.judge.world.Nodes[r.index].Truth; truth != nil {
 		t := truth[second(r.now)]
 		r.reach.Note(r.now, stated, t.Low, t.High)

@@ -2,6 +2,7 @@ package check
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 	"time"
@@ -20,7 +21,7 @@ type table struct {
 }
 
 type entry struct {
-	// tag is a 56-bit hash, never zero, above a byte that counts uses.
+	// tag is a 48-bit hash, never zero, above two bytes that count uses.
 	tag uint64
 	// sent is when the challenge left, in milliseconds.
 	sent int32
@@ -29,7 +30,9 @@ type entry struct {
 }
 
 const (
-	usesMask = 0xff
+	usesMask = 0xffff
+	// These are the shifts of those bytes. One has all uses, and the other those that count toward evenness.
+	allUses, countedUses = 8, 0
 	// maxEntries is far more than a core can verify in MaxAge. Beyond it new
 	// entries are lost, which can break a promise but never hide a breach.
 	maxEntries = 1 << 18
@@ -41,11 +44,20 @@ func hash16(b []byte) uint64 {
 	return mix.Fold(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
 }
 
-func tagOf(h prefix.Host, with uint64) uint64 { return mix.Fold(hashHost(h), with)&^usesMask | 1<<8 }
+func tagOf(h prefix.Host, with uint64) uint64 { return mix.Fold(hashHost(h), with)&^usesMask | 1<<16 }
 
 func millis(t time.Duration) int32 { return int32(t / time.Millisecond) }
 
 func (e *entry) sentAt() time.Duration { return time.Duration(e.sent) * time.Millisecond }
+
+// use counts one more use in a byte, and returns what that adds to the square of their number.
+func (e *entry) use(shift int) int {
+	before := uint8(e.tag >> shift)
+	if before < math.MaxUint8 {
+		e.tag += 1 << shift
+	}
+	return 2*int(before) + 1
+}
 
 func (t *table) home(tag uint64) int {
 	i, _ := bits.Mul64(tag, uint64(len(t.entries)))

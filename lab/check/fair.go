@@ -32,6 +32,7 @@ type Window struct {
 	Seconds int
 	Share   float64
 	// Its samples vary like so many independent Draws, and Reach is the mean that the node stated. They tell luck from a fault.
+	// A host that two draws find counts as one, so Draws is too low, and far too low in a small network.
 	Draws, Reach float32
 	// A broken window has its Limit, and the largest share that so many samples are Allowed.
 	Limit, Allowed float64

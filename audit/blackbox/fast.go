@@ -2,12 +2,9 @@ package blackbox
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/tessellate/peersample/audit/record"
 )
 
 const (
@@ -40,7 +37,7 @@ func fastTrial() *trial {
 }
 
 func (c *client) sampleFast(ctx context.Context) {
-	everyFastInterval(ctx, func() { c.recordCall(ctx, record.Event{Kind: record.Reply, ID: c.name}, "Sample", sampleRequest) })
+	everyFastInterval(ctx, func() { c.sampleByName(ctx) })
 }
 
 // pollFast keeps several polls open, since each takes a round trip. A quorum of zero is none.
@@ -53,9 +50,7 @@ func pollFast(quorum int) app {
 			places <- struct{}{} // each call ends with ctx
 			open.Go(func() {
 				defer func() { <-places }()
-				query := c.newQuery()
-				request := fmt.Sprintf(`{"count":20,"quorum":%d,"query":%s}`, quorum, asJSON([]byte(query)))
-				c.recordCall(ctx, record.Event{Kind: record.Poll, Query: query, ID: c.name}, "Poll", request)
+				pollOnce(quorum)(c, ctx)
 			})
 		})
 	}

@@ -48,7 +48,6 @@ func (c *client) askForVotes(ctx context.Context) {
 
 // setReplies is an application that stops for a while, in which its reply expires.
 func setReplies(stops, resumes float64) app {
-	const term = 10 // seconds, which is the default
 	return func(c *client, ctx context.Context) {
 		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
 			now := c.trace.Now()
@@ -56,10 +55,8 @@ func setReplies(stops, resumes float64) app {
 				continue
 			}
 			reply := fmt.Sprintf("%s says at %.6f", c.node, now)
-			// Both are written first, since a daemon may take the reply and die before it says so.
-			c.trace.Write(record.Event{Kind: record.Offer, Node: c.node, For: term})
-			c.trace.Write(record.Event{Kind: record.Voice, Node: c.node, Reply: reply, For: term})
-			c.mustCall(ctx, "SetReply", asJSON(map[string][]byte{"reply": []byte(reply)}))
+			c.trace.Write(record.Event{Kind: record.Offer, Node: c.node, For: replyTerm})
+			c.setReply(ctx, reply)
 		}
 	}
 }

@@ -74,7 +74,7 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 	var pids sync.Map
 	traced := func(name string, work func(*record.Writer) error) {
 		wg.Go(func() {
-			trace, err := record.Create(filepath.Join(dir, "trace-"+name+".jsonl"), began)
+			trace, err := record.Create(filepath.Join(dir, "trace-"+name+".jsonl.gz"), began)
 			if err == nil {
 				err = errors.Join(work(trace), trace.Close())
 			}

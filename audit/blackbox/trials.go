@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/netip"
 	"slices"
 	"syscall"
 	"time"
@@ -33,6 +34,8 @@ var trials = map[string]func() *trial{
 	record.RollingTrial:  rollingTrial,
 	record.FastTrial:     fastTrial,
 	record.OutageTrial:   outageTrial,
+	record.FourTrial:     func() *trial { return pacedTrial(18982, 4) },
+	record.TwentyTrial:   func() *trial { return pacedTrial(18984, 20) },
 }
 
 // RunTrial is Run for one of the trials: a network of its own, behind a link with delay and loss.
@@ -62,7 +65,14 @@ func RunTrial(ctx context.Context, name, binary, dir string) error {
 		return err
 	}
 	defer t.link.close()
-	return t.run(ctx, binary, dir)
+	err = t.run(ctx, binary, dir)
+	// A relay that falls behind loses packets, which no daemon can tell from a cut.
+	for _, p := range t.link.ports {
+		if drops := kernelDrops(netip.AddrPortFrom(p.inner.Addr(), p.inner.Port()-1)); drops != "0" {
+			fmt.Printf("starved: the relay lost %s packets to %s\n", drops, p.outer.LocalAddr())
+		}
+	}
+	return err
 }
 
 // overloadTrial lays each burden on one serving daemon, and on one newcomer from its start.

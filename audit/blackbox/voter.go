@@ -22,15 +22,24 @@ func (t *trial) vote(who ...int) {
 
 func (c *client) newQuery() string { return fmt.Sprintf("%s asks at %.6f", c.node, c.trace.Now()) }
 
+// replyTerm is the seconds for which a reply stands by default.
+const replyTerm = 10
+
+// setReply records the reply first, since a daemon may take it and die before it says so.
+func (c *client) setReply(ctx context.Context, reply string) {
+	c.trace.Write(record.Event{Kind: record.Voice, Node: c.node, Reply: reply, For: replyTerm})
+	if c.mustCall(ctx, "SetReply", asJSON(map[string][]byte{"reply": []byte(reply)})) != nil {
+		c.trace.Write(record.Event{Kind: record.Confirm, Node: c.node, For: replyTerm})
+	}
+}
+
 // replyWith sets a new reply every second, padded to a size.
 func replyWith(size int) app {
-	const term = 10 // seconds, which is the default
 	return func(c *client, ctx context.Context) {
 		for ; ctx.Err() == nil; sleep(ctx, time.Second) {
 			reply := fmt.Sprintf("%s says at %.6f", c.node, c.trace.Now())
 			reply += strings.Repeat(".", max(0, size-len(reply)))
-			c.trace.Write(record.Event{Kind: record.Voice, Node: c.node, Reply: reply, For: term})
-			c.mustCall(ctx, "SetReply", asJSON(map[string][]byte{"reply": []byte(reply)}))
+			c.setReply(ctx, reply)
 		}
 	}
 }

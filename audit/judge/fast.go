@@ -52,13 +52,19 @@ func peersOf(e *record.Event) (peers []string) {
 	return peers
 }
 
-// nothingTooSoon checks that the draws keep up with every stated user.
+// nothingTooSoon checks that the draws keep up with every stated user. A node that has refused begins afresh.
 func (r *run) nothingTooSoon() *Verdict {
 	v := newVerdict("no seat comes too soon")
 	latest := 0.0
 	for _, u := range r.statedUsers() {
+		refusing := u.spells(record.Refusal)
 		for _, e := range u.rounds {
 			since := e.T - u.rounds[0].T
+			for _, s := range refusing {
+				if s.to <= e.T {
+					since = min(since, e.T-s.to)
+				}
+			}
 			if e.Call.Answer.TooSoon > 0 {
 				latest = max(latest, since)
 			}

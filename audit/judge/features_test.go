@@ -75,6 +75,9 @@ func (w *world) poll(t float64) {
 		}
 		peers = append(peers, host(i))
 		answer.Votes = append(answer.Votes, record.Vote{Peer: record.Peer{Address: host(i), ID: idOf(host(i))}, Reply: []byte(said.Reply)})
+		if i != answering {
+			w.add(t-0.9, record.Confirm, i).For = 10
+		}
 	}
 	poll := w.add(t+0.3, record.Poll, 0)
 	poll.Query, poll.Call = query, &record.Call{Asked: t, Answer: answer}

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -9,8 +10,8 @@ import (
 const (
 	// Consensus counts on so many rounds in a row being independent.
 	streak = 20
-	// Rounds this far apart share no seating: it is over 30 s at four a second.
-	farApart = 128
+	// Rounds so many seconds apart share no seating.
+	farApart = 32
 	// Rounds of a streak may share this many times the prefixes that those do.
 	mostSharing = 1.25
 )
@@ -24,13 +25,13 @@ func (r *run) independent() *Verdict {
 	for _, n := range r.nodes {
 		var rounds []*record.Event
 		n.each(record.Round, func(e *record.Event) { rounds = append(rounds, e) })
-		for i := 0; i+farApart < len(rounds); i += streak {
-			// A greedy client, or one that was refused meanwhile, takes another time.
-			if took := rounds[i+farApart].T - rounds[i].T; took < maxAge || took > maxAge+4 {
+		for i := 0; i < len(rounds); i += streak {
+			later := farRound(rounds[i:])
+			if later == nil {
 				continue
 			}
 			v.Checked++
-			far += r.shared(rounds[i], rounds[i+farApart])
+			far += r.shared(rounds[i], later)
 			for distance := 1; distance < streak; distance++ {
 				near[distance] += r.shared(rounds[i], rounds[i+distance])
 			}
@@ -43,6 +44,16 @@ func (r *run) independent() *Verdict {
 		v.fail(r.nodes[0], 0, "over all nodes, rounds %d apart share %.2f times the prefixes that chance gives", distance, float64(most)/float64(far))
 	}
 	return v
+}
+
+// farRound gives the round that is far from the first, at 4 or 20 a second. A greedy client, or one that was refused meanwhile, has none.
+func farRound(rounds []*record.Event) *record.Event {
+	for _, pace := range []int{4, 20} {
+		if i := farApart * pace; i < len(rounds) && math.Abs(rounds[i].T-rounds[0].T-farApart) <= farApart-maxAge {
+			return rounds[i]
+		}
+	}
+	return nil
 }
 
 func (r *run) shared(a, b *record.Event) (count int) {

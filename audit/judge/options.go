@@ -182,7 +182,7 @@ func (r *run) statedReach() *Verdict {
 	for _, n := range r.nodes {
 		running := n.running()
 		for _, e := range n.events {
-			if len(e.Peers) == 0 || e.Call == nil {
+			if len(e.Peers) == 0 || e.Call == nil || e.Kind == record.Neighbours {
 				continue
 			}
 			if up, ok := find(running, e.T); !ok || e.Call.Answer.Partial && e.T < up.from+recoveryTime {

@@ -2,7 +2,7 @@ package judge
 
 import "github.com/tessellate/peersample/audit/record"
 
-// servesThroughLoss allows no refusal, of a round or a poll, while under a quarter of the network is lost.
+// servesThroughLoss allows no refusal, of a round or a poll, while up to a quarter of the network is lost.
 func (r *run) servesThroughLoss() *Verdict {
 	v := newVerdict("serves through a loss")
 	for _, n := range r.nodes {

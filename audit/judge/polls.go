@@ -10,10 +10,12 @@ import (
 const (
 	// So many of the votes of live peers must arrive, at round trips of 20 to 300 ms and 1% loss.
 	minVoteShare = 0.986
-	// A reply is recorded before it is set. The one that it replaces may be given for so much longer.
-	setSlack = 0.25
+	// A signal is recorded before it is sent, and the process may vote for so much longer.
+	stopSlack = 0.25
 	// A new process has this long to open its API and be given its first reply.
 	voterStart = 1.0
+
+	notAwaited = "not_awaited"
 )
 
 // polls checks that a poll is a round, with no peer twice, and is refused when Sample is. One that was open over a freeze may expire.
@@ -55,35 +57,33 @@ func (r *run) polls() *Verdict {
 // voice is a reply that an application gave its node, and when the node could give it.
 type voice struct {
 	span
-	node  *node
 	query string // empty if it is for every query
 }
 
-// voices gives each reply by its text, which no other has.
-func (r *run) voices() map[string]*voice {
-	voices := map[string]*voice{}
+// voices gives each node's replies by their text, which no other of that node's has.
+func (r *run) voices() map[*node]map[string]*voice {
+	all := map[*node]map[string]*voice{}
 	for _, n := range r.nodes {
-		standing := new(voice)
+		voices := map[string]*voice{}
+		all[n] = voices
+		replaced, standing := new(voice), new(voice)
 		for _, e := range n.events {
 			switch {
 			case e.Kind == record.Voice && e.Query != "":
 				if voices[e.Reply] == nil { // the same query can come twice
-					voices[e.Reply] = &voice{span{e.T, forever}, n, e.Query}
+					voices[e.Reply] = &voice{span{e.T, forever}, e.Query}
 				}
-			case e.Kind == record.Voice, e.Kind == record.Down:
-				end := e.T
-				if pause, frozen := find(n.pauses, end+setSlack); frozen {
-					end = pause.to
-				}
-				standing.to = min(standing.to, end+setSlack)
-				if e.Kind == record.Voice {
-					standing = &voice{span{e.T, end + e.For + setSlack}, n, ""}
-					voices[e.Reply] = standing
-				}
+			case e.Kind == record.Voice:
+				replaced, standing = standing, &voice{span: span{e.T, forever}}
+				voices[e.Reply] = standing
+			case e.Kind == record.Confirm:
+				replaced.to, standing.to = min(replaced.to, e.T), min(standing.to, e.T+e.For)
+			case e.Kind == record.Down:
+				replaced.to, standing.to = min(replaced.to, e.T+stopSlack), min(standing.to, e.T+stopSlack)
 			}
 		}
 	}
-	return voices
+	return all
 }
 
 // trueVotes checks each vote against what that peer's application had said while the poll was open.
@@ -93,17 +93,19 @@ func (r *run) trueVotes() *Verdict {
 	r.each(record.Poll, func(n *node, e *record.Event) {
 		for _, vote := range e.Call.Answer.Votes {
 			v.Checked++
-			peer, said := r.byAddress[vote.Peer.Address], voices[string(vote.Reply)]
+			peer := r.byAddress[vote.Peer.Address]
+			said := voices[peer][string(vote.Reply)]
 			switch {
 			case len(vote.Reply) == 0 && slices.Contains([]string{"no_reply", "declined", "bad_reply"}, vote.Error):
-			case said == nil || said.node != peer || vote.Error != "":
+			case len(vote.Reply) == 0 && vote.Error == notAwaited && e.Quorum > 0:
+			case said == nil || vote.Error != "":
 				v.fail(n, e.T, "counted %q %s, which %s never said", vote.Reply, vote.Error, vote.Peer.Address)
 			case said.query != "" && said.query != e.Query:
 				v.fail(n, e.T, "counted %q, the answer to another query", vote.Reply)
 			case said.from > e.T || said.to < e.Call.Asked:
 				v.fail(n, e.T, "counted %q, which was not the reply during the poll", vote.Reply)
 			case !slices.ContainsFunc(peer.lives, func(l *life) bool {
-				return l.id == vote.Peer.ID && l.from <= e.T && e.Call.Asked <= l.to+setSlack
+				return l.id == vote.Peer.ID && l.from <= e.T && e.Call.Asked <= l.to+stopSlack
 			}):
 				v.fail(n, e.T, "counted a vote of %s under a key that was not there", vote.Peer.Address)
 			}
@@ -153,12 +155,12 @@ func (r *run) eachDueVote(visit func(n, peer *node, e *record.Event, vote record
 	})
 }
 
-// votesArrive leaves out the links and applications that are short of room, which have checks of their own.
+// votesArrive leaves out polls that may end early, and the links and applications that are short of room, which have checks of their own.
 func (r *run) votesArrive() *Verdict {
 	v := newVerdict("votes arrive")
 	missing := map[string]int{}
 	r.eachDueVote(func(n, peer *node, e *record.Event, vote record.Vote) {
-		if open := (span{e.Call.Asked, e.T}); !n.under(open, record.Shaped, record.Thin) && !peer.under(open, record.Shaped, record.Thin, record.Slow) {
+		if open := (span{e.Call.Asked, e.T}); e.Quorum == 0 && !n.under(open, record.Shaped, record.Thin) && !peer.under(open, record.Shaped, record.Thin, record.Slow) {
 			v.Checked++
 			missing[vote.Error]++
 		}

@@ -11,7 +11,7 @@ import (
 const (
 	// A side that keeps this much of the network is excused from nothing.
 	wholeReach = 7.0 / 8
-	// The time to refuse, which lab/docs/judging.md gives.
+	// The time to refuse. The manual allows 40 s for a cut of three tenths, which only a network of thousands of prefixes needs.
 	cutOffTime = 20.0
 )
 

@@ -51,8 +51,11 @@ const (
 	End      = "end"      // it no longer holds
 	Crowd    = "crowd"    // so many Callers of Poll got Rate votes a second; Reason counts their outcomes
 	Voice    = "voice"    // the node was told to give Reply: to Query, or else to every query For so long
+	Confirm  = "confirm"  // the node has taken the last reply to every query, For so long
 	Publish  = "publish"  // the reply to Publish; Reason says what is wrong with the file, if anything
 	Carried  = "carried"  // the link has carried Rate packets a second, of the form in Reason
+
+	Neighbours = "neighbours" // a message of the stream of neighbours; Reason is that of its refusal
 )
 
 // The forms of packet that a link counts.
@@ -77,7 +80,8 @@ const (
 	Thin      = "thin"      // its link can't carry its replies
 	Slow      = "slow"      // its application answers only Rate queries a second
 	Unread    = "unread"    // another process has opened streams of polls, and never reads them
-	Outage    = "outage"    // the network is under its floor, but has lost less than a quarter
+	Outage    = "outage"    // the network is under its floor, but has lost at most a quarter
+	Paced     = "paced"     // one name asks it for Rate rounds a second
 )
 
 // The trials, each a network of its own.
@@ -101,6 +105,8 @@ const (
 	RollingTrial  = "rolling"
 	FastTrial     = "fast"
 	OutageTrial   = "outage"
+	FourTrial     = "four"
+	TwentyTrial   = "twenty"
 )
 
 // Event is one line of a trace. Times are seconds from the start.
@@ -125,6 +131,7 @@ type Event struct {
 	Release string `json:"release,omitempty"`
 	Query   string `json:"query,omitempty"`
 	Reply   string `json:"reply,omitempty"`
+	Quorum  int    `json:"quorum,omitempty"`
 
 	// Serial, Seeds and MinPrefixes are the settings of a black-box daemon.
 	Serial      int      `json:"serial,omitempty"`
@@ -178,12 +185,12 @@ func parseEvent(line []byte) (Event, error) {
 	case Split, Heal, Trial:
 		return e, nil
 	case Up, Down, Pause, Resume, Handshake, Refusal, Broken, Identity, Exit, Withdraw, Offer:
-	case Settings, Hog, Reset, Listed, Overload, Relief, Cut, Voice, Ask, Begin, End, Crowd, Carried:
+	case Settings, Hog, Reset, Listed, Overload, Relief, Cut, Voice, Confirm, Ask, Begin, End, Crowd, Carried:
 	case Round:
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
 		}
-	case Reply, Probe, Status, Health, Poll, Publish:
+	case Reply, Probe, Status, Health, Poll, Publish, Neighbours:
 		if e.Call == nil {
 			return e, errors.New("a reply without its call")
 		}

@@ -22,7 +22,7 @@ func TestRepliesSurviveTheTrace(t *testing.T) {
 		{Call{Status: 500, Body: `oops`}, "broken [] [] 0 neither a round nor a refusal: oops"},
 	}
 	dir := t.TempDir()
-	w, err := Create(filepath.Join(dir, "trace-0.jsonl"), time.Now())
+	w, err := Create(filepath.Join(dir, "trace-0.jsonl.gz"), time.Now())
 	if err != nil {
 		t.Fatal(err)
 	}

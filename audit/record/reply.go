@@ -20,8 +20,8 @@ type Answer struct {
 	Details []struct{ Type string }
 
 	// These come only in a poll.
-	Votes []Vote
-	Query []byte
+	Votes         []Vote
+	Query, Agreed []byte
 
 	// These come only in a status.
 	Advice, DiskError, StateAge                      string
@@ -67,6 +67,8 @@ func decode(e *Event) {
 		}
 	case Poll:
 		decodePoll(e)
+	case Neighbours:
+		decodeNeighbours(e)
 	case Status:
 		if json.Unmarshal([]byte(e.Call.Body), &e.Call.Answer) != nil || e.Call.Status != http.StatusOK {
 			e.Kind, e.Reason = Broken, "not a status: "+e.Call.Body
@@ -118,4 +120,21 @@ func decodePoll(e *Event) {
 		e.Query, call.Asked = string(a.Query), call.Asked+float64(a.Number-1)*PollInterval.Seconds()
 	}
 	call.Body = ""
+}
+
+func decodeNeighbours(e *Event) {
+	a := &e.Call.Answer
+	into := struct {
+		*Answer
+		Refusal *Answer
+	}{a, a}
+	if json.Unmarshal([]byte(e.Call.Body), &into) != nil {
+		e.Kind, e.Reason = Broken, "no report of neighbours: "+e.Call.Body
+		return
+	}
+	for _, p := range a.Peers {
+		e.Peers, e.IDs = append(e.Peers, p.Address), append(e.IDs, p.ID)
+	}
+	e.Reason, _, _ = strings.Cut(a.Message, ":")
+	e.Call.Body = ""
 }

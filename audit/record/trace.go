@@ -3,13 +3,14 @@ package record
 import (
 	"bufio"
 	"bytes"
+	"compress/gzip"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
-	"unique"
 )
 
 const (
@@ -18,9 +19,9 @@ const (
 	maxLine    = 1 << 20
 )
 
-// Load reads the events of every trace*.jsonl in dir, file by file.
+// Load reads the events of every trace*.jsonl and trace*.jsonl.gz in dir, file by file.
 func Load(dir string) ([]Event, error) {
-	paths, err := filepath.Glob(filepath.Join(dir, "trace*.jsonl"))
+	paths, err := filepath.Glob(filepath.Join(dir, "trace*.jsonl*"))
 	if err != nil {
 		return nil, err
 	}
@@ -29,17 +30,26 @@ func Load(dir string) ([]Event, error) {
 	}
 	var events []Event
 	for _, path := range paths {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		events, err = appendTrace(events, file)
-		file.Close()
-		if err != nil {
+		if events, err = appendFile(events, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return events, nil
+}
+
+func appendFile(events []Event, path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var text io.Reader = file
+	if filepath.Ext(path) == ".gz" {
+		if text, err = gzip.NewReader(file); err != nil {
+			return nil, err
+		}
+	}
+	return appendTrace(events, text)
 }
 
 func appendTrace(events []Event, r io.Reader) ([]Event, error) {
@@ -72,6 +82,7 @@ func parseLines(lines [][]byte, first int) ([]Event, error) {
 	var wg sync.WaitGroup
 	for w := range parsers {
 		wg.Go(func() {
+			texts := texts{}
 			for i := w; i < len(lines); i += parsers {
 				if len(bytes.TrimSpace(lines[i])) == 0 {
 					continue
@@ -81,16 +92,44 @@ func parseLines(lines [][]byte, first int) ([]Event, error) {
 					errs[w] = fmt.Errorf("line %d: %w", first+i, err)
 					return
 				}
-				for j := range e.Peers {
-					e.Peers[j] = unique.Make(e.Peers[j]).Value()
-				}
-				for j := range e.IDs {
-					e.IDs[j] = unique.Make(e.IDs[j]).Value()
-				}
+				texts.share(&e)
 				events[i] = e
 			}
 		})
 	}
 	wg.Wait()
 	return events, errors.Join(errs...)
+}
+
+// texts has one copy of each address, key and reply, since a record repeats them millions of times.
+type texts map[string]string
+
+func (t texts) one(places ...*string) {
+	for _, s := range places {
+		if first, ok := t[*s]; ok {
+			*s = first
+		} else {
+			t[*s] = *s
+		}
+	}
+}
+
+// share makes an event small.
+func (t texts) share(e *Event) {
+	e.Peers, e.IDs = slices.Clone(e.Peers), slices.Clone(e.IDs)
+	for i := range min(len(e.Peers), len(e.IDs)) {
+		t.one(&e.Peers[i], &e.IDs[i])
+	}
+	if e.Call == nil {
+		return
+	}
+	peer := func(p *Peer) { t.one(&p.ID, &p.Address, &p.Prefix, &p.ServiceAddress, &p.ServiceKey) }
+	a := &e.Call.Answer
+	a.Peers, a.Votes = slices.Clone(a.Peers), slices.Clone(a.Votes)
+	for i := range a.Peers {
+		peer(&a.Peers[i])
+	}
+	for i := range a.Votes {
+		peer(&a.Votes[i].Peer)
+	}
 }

@@ -2,11 +2,14 @@ package record
 
 import (
 	"bufio"
+	"compress/gzip"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 )
@@ -14,6 +17,7 @@ import (
 // The settings of the black-box run that its judge must know.
 const (
 	ServicePort    = 9651
+	Slots          = 16 // of neighbours
 	StreamInterval = 500 * time.Millisecond
 	PollInterval   = 250 * time.Millisecond
 )
@@ -29,18 +33,23 @@ type Writer struct {
 	start time.Time
 	file  *os.File
 
-	mu  sync.Mutex
-	out *bufio.Writer
-	err error
+	mu     sync.Mutex
+	buffer *bufio.Writer
+	out    io.Writer // the buffer, or a compressor in front of it
+	err    error
 }
 
-// Create starts a trace whose times count from start.
+// Create starts a trace whose times count from start. It is compressed if its name ends in .gz.
 func Create(path string, start time.Time) (*Writer, error) {
 	file, err := os.Create(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{start: start, file: file, out: bufio.NewWriterSize(file, 1<<16)}, nil
+	w := &Writer{start: start, file: file, buffer: bufio.NewWriterSize(file, 1<<16)}
+	if w.out = w.buffer; filepath.Ext(path) == ".gz" {
+		w.out, err = gzip.NewWriterLevel(w.buffer, gzip.BestSpeed)
+	}
+	return w, err
 }
 
 // Now gives the trace's time.
@@ -64,5 +73,8 @@ func (w *Writer) Write(e Event) {
 func (w *Writer) Close() error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return errors.Join(w.err, w.out.Flush(), w.file.Close())
+	if compressor, ok := w.out.(io.Closer); ok {
+		w.err = errors.Join(w.err, compressor.Close())
+	}
+	return errors.Join(w.err, w.buffer.Flush(), w.file.Close())
 }

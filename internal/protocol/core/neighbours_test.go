@@ -97,6 +97,21 @@ func TestABetterPrefixThatComesBackTakesItsSlotAgain(t *testing.T) {
 	}
 }
 
+func TestSlotsFillInTimeAmongTheDead(t *testing.T) {
+	t.Parallel()
+	const slots = 16
+	for seed := range uint64(10) {
+		s := newSiege(t, 1000, *hoodSeed+seed)
+		s.settle(Config{})
+		s.haunt(0.11)
+		s.passWhile(true, 5*time.Second)
+		s.victim.KeepNeighbours(slots)
+		if s.passWhile(true, 15*time.Second); len(s.neighbourhood(slots)) < slots {
+			t.Errorf("siege %d: only %d slots are filled", s.salt, len(s.neighbourhood(slots)))
+		}
+	}
+}
+
 func TestOnlyTheirTurnsChangeNeighboursOnALossyLinkAmongLies(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 3000, *hoodSeed)

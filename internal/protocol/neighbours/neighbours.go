@@ -30,6 +30,8 @@ const (
 	// A pass ranks the memory for few slots, which keeps the step short, and calls few prefixes, which
 	// suits a thin link. Holders have calls of their own, so that dead names can't hold theirs up.
 	rankingsPerPass, renewalsPerPass, searchesPerPass = 8, 16, 8
+	// An empty slot has up to scouts further prefixes called meanwhile, or each silent one would cost it a call's time.
+	scouts = 2
 )
 
 // Set holds the slots of one node.
@@ -100,6 +102,28 @@ func (s *Set) Advance(serving bool) {
 			s.rank(i)
 		}
 		sl.holder = s.choose(sl, s.slots[:i])
+	}
+	for i := range s.slots {
+		if sl := &s.slots[i]; sl.holder == nil {
+			s.scout(sl)
+		}
+	}
+}
+
+// scout calls the prefixes that the slot would try next. It has no say in who gets the slot.
+func (s *Set) scout(sl *slot) {
+	var room [memory.Places]prefix.Host
+	left := scouts
+	for _, next := range sl.ranked {
+		hosts := s.memory.DrawPrefix(next.key, sl.lotOf(next.key), room[:0])
+		if s.contacts[next.key] != nil || len(hosts) == 0 {
+			continue
+		}
+		if c := s.attend(next.key, hosts); c.live() || !c.judged {
+			if left--; left == 0 {
+				return
+			}
+		}
 	}
 }
 

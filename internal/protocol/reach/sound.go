@@ -6,6 +6,8 @@ import "time"
 // more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
 const (
 	soundingsPerSecond = 80
+	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
+	soundingBeat = 50 * time.Millisecond
 	// Among the dead it makes up to fastestPace times as many, and may be that much further ahead.
 	fastestPace = 4
 	// A node may be mostSoundings ahead of the few that it earns each second. So one that stays
@@ -30,7 +32,8 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		g.calm = max(g.calm, g.advanced)
 	}
 	if g.advanced-g.calm >= suspicionLasts {
-		g.soundings = int(pace * min(soundingsPerSecond*min(elapsed, time.Second).Seconds(), mostSoundings-g.spent))
+		beats := g.advanced.Truncate(soundingBeat) - (g.advanced - elapsed).Truncate(soundingBeat)
+		g.soundings = int(pace * min(soundingsPerSecond*min(beats, time.Second).Seconds(), mostSoundings-g.spent))
 		g.spent += float64(g.soundings) / pace
 	}
 }

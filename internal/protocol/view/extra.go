@@ -40,7 +40,8 @@ type extra struct {
 	earned float64
 	// openUntil is when the latest has had its time.
 	openUntil time.Duration
-	// challenges is how many the node had sent by the end of the last step.
+	// waited is the seconds since they were last made, and challenges how many the node had sent by then.
+	waited     float64
 	challenges uint64
 }
 
@@ -76,6 +77,11 @@ func (v *View) crowded() bool { return v.x.Now() < v.extra.openUntil && says(v.h
 // drawExtra makes the extra draws that are due.
 func (v *View) drawExtra(seconds float64) {
 	e := &v.extra
+	// A flood makes steps so short that each one's draws would be rounded down to none. So such steps count together.
+	if e.waited += seconds; e.waited < v.Pause(longStep/2).Seconds()/2 {
+		return
+	}
+	seconds, e.waited = e.waited, 0
 	rate := 0
 	if v.gate.Open() {
 		rate = v.DrawsPerSecond() - standingDraws

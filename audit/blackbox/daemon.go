@@ -76,6 +76,8 @@ func (d *daemon) commandLine() []string {
 	}
 	if d.link != nil {
 		line = append(line, "--advertise", d.address)
+		// The link stands for the network, and must not wait its turn among all the daemons.
+		line = append([]string{"nice"}, line...)
 	}
 	if d.probed {
 		line = append(line, "--metrics", d.address)

@@ -57,7 +57,8 @@ func newLink(addresses []string, modems []int, forges bool) (*link, error) {
 		outer := netip.MustParseAddrPort(a)
 		conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(outer))
 		if err == nil {
-			err = conn.SetWriteBuffer(4 << 20) // a modem's queue counts against it
+			// A modem's queue counts against the first.
+			err = errors.Join(conn.SetWriteBuffer(4<<20), conn.SetReadBuffer(4<<20))
 		}
 		if err != nil {
 			l.close()

@@ -705,3 +705,12 @@ A second reader checked both changes.
 
 - In `libp2p/gossip`, all three hosts of `withThree` now count their blocks. So one `b.expect(0)`, which nothing could have failed, is `b.expect(1)`.
 - `TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` has a second case, and runs four virtual hours for one, with the same limit. Over one hour a seed of the new case gave 0.222, for 0.23.
+
+## The audit's votes, and its relay
+
+| Check | Change |
+|---|---|
+| `votes are true` | A replaced reply was allowed for 0.25 s from when the next `SetReply` was made, so a slow call counted as a wrong vote. It is now allowed until that call has returned, which is the promise, and usually takes a millisecond. A planted vote that is 10 ms too late fails. Replies are looked up by peer and text, since voters with a quorum must share texts |
+| `no seat comes too soon` | Its 20 s begin again after a refusal, as the manual says. No node of `fast`, its only earlier trial, may refuse once it has served |
+| `independent rounds` | It also takes clients of 20 rounds a second, with the same limit |
+| The relay | Its sockets hold 4 MB, and the daemons run under `nice`. It used to lose packets before the cores were full |

@@ -48,6 +48,20 @@ Shorter seeds would lower the gain, at the price of more dials. Churn already en
 - **Each event is the whole set.** A queue of changes would need a bound and a rule for overflow. A reader looks every 750 ms instead, and a slow one gets the latest.
 - **Those who dial in get no rule.** At full size 1,200 hostile prefixes can dial a node, against about eight honest ones.
 
+## Filling among the dead
+
+The manual promised neighbours within 15 s, and [the fault check](fault-check.md#short-steps-neighbours-and-every-node-at-20-rounds) saw 15.7. A slot called one prefix at a time, so each silent one cost it 5 s. Now an empty slot also has its next two called, with what is left of the pass's eight searches. That is done after all slots have chosen, and so moves no share. These are the seconds until all slots were full among 1,000 prefixes, as the median and the slowest of 20 runs.
+
+| Slots | Dead in the memory | Before | After |
+|---|---|---|---|
+| 8 | 5% | 6; 16 | 6; 7 |
+| 8 | 25% | 11; 21 | 7; 11 |
+| 16 | 25% | | 9; 15 |
+| 64 | 10% | 16; 33 | 16; 21 |
+| 64 | 25% | 22; 33 | 17; 19 |
+
+With 64 slots the eight searches are the limit. They suit a thin link, so they stay, and the manual now says about 20 s for so many.
+
 ## Wrong guesses
 
 - "The view's ranking can be reused." It goes by places in the memory, which change as prefixes come and go. A slot has to hash every prefix.

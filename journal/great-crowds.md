@@ -132,3 +132,24 @@ These runs are one each, on seed 47748. `placement = "even"` makes each hostile 
 | Small | No, but any listed host may enter a contest by host | 44, 15, 3, 2 | 161 s | **1** |
 
 So the hostile crowds that this scenario's attackers can form did no clear harm, while both runs without marks, here and above, starved a node. That is thin evidence, but the marks stay. No run had 1,200 hostile crowds.
+
+## Five more seeds miss the requirement
+
+Over five fresh seeds, at most twice as many were to starve as with ideal draws, plus one. That is 1.4, or 1.6 with the launch. These seeds were drawn beforehand, and ran at commits from b8c71f67 to 32445dd1. **Three starved.**
+
+| Seed | 681956 | 648643 | 675235 | 672628 | 642969 |
+|---|---|---|---|---|---|
+| Starved | 0 | **1** | 0 | 0 | **2** |
+| Longest wait, s | 104 | 133 | 120 | 102 | 168 |
+
+All three were in full /24s, and so due 10.4 to 11.6 samples by subnet, where an even share is 15.9.
+
+We suspected the changes to contests since 90095b0c. But the figures that rest on thousands of nodes have hardly moved:
+
+| | 2c504bcf, one run | 90095b0c, five | These five |
+|---|---|---|---|
+| A node's samples as a share of its due: first percentile | 0.38 | 0.52 to 0.55 | 0.51 to 0.54 |
+| Tenth percentile | 0.70 | 0.76 to 0.78 | 0.76 to 0.78 |
+| Seconds until 99.9% of the launch have been sampled | 97 | 71 to 84 | 74 to 82 |
+
+The long waits were not counted again, so a small loss can't be ruled out. The ten runs together give 0.3 a run, near the 0.2 that we expected. At those rates, five seeds meet the requirement 56 to 74% of the time, and the first five were lucky. Nothing was changed: [the cures that we know](#weighed-not-built) would at best halve the rate, at the cost of a volunteer's share or of another handshake.

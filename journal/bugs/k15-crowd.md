@@ -1,6 +1,6 @@
 # Nodes of a /16 with thousands of nodes can go unsampled for over 2 minutes
 
-Open as a limit. Most of the shortfall [is mended](../great-crowds.md): none of this crowd starved on five fresh seeds.
+Open as a limit. Most of the shortfall [is mended](../great-crowds.md): three of this crowd starved on ten fresh seeds together, where four to seven did on each.
 
 ## How it showed
 
@@ -58,7 +58,7 @@ With even, independent samples, each of N hosts is due m = S / N. Over T seconds
 
 For a large enough crowd no cure can exist, since a larger share for a crowd would be one for fakes too. Each of a crowd of 2,500 is due 15.9 samples, so the formula expects 0.01 to starve in a run, or 0.04 if half of the samples go by /24.
 
-Going by the long waits of five runs, we now leave 0.2. That is what a due of 12.6 would give, so about four fifths of the prefix's samples count, where three fifths did. The largest crowd at four rounds a second is then about 2,800, against the table's 3,500.
+Going by the long waits of five runs, we now leave 0.2, and [ten runs counted 0.3](../great-crowds.md#five-more-seeds-miss-the-requirement). The former is what a due of 12.6 would give, so about four fifths of the prefix's samples count, where three fifths did. The largest crowd at four rounds a second is then about 2,800, against the table's 3,500.
 
 A seat has at most four hosts. So the table's second row is out of our reach: at 20 rounds a second the crowd grows only as the draws do.
 

@@ -153,3 +153,13 @@ We suspected the changes to contests since 90095b0c. But the figures that rest o
 | Seconds until 99.9% of the launch have been sampled | 97 | 71 to 84 | 74 to 82 |
 
 The long waits were not counted again, so a small loss can't be ruled out. The ten runs together give 0.3 a run, near the 0.2 that we expected. At those rates, five seeds meet the requirement 56 to 74% of the time, and the first five were lucky. Nothing was changed: [the cures that we know](#weighed-not-built) would at best halve the rate, at the cost of a volunteer's share or of another handshake.
+
+### What is left to gain
+
+We went through the probes of the first five runs again. Of their 819 waits of over 60 s, 317 began with a host's start in the launch. Nobody is sampled for the first 25 s of that, and until 60 s contests lack entrants, so that only 68 to 83% of the samples count.
+
+| Idea | The most that it gains, by arithmetic | Why it was not built |
+|---|---|---|
+| Full contests from the first view | Under two fifths of the starved | The 25 s would remain |
+| Weigh the contests by host so that every host has the same due | A half | It needs each /24's size, and a node sees only whether two mentions are used |
+| A host that has not been seated for long calls more peers | Nearly all | [Fakes can pretend to seat it](superseded/evenness.md), and in this scenario they do |

@@ -13,9 +13,13 @@ import (
 //
 //	z = (0.15 − p) / √(p(1−p)/300n)
 //
-// standard errors away. At the floor, r = 0.8 and n = 20 give z = 5.86, which holds for the unluckiest of 50,000
-// nodes. Keeping that z gives n = 20 at 80%, 32 at 77%, 48 at 75% and 80 at 73%. A client of four rounds
-// a second takes no more, and n has no bound at two thirds, so there it ends.
+// standard errors away. At the floor, r = 0.8 and n = 20 give z = 5.86. Keeping that z gives
+// n = 32 at 77%, 48 at 75% and 80 at 73%. A client of four rounds a second takes no more,
+// and n has no bound at two thirds, so there it ends.
+//
+// A sliding window passes 15% about z·φ(z) times in 5 minutes, where φ is the normal density, and the skew of
+// the draws makes that up to 2.6 times more. So if 50,000 nodes all have just what they need, one of them does with a chance of up to 1%.
+// The reach is that of the prefixes which answer this node. Those that it has yet to hear of count as lost, here and in its count alike.
 //
 // Nothing of this applies until a node would have to stop, so it costs nothing where the floor is met. The node is then
 // pressed: it wants the samples that its measured reach calls for, and needs the reach that its actual samples call for.
@@ -144,7 +148,7 @@ func (g *Gate) judge(mayLack float64) {
 		if !short {
 			return
 		}
-		if spares || !g.Open() || least >= g.Needed() || found.live < hopeless*g.Needed() {
+		if spares || !g.Open() || least >= g.Needed() || g.isHopeless(found) {
 			m.stop(found)
 			return
 		}
@@ -165,6 +169,12 @@ func (g *Gate) judge(mayLack float64) {
 			g.need.startsFrom, g.need.chokedUntil = max(g.need.startsFrom, g.advanced+chokedWait), g.advanced+chokedTime
 		}
 	}
+}
+
+// isHopeless also asks the open tries, since those that first show a shortfall were picked for their bad luck.
+func (g *Gate) isHopeless(found finding) bool {
+	open := g.Meter.latest(hopeAge, g.Meter.patience-hopeAge)
+	return found.live < hopeless*g.Needed() && (open.tries == 0 || open.live() < hopeless*g.Needed())
 }
 
 // seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.

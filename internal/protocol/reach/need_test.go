@@ -24,3 +24,25 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 		t.Error("it still serves")
 	}
 }
+
+// The tries that first show a loss are those with the worst luck, so they alone can't say how deep it is.
+func TestLossThatCanBeBorneIsSeldomTakenForAHopelessOne(t *testing.T) {
+	const nodes = 1000
+	for live, want := range map[float64][2]int{740: {0, 3}, 500: {nodes * 9 / 10, nodes}} {
+		stopped := 0
+		for seed := range uint64(nodes) {
+			r := newRig(t, seed, 800, 1000, 1000)
+			r.until(true, ordinaryJoin)
+			r.while(true, 35*time.Second)
+			for r.live = live; r.Open() && !r.Pressed(); r.step() {
+				r.SetPace(mostSamples, 0)
+			}
+			if !r.Open() {
+				stopped++
+			}
+		}
+		if stopped < want[0] || stopped > want[1] {
+			t.Errorf("with %v of 1000 live, %d of %d nodes stop without trying more draws, want %d to %d", live, stopped, nodes, want[0], want[1])
+		}
+	}
+}

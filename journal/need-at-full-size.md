@@ -166,7 +166,7 @@ Among 700 nodes the standard deviation was 1.31 points, where independent draws 
 `quarter-lost --nodes 50000 --duration 6m45s --seed 327912 --memory 110` kept every promise at fd8ff9a4. The shorter run moves the loss to 50 s, just after the launch. It took 30 minutes on 32 cores, with 88 GB live.
 
 - Survivors served 98.8% of their rounds, but 1,497 of 47,144 served under 95% of theirs.
-- **The worst of 33,860 full windows drew 14.7%.** With 24,000 independent samples around 13.4% we would expect about 14.3. That window, from 45 to 345 s, holds the node's first view and the seconds before its draws rose. It is not traced, and a loss of 26% would add about 0.2 points.
+- **The worst of 33,860 full windows drew 14.7%.** With 24,000 independent samples around 13.4% we would expect about 14.3. That window, from 45 to 345 s, holds the node's first view and the seconds before its draws rose. [That expectation was wrong](margin-in-a-loss.md).
 - 1,581 of 6,626 starts in the loss took over 60 s, against 10 of 155 among 1,500 prefixes.
 
 Two earlier tries gave no verdict. With `--memory 68` the collector ran without pause, since a pressed node is over twice as large. The other was stopped for want of time.

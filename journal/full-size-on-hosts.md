@@ -1,4 +1,4 @@
-# 50,000 real daemons, with exact sightings
+# Hundreds of real hosts, with exact sightings
 
 ## A second reader's look at the handover
 
@@ -50,3 +50,11 @@ There is one run: `host tessellate --seed 520402 --gather 250ms --relay`, with M
 
 The plan is 11 minutes to start the hosts, 3 to copy and prepare, 1.5 to open the paths, 10 to run, 1 to hand over and 2 to fetch: about 480 core-hours.
 Each host also keeps its steal by the second, its daemons' logs and its interface's counters, so that a break can be traced after the hosts are gone.
+
+## 1,000 were refused: the question for 500
+
+This section too was written before its run. The answer to our one request was that no more than 500 hosts were available. **So the run of 50,000 is not made.**
+We did not ask for the same cores as 500 larger hosts, and 100 daemons to a core are known to break Steady.
+
+**Do 25,000 real daemons, on 500 one-core hosts, keep every promise?** That is five times what one machine carries, and this protocol has had only 1,600 on real hosts. The three parts above stand, at half the size.
+There is one run, with `--nodes 25000` and all else as above, the rule for a sound host included. It should take about 22 minutes, or 185 core-hours.

@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"testing"
 
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/lab/devnet"
 )
@@ -62,11 +63,15 @@ func TestADevnetOutlivesAVoterAndANode(t *testing.T) {
 }
 
 func answers(t *testing.T, api string) bool {
+	_, err := statusAt(t, api)
+	return err == nil
+}
+
+func statusAt(t *testing.T, api string) (*pb.StatusResponse, error) {
 	c, err := client.New(api)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer c.Close()
-	_, err = c.Status(t.Context())
-	return err == nil
+	return c.Status(t.Context())
 }

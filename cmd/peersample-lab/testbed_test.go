@@ -306,9 +306,18 @@ func libraryNodeJoinsADevnet(t *testing.T) {
 	}
 	l.start()
 	config := peersample.Config{Listen: "127.251.0.1:0", Network: devnet.Name, Private: true, Logger: slog.New(slog.DiscardHandler)}
+	var apis []string
 	for lines := bufio.NewScanner(pipe); lines.Scan() && !strings.HasPrefix(lines.Text(), "ready"); {
+		if api, ok := strings.CutPrefix(lines.Text(), "api "); ok {
+			apis = append(apis, api)
+		}
 		if seed, ok := strings.CutPrefix(lines.Text(), "seed "); ok {
 			config.Seeds = append(config.Seeds, seed)
+		}
+	}
+	for _, api := range apis {
+		if s, err := statusAt(t, api); err != nil || s.GetPolling().GetStandbyShare() > 0 {
+			t.Errorf("every node has a voter, and %s says %v, error %v", api, s.GetPolling(), err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

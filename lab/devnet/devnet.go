@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -115,31 +114,38 @@ func (d *Devnet) addNode(ctx context.Context, index int, command []string, polls
 
 // WaitReady returns once every node serves and has its voter. Until then a node that stops is an error.
 func (d *Devnet) WaitReady(ctx context.Context) error {
+	daemons := make([]*client.Client, len(d.APIs))
 	for i, api := range d.APIs {
 		c, err := client.New(api)
 		if err != nil {
 			return err
 		}
-		err = d.awaitSample(ctx, c)
-		if err == nil {
-			err = d.voters[i].attach(ctx, c)
+		defer c.Close()
+		daemons[i] = c
+		if err := d.await(ctx, func() error { return d.voters[i].greet(ctx, c) }); err != nil {
+			return err
 		}
-		err = errors.Join(err, c.Close())
-		if err != nil {
+	}
+	for i, c := range daemons {
+		if err := d.await(ctx, func() error { _, err := c.Sample(1); return err }); err != nil {
+			return err
+		}
+		if err := d.voters[i].attach(); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *Devnet) awaitSample(ctx context.Context, c *client.Client) error {
+// await repeats a call until it succeeds, or a node stops.
+func (d *Devnet) await(ctx context.Context, call func() error) error {
 	for ticks := time.Tick(watchEvery); ctx.Err() == nil; <-ticks {
 		for i := range d.processes {
 			if err := d.nodeFault(i); err != nil {
 				return err
 			}
 		}
-		if _, err := c.Sample(1); err == nil {
+		if call() == nil {
 			return nil
 		}
 	}

@@ -17,7 +17,9 @@ type pollVoter struct {
 
 func (*pollVoter) service(context.Context) (machine.Service, error) { return machine.Service{}, nil }
 
-func (v *pollVoter) attach(context.Context, *client.Client) (err error) {
+func (*pollVoter) greet(context.Context, *client.Client) error { return nil }
+
+func (v *pollVoter) attach() (err error) {
 	v.program, err = v.start()
 	return err
 }

@@ -25,8 +25,10 @@ import (
 type voter interface {
 	// service waits until the voter can say where it listens.
 	service(ctx context.Context) (machine.Service, error)
+	// greet is called from its daemon's start until it succeeds.
+	greet(ctx context.Context, daemon *client.Client) error
 	// attach is called once its daemon serves.
-	attach(ctx context.Context, daemon *client.Client) error
+	attach() error
 	// fault says why it has stopped, or is nil.
 	fault() error
 	stop()
@@ -78,9 +80,12 @@ func (v *builtinVoter) service(context.Context) (machine.Service, error) {
 	return machine.Service{Port: v.conn.LocalAddr().(*net.UDPAddr).AddrPort().Port(), Key: v.key.Public().(ed25519.PublicKey)}, nil
 }
 
-func (*builtinVoter) attach(ctx context.Context, daemon *client.Client) error {
+// A daemon is on standby until it has a reply, and its peers' first views would say so.
+func (*builtinVoter) greet(ctx context.Context, daemon *client.Client) error {
 	return daemon.SetReply(ctx, []byte{0}, math.MaxInt64)
 }
+
+func (*builtinVoter) attach() error { return nil }
 
 func (*builtinVoter) fault() error { return nil }
 
@@ -151,7 +156,9 @@ func (v *programVoter) service(ctx context.Context) (machine.Service, error) {
 	}
 }
 
-func (*programVoter) attach(context.Context, *client.Client) error { return nil }
+func (*programVoter) greet(context.Context, *client.Client) error { return nil }
+
+func (*programVoter) attach() error { return nil }
 
 func (v *programVoter) fault() error {
 	select {

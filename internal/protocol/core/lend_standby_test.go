@@ -179,3 +179,25 @@ func TestClonesDoNotCountAsWithdrawn(t *testing.T) {
 		t.Error("it has not met its clone")
 	}
 }
+
+func TestTheShareOnStandbyIsOfTheDrawsSinceANodeServes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.floor = 20
+	for i := range 24 {
+		w.start(public(i), Config{Seeds: []prefix.Host{public(0)}}).SetNetworkVotes(true)
+	}
+	w.await("all serve", time.Minute, func() bool {
+		for _, n := range w.nodes {
+			if s := n.status(); s.Refusal != nil && s.Standing.StandbyShare > 0 {
+				t.Fatalf("%v has given no sample, and has a share of %v", n.host, s.Standing.StandbyShare)
+			}
+		}
+		return allServe(w.nodes)
+	})
+	answer(w.nodes[:12])
+	w.run(2*time.Minute, nil)
+	if got := w.nodes[0].status().Standing.StandbyShare; got < 0.4 || got > 0.65 {
+		t.Errorf("12 of 23 peers are on standby, and the share is %v", got)
+	}
+}

@@ -124,11 +124,8 @@ func (p *Presence) standbyFlag() wire.Flags {
 	return 0
 }
 
-// NoteDraw notes the flags in the answer of a draw's winner.
+// NoteDraw notes the flags in the answer of a winner that was drawn while the node served.
 func (p *Presence) NoteDraw(flags wire.Flags) {
-	if !p.fair {
-		return
-	}
 	p.standbyShare -= p.standbyShare / standbyDraws
 	if flags&wire.Standby != 0 {
 		p.standbyShare += 1.0 / standbyDraws

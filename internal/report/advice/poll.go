@@ -63,7 +63,7 @@ func (s *Facts) pollFault() string {
 		return "Polls are refused because too many are open: poll less often, with smaller rounds or with a shorter timeout."
 	}
 	if s.Standing.Answering && !s.Standing.NetworkVotes {
-		return "An application answers polls here, but the network's file lacks votes = true, so this node would stay in others' samples if the application stopped: add that line to the local file, and reload."
+		return "An application answers polls here, but the network's file lacks votes = true, so this node would stay in others' samples if the application stopped: install a file that has it and reload, or start with --votes."
 	}
 	return ""
 }

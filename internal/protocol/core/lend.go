@@ -108,7 +108,7 @@ func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(stand
 // lendDraw tells of a draw's winner. Attackers can't be most of those, so they show how the network and the node's link fare.
 func (c *Core) lendDraw(r *exchange.Reply) {
 	// At a launch most applications wait for their nodes to serve, so a proof's draws say nothing of the samples.
-	if c.gate.Open() {
+	if c.serving {
 		c.self.NoteDraw(r.Flags)
 	}
 	c.winners.Add(r.Host)

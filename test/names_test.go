@@ -87,7 +87,7 @@ func TestEveryReleasedGoNameStaysOrIsInTheChangelog(t *testing.T) {
 	}
 	changelog, err := os.ReadFile("../CHANGELOG.md")
 	rig.Must(t, err)
-	for _, dir := range []string{".", "client", "server", "libp2p/poller"} {
+	for _, dir := range []string{".", "client", "server", "libp2p/poller", "libp2p/gossip"} {
 		present := exportedBy(t, filepath.Join("..", dir))
 		for _, release := range rig.Releases {
 			old := filepath.Join(rig.Source(t, release), dir)

@@ -10,6 +10,7 @@ import (
 
 // reopen starts a node on what a release's own programs wrote: the state of one of 12 nodes, and
 // its publishers' folder. They had replaced a key, and then raised the floor from 8 to 9.
+// Alone it does not serve, so a change of keys needs force.
 func reopen(t *testing.T, release, id string) desk {
 	d := newDesk(t)
 	check(t, os.CopyFS(d.dir, os.DirFS(filepath.Join("testdata", release))))
@@ -26,7 +27,7 @@ func TestTheSignedFilesAndKeysThatRelease06StoredStayInForce(t *testing.T) {
 	t.Parallel()
 	d := reopen(t, "0.6.0", "76487c03799846ea4786c4f69739f2cc5d4e6f5e0d86d81d36525e222b76e002")
 	d.shell("peersample network show | cmp - newest").expect(t, 0)
-	d.shell("peersample network rotate --key alice.key --key dave.key").expect(t, 0, "Serial 4 is in force")
+	d.shell("peersample network rotate --force --key alice.key --key dave.key").expect(t, 0, "Serial 4 is in force")
 }
 
 func TestAChangeOfKeysThatRelease07BeganExcludesRivalsAndCanBeFinished(t *testing.T) {
@@ -34,6 +35,5 @@ func TestAChangeOfKeysThatRelease07BeganExcludesRivalsAndCanBeFinished(t *testin
 	d := reopen(t, "0.7.0", "131b071f2f9adeade80c4639a4bad4f4c55f56a46539549436c806fb7f709a84")
 	d.shell("mkdir bob; cd bob; cp ../bob.key .; peersample network rotate --key bob.key > ../rival").expect(t, 0)
 	d.shell("peersample sign --key alice.key rival").expect(t, exitFailed, "would split the network")
-	// Without force, the draft's date would be refused under an earlier clock.
 	d.shell("peersample sign --key bob.key pending > signed; peersample publish --force signed").expect(t, 0, "Serial 4 is in force")
 }

@@ -1,9 +1,10 @@
 package store
 
 import (
-	"io"
+	"bytes"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
@@ -12,13 +13,18 @@ const resetSeconds = 49
 
 // readFormerHead reads formats 1 to 5. They have one size and do not say when it was last seen.
 // The cautious reading is that it was seen at the save, so that only a later confirmation sets it aside.
-func (m *Memory) readFormerHead(body io.Reader, format byte) error {
+func (m *Memory) readFormerHead(body *bytes.Buffer, format byte) error {
 	var (
 		usual   float64
-		unused  [20]byte
+		unused  = make([]byte, 20)
 		seconds uint32
 	)
-	fields := []any{&usual, &unused, &seconds, &m.Usual.Accepted, &m.Met}
+	// Format 3 was also written with a head that is 8 bytes shorter. Only where the hosts begin tells which.
+	const head3 = 32
+	if b := body.Bytes(); format == 3 && (len(b) < head3 || Hosts(b[head3:]).each(func(prefix.Host) {}) != nil) {
+		unused = unused[8:]
+	}
+	fields := []any{&usual, unused, &seconds, &m.Usual.Accepted, &m.Met}
 	err := readFields(body, fields[:[...]int{1: 1, 2: 3, 3: 3, 4: 4, 5: 5}[format]]...)
 	m.Usual.Served = time.Duration(seconds) * time.Second
 	if format < 4 {

@@ -240,7 +240,7 @@ func TestFormat6KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
 }
 
 func TestFormats2To5OpenWhole(t *testing.T) {
-	for format, accepted := range map[string]bool{"format2": false, "format3": false, "format4": true, "format5": true} {
+	for format, accepted := range map[string]bool{"format2": false, "format3": false, "format3-short": false, "format4": true, "format5": true} {
 		want := sampleMemory
 		want.Usual.Served, want.Usual.Accepted = 3*time.Hour, accepted
 		if m, err := decodeMemory(must(os.ReadFile(filepath.Join("testdata", format, "memory"))), "fixture"); err != nil || !reflect.DeepEqual(m, want) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,6 +71,10 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
 func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
+	var short atomic.Bool
+	t.Cleanup(func() {
+		knownbug.Shows(t, "short-uplink-collapses", short.Load(), "over a tenth of the room is left unused")
+	})
 	for name, poll := range map[string]func(context.Context, *harness.Puppets){
 		"a schedule": pollOnSchedule,
 		"calls": func(ctx context.Context, p *harness.Puppets) {
@@ -86,7 +91,9 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 				if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals); used < 0.7 || refusals > 0 {
 					t.Error("want 70%, and none")
 				}
-				knownbug.Shows(t, "short-uplink-collapses", used < 0.9, "over a tenth of the room is left unused")
+				if used < 0.9 {
+					short.Store(true)
+				}
 			})
 		})
 	}
@@ -351,5 +358,41 @@ func TestALinkThatOverflowsOnlyWithRepliesIsFoundFull(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// In a small network whose nodes draw much, late answers have every peer challenge several times as often.
+func TestALinkIsFoundFullUnlessRepeatedChallengesFillItToo(t *testing.T) {
+	const usual = 45
+	for _, whileLate := range []int{usual, 6 * usual} {
+		t.Run(fmt.Sprint(whileLate, " challenges a second"), func(t *testing.T) {
+			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
+				link := modem{bitsPerSecond: 0.6e6, queue: time.Second, free: time.Now().Add(time.Second)}
+				p.Locked(func() { p.Uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.Now, size) } })
+				harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+				p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
+				p.Background(func(ctx context.Context) {
+					for ctx.Err() == nil {
+						rate := usual
+						p.Locked(func() {
+							if time.Until(link.free) > link.queue/2 {
+								rate = whileLate
+							}
+						})
+						second, cancel := context.WithTimeout(ctx, time.Second)
+						p.Challenge(second, rate)
+						cancel()
+					}
+				})
+				p.Ask(40, 80)
+				time.Sleep(20 * time.Second)
+				const format = "%.0f%% of its votes come in time, where half would fit"
+				if share := p.ShareIn(time.Minute); whileLate > usual {
+					knownbug.Shows(t, "challenges-hide-a-full-link", share < 0.35, format, 100*share)
+				} else if t.Logf(format, 100*share); share < 0.35 {
+					t.Error("want 35%")
+				}
+			})
+		})
 	}
 }

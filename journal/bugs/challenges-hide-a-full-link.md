@@ -1,0 +1,19 @@
+# A full link is not found if repeated challenges fill it too
+
+Open. Found by the audit's trial `links`.
+
+## How it showed
+
+Among 40 daemons that each drew over 200 seats a second, the voter on 0.6 Mbit/s shed no query in 7 minutes, and `status` never named its uplink. It got almost no votes, refused for about half of the time, and took 80 s to serve after a restart.
+
+## Cause
+
+Its replies alone needed 85 of the link's 75 kB/s, so a queue of a second formed. Its answers then came late, and it and its peers repeated their challenges. Within 4 s its sampler went from about 60 packets a second to 330, and from 10 kB/s to 50, before headers. With its own queries, that fills the link without any reply.
+
+A [trial](../timed-uplink.md) blames the replies only if a pause of 217 ms in them drains the queue. Here it drains nothing. A pause of several seconds should end the repeats, but the node would have to hold back votes on delay alone, which [attackers and other programs can cause](varying-delay.md). No fix was tried.
+
+A usual client takes a tenth of those draws, and the link has under two thirds of what [the manual](../../docs/volunteer.md) asks for.
+
+## Test
+
+`TestALinkIsFoundFullUnlessRepeatedChallengesFillItToo` wants 35% of the votes at 45 challenges a second. If a long queue makes those six times as many, it gives none, as an expected failure.

@@ -1063,3 +1063,27 @@ Both failures were errors of the new trial, and are in [the changed tests](chang
 - **347 calls got `EAGAIN`** from a daemon that had been frozen for over 22 s. The trial's client had gone on opening 20 connections a second, and filled the kernel's queue.
 
 The other 16 trials, the lab and the plain black box were not run. No trial has a NAT, or a flood of shares.
+
+## Short steps, neighbours, and every node at 20 rounds
+
+A model that wrote none of the product listed the promises afresh from the design and the manual, and only then read the audit. That had no check of neighbours, of `agreed` and early ends, or of a delivered pace over 4. It tried independence only under kills, and a loss of 22.5% for the promised quarter. The trials `four` and `twenty` now have all of those, and 21 planted faults show that the checks can fail.
+
+### A flood took away a node's extra draws
+
+In the first record of `twenty`, nodes that had been frozen marked their rounds `tooSoon` for 25 s after they served again. After a start or a heal that lasts 10 s. They seated 60 peers a second where they wanted 220.
+
+- **First guess: the pause leaves bad state in the view.** In virtual time a paused core was at its full rate in 6 s.
+- **Second guess: the backlog of queries looks like a full uplink.** But no query was shed after the first step.
+- **The cause.** The trouble ended 30 s after the resume, and the socket had overflowed during the freeze. For that long the driver steps every 16 ms, and a heavy flood makes steps shorter still. Each step's extra draws were rounded down, and so were its soundings. The simulator and the core's tests never step under 250 ms, so they could not show it.
+
+| Step, in virtual time | 31 ms | 16 ms | 10 ms | 2 ms |
+|---|---|---|---|---|
+| Seats too soon, of a nameless caller's 2,400 | 0 | 487 | 1,800 | 1,801 |
+| Requests served in 90 s of a quarter's loss | 100% | 100% | 100% | 87% |
+| A cut of 30%, at a node that nobody asks | Noticed | Noticed | Not noticed in 60 s | Noticed without a sounding |
+
+Short steps now count together for the extra draws, and soundings fall due every 50 ms (63b003ea). All twelve cases then pass. Carrying the fractions from step to step would have been as short, but would have changed every simulated run, and forgotten a burst of repeats at the next step.
+
+The same record found that [neighbours often took over 15 s](neighbours.md#filling-among-the-dead) (0ab4fed3).
+
+Three errors of the new checks were corrected after that record. `votes arrive` counted votes that a quorum had not awaited. `neighbours last` gave a returning prefix 60 s to take its slot back, where the promise to be known again is 2 minutes. And it forbade dropping a neighbour while the node, serving again, verifies them; it now forbids any change while rounds are refused.

@@ -41,6 +41,17 @@ So even that sampler would show the bug on one of 150 daemons in nine runs of te
 
 Draws that repeat no prefix would make it rarer. They were not built: the count of live prefixes rests on independent draws.
 
+## Since draws follow need
+
+At b8c71f67 the case shows on more daemons: 43 of 150, at worst 18.6% of 420 samples, with a mean of 13.1%. One more run of each release, of 150 daemons for 70 s, tells why:
+
+| | Median spell | Its first 2 s | From 8 to 10 s | Mean | Whole spells over 15% |
+|---|---|---|---|---|---|
+| dc743fb | 7 s | 11.9% | 12.6% | 12.2% | 9 |
+| b8c71f67 | 12 s | 12.0% | 13.5% | 13.0% | 10 |
+
+A node now [tries to serve under its floor](../draws-by-need.md) before it stops. So the end of a spell is a sample of what the cut has left, of which attackers hold 13.9%, and the tester's windows may hold only its last 400 samples. Whole spells pass 15% about as often as before.
+
 ## Test
 
 `TestShortSpellsOfServingAreFairButForChance` holds 80 such spells to 13% together, and each to what chance allows.

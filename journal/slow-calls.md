@@ -83,3 +83,5 @@ A host's summary had room for 15,000 of its 600,000 seatings, so the hosts thinn
 A host keeps what it gets no receipt for, so a fault costs size and no sighting. The lottery, the suspects, `settle` and `--keep` are gone. The price is one TCP connection from each host to each other at the end, and a large checkpoint on a host that expects to be killed.
 
 On the 16 hosts a part took 15 to 24 KB with 50 nodes. With a host destroyed, all others had ended within 25 s.
+
+The handover [was later changed](full-size-on-hosts.md) to go by rows and columns. That entry also repeats the run with faults, and has one on 500 hosts.

@@ -24,7 +24,7 @@ const (
 	// After hasteAfter without strain it doubles twice a second, and after calmTime it ends.
 	hasteAfter, hasteGain, calmTime = 4 * time.Second, 1.6, 8 * time.Second
 	// It is at least leastRation queries a second, and ownShare of the node's replies, so that no flood can take it all.
-	leastRation, ownShare = 84, 0.25
+	leastRation, ownShare = 20, 0.25
 	// Peers alone can't take a node under the usualPace. But a review comes too late for a sudden load, so while its steps are late again and again it asks no faster.
 	usualPace = 80
 	// mostAhead is how many queries a client may be ahead of its share: those of the polls that a schedule makes up for.

@@ -36,6 +36,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [poll-overload.md](poll-overload.md) | Shedding queries at one door |
 | [full-core.md](full-core.md) | Fewer polls at their source while nodes are short of CPU. It supersedes the withheld budget in gathering.md and quotas-by-pace.md |
 | [bursts.md](bursts.md) | Why many daemons on few cores broke while half idle |
+| [capacity.md](capacity.md) | The most daemons that 32 cores carry, and why voters at four polls a second gained nothing |
 | [quotas-by-pace.md](quotas-by-pace.md) | Quotas that follow the pace, and even shares of what is left |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [quorums.md](quorums.md) | Polls that end at the deciding vote, timed with AvalancheGo's Snowman |
@@ -116,7 +117,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [thousand-hosts.md](thousand-hosts.md) | Two runs on 1,000 hosts, and who is still slow |
 | [slow-calls.md](slow-calls.md) | Where a call waits on a one-core host, and sightings without suspects |
 | [full-size-on-hosts.md](full-size-on-hosts.md) | Hundreds of real hosts, with exact sightings |
-| [final-timings.md](final-timings.md) | Every run of the timings beside b3da1c1 and the first working commit |
+| [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
 | [busy-machines.md](busy-machines.md) | Tests that failed by chance or under load, and the faults behind them |

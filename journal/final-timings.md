@@ -1,9 +1,70 @@
-# The release beside b3da1c1 and the first working commit
+# Releases beside earlier ones
+
+## 0.7.1 beside dc743fb and the first working commit
+
+The builds took turns on idle 32-core virtual machines (AMD EPYC family 25), with each row on cores of its own. Cells list every run, in order.
+
+### Paces
+
+`steady -flood 0 -daemons 1 -duration 35s -rounds R`, built without cgo, with ad04364c's harness and client for both. The seeds are 15743, 5175 and 9345, and ours 20369, 21261 and 23402. Voters got at least 99.96% of their votes, and gave 99.99%.
+
+| Rounds | Node | dc743fb, µs a sample | ad04364c | Share, of the medians |
+|---|---|---|---|---|
+| 4 | Sampler | 34.5, 35.8, 33.6 | 23.8, 26.9, 24.4 | 0.71 |
+| | Mean voter | 180, 187, 191 | 119, 129, 118 | 0.63 |
+| | Lone voter | 294, 313, 306 | 197, 207, 213 | 0.68 |
+| 20 | Sampler | 9.1, 10.3, 9.6 | 8.4, 9.0, 8.5 | 0.89 |
+| | Mean voter | 110, 118, 112 | 58.0, 63.9, 60.5 | 0.54 |
+| | Lone voter | 224, 233, 231 | 124, 127, 123 | 0.54 |
+| 50 | Sampler | 6.1, 6.2, 6.2 | 4.8, 5.1, 5.0 | 0.81 |
+| | Mean voter | 103, 109, 106 | 46.8, 52.8, 51.2 | 0.48 |
+| | Lone voter | 208, 216, 205 | 95.2, 104, 99.2 | 0.48 |
+
+A fast sampler draws more than dc743fb's did, and so moves 13 KB a second each way, for 10. The median poll at four rounds took 333 to 335 ms in both.
+
+### Ways in
+
+These are of ad04364c alone, on the same three seeds, with `-daemons 3 -duration 35s`. Replies have 200 bytes. The whole third run was about a tenth faster.
+
+| | µs a vote or sample |
+|---|---|
+| `SetReply` from the Go client | 110, 111, 99 |
+| The library | 98, 109, 94 |
+| JSON | 121, 124, 111 |
+| gRPC | 120, 130, 110 |
+| Python | 125, 136, 122 |
+| Answering each query from Go | 175, 181, 151 |
+| From Python | 331, 363, 298 |
+| `floor` as a voter | 87, 86, 74 |
+| A voter with a quarter lost (`--min-prefixes=12800`) | 213, 219, 201 |
+| A flooded sampler; `floor` on the same core | 35, 38, 33; 23, 25, 22 |
+| A flooded sampler; with a quarter lost, on the same core | 39, 36, 31; 97, 91, 75 |
+| A call for each round, under the flood: the Go client | 46, 44, 37, and 0.3 to 0.4 ms a call |
+| JSON | 54, 53, 46, and 0.8 to 1.0 ms |
+| gRPC | 64, 63, 52, and 0.8 to 1.0 ms |
+
+| `polling -compare=false -duration 45s` | Share of a core, % | GB a month | Votes within 500 ms, % |
+|---|---|---|---|
+| Polls, the mean node | 1.40, 1.34, 1.10 | 162, 159, 160 | 98.9, 98.8, 98.6 |
+| The adapter | 37, 42, 34 | 1,808, 1,816, 1,798 | 98.7, 98.5, 98.9 |
+| Polls, `-polled 333` | 2.01, 2.05, 1.76 | 373, 376, 368 | 98.5, 98.7, 99.0 |
+| The adapter | 71, 75, 63 | 4,662, 4,687, 4,650 | 98.6, 99.2, 98.9 |
+
+| `overload`: polls asked for, a second | With 15 votes | Failed, at most | Over 100 ms late, in 15 s |
+|---|---|---|---|
+| 540 | 540, 540, 540 | 0 | 0, 0, 0 |
+| 1,080 | 1,071, 986, 1,080 | 0 | 60, 122, 0 |
+| 1,620 | 1,167, 1,384, 1,359 | 0 | 724, 353, 340 |
+| 2,160 | 1,108, 1,295, 1,538 | 0.1% | 772, 749, 690 |
+| 3,240 | 1,123, 1,184, 1,441 | 0.2% | 1,095, 1,134, 1,182 |
+| 4,320 | 912, 1,070, 1,317 | 0.5% | 1,194, 1,150, 1,313 |
+
+## 285e035 beside b3da1c1 and the first working commit
 
 The other timings of these changes come from a busy machine. These are of 285e035, on fresh 32-core AMD EPYC virtual machines whose hosts were shared, built without cgo. Cells list every run, in order.
 The daemons, the voters and the starts ran at the same time, each on cores of its own. Later changes to how the API accepts connections were not timed against b3da1c1.
 
-## The daemon
+### The daemon
 
 `steady -cores C old=B new=N floor=F,floor`, with the three builds on one core unless the row says otherwise. The floods had `-daemons 10`, and the voters `-use vote -flood 0` and `hold=31ms`.
 
@@ -22,7 +83,7 @@ The daemons, the voters and the starts ran at the same time, each on cores of it
 The voter's median poll came 32 to 35 ms later, where 40 are allowed. It got 99.98 to 100% of its votes, against 99.96 to 99.99%. Answering voters got 99.94 to 100%, against 99.95 to 99.98%.
 Each answering application used its own release's client. The new Python one was `answer_queries` of `examples/python/answer.py`, and the old one `bench/cmd/answer/answer.py`.
 
-## The library
+### The library
 
 `versus -seed S`, with seeds 731 to 733. The three commits took turns on a machine that ran nothing else. No sample was bad, and each averaged 80 samples a second.
 
@@ -38,7 +99,7 @@ On four cores of the first machine, with seed 1, it took 19.1, 19.2 and 19.5 µs
 **We do not count the goal of 40 times as met.** The same discv5 took 574 to 612 µs when b3da1c1 was timed, and here it filled 23 cores. The ratio doubled because discv5 became dearer, and we did not trace why.
 We guessed at contention among 32 threads, and kept it to 12 cores of a third machine. It then served only 36 to 47 samples a second, at 1,654, 1,264 and 1,317 µs, so those runs are void. Ours took 20.8, 17.0 and 18.7 there.
 
-## Starts
+### Starts
 
 `starts -daemons 9`: CPU over 20 s, as a multiple of a steady 20 s, which took 64 ms. The must for the first three is 1.5, and the goal 1.
 
@@ -48,7 +109,7 @@ We guessed at contention among 32 threads, and kept it to 12 cores of a third ma
 
 A heal meets the must over 20 s, but not over the 4.5 to 5 s before it serves, which hold [its 400 handshakes](one-proof.md#the-limit).
 
-## Voters on a core
+### Voters on a core
 
 `taskset -c C peersample-lab run voting --nodes N --seed S`.
 

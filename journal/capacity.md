@@ -1,0 +1,58 @@
+# What 32 cores carry
+
+## Problem
+
+[The first runs](bursts.md#thousands-on-one-machine) found few limits, came from different machines, and showed no gain for voters at four polls a second, though a vote costs a third less. We did not know whether the lab or the product stopped them.
+
+Here dc743fb (0.6.0) and 0.7 took turns on one idle virtual machine for each load (32 cores, AMD EPYC family 25). Each run of `bench/capacity` chose the next one's size: a step up until one broke, and then halfway. "Busy" is the cores' load between the faults, and over 5 s at the peak of the cold start and after the heal. The lab's histogram has steps of about 9%, so equal times are only close. Only Steady ever broke. Three minutes judge neither Fair nor Recovers in full, and we did not run the whole `tessellate` at these sizes.
+
+## Voters at four polls a second
+
+| Code | Daemons | Slow nodes | Busy: steady; start; heal | Gaps in schedules | Slowest 1%; 0.1%, ms | While a tenth are dead |
+|---|---|---|---|---|---|---|
+| dc743fb | 1,600 | 0 | 86%; 92%; 87% | 3 | 786; 852 | 786; 786 |
+| | 1,750 | **63** | 89%; 89%; 95% | 87 | 852; 983 | 786; 786 |
+| | 1,900 | **1,595** | 97%; 96%; 99% | 4,056 | 1,311; 1,704 | 786; 983 |
+| b8c71f67 | 1,500 | 0 | 60%; 83%; 76% | 0 | 721; 786 | 721; 786 |
+| | 1,650 | **55** | 74%; 95%; 88% | 243 | 786; 1,180 | 786; 918 |
+| | 1,800 | **1,814** | 82%; 96%; 99% | 33,793 | 1,180; 1,573 | 918; 1,311 |
+
+Churn brings new nodes, so more can be slow than run at once. We did not record these six seeds.
+
+### The trace
+
+On a second machine we also read the lab's own CPU time and some 45 daemons' counters. These runs end at 150 s, 32 s after the heal, and the seed is 70,000 plus the size. Each has a twin in which the [ration](full-core.md) never takes a node under four polls a second (RATIONCOMMIT, reverted).
+
+| Daemons | Code | Slow nodes | Busy: steady; start; heal | Gaps in schedules | Slowest 1%; 0.1%, ms | While a tenth are dead | Votes in the split and heal; hostile of those |
+|---|---|---|---|---|---|---|---|
+| 1,575 | ad04364c | 0 | 60%; 84%; 76% | 0 | 721; 786 | 721; 786 | 88%; 11.8% |
+| | The twin | 0 | 61%; 85%; 77% | 0 | 721; 786 | 721; 786 | 88%; 11.8% |
+| 1,650 | ad04364c | 0 | 68%; 94%; 89% | 0 | 786; 786 | 721; 786 | 88%; 11.8% |
+| | The twin | 0 | 64%; 87%; 89% | 0 | 721; 786 | 721; 786 | 88%; 11.8% |
+| 1,800 | ad04364c | **1,761** | 83%; 99%; 99% | 28,496 | 786; 1,049 | 721; 786 | 75%; 13.5% |
+| | The twin | **241** | 83%; 99%; 99% | 530 | 786; 1,180 | 786; 918 | 83%; 12.4% |
+
+| A daemon's counts a second, 16 to 26 s after the heal | Seats drawn | Challenges | Pings answered | Queries repeated | Votes got |
+|---|---|---|---|---|---|
+| 1,650 | 20 | 29 | 8 | 6 | 79 |
+| 1,800 | 44 | 64 | 28 | 17 | 48 |
+| 1,800, the twin | 35 | 54 | 22 | 18 | 76 |
+
+- **The lab is not the limit.** Its own process takes at most 5% of the cores.
+- **The bursts set the limit, and not the steady load.** dc743fb's cores are hardly fuller in a start than afterwards, so it holds until its steady load fills them. Ours have room when steady, but are as full in a start or a heal, when a daemon draws and checks twice as many seats.
+- **Past the limit we fall harder.** Once the cores are full, nodes go on drawing at twice the pace, and ping and repeat three times as often. At 1,800 the cores stayed over 90% busy for 45 s after the heal. We did not find which rule raises the draws. Missed rounds and empty slots both do, and a claim's peak holds for 30 to 60 s.
+- **The ration deepens the break, but does not cause it.** We had guessed that it did, since it skips the polls that dc743fb makes late. Without it a seventh as many nodes were slow, but Steady broke at the same size. That is one pair of runs. We kept the ration, since without it a host that can't carry four polls a second has no way to shed load.
+- **The cost of a daemon rises with their number,** from 12 to 15 ms a second. Virtual cores that share physical ones would explain that, but the machine does not say whether they do.
+
+## Voters at 20 polls a second
+
+| Code | Daemons; seed | Slow nodes | Busy: steady; start; heal | Slowest 1%; 0.1%, ms | While a tenth are dead |
+|---|---|---|---|---|---|
+| dc743fb | 420; 15298 | 0 | 74%; 73%; 81% | 721; 721 | 721; 721 |
+| | 470; 13753 | 0 | 83%; 84%; 96% | 786; 786 | 721; 721 |
+| | 520; 23642 | **337** | 94%; 99%; 98% | 983; 1,573 | 852; 852 |
+| ad04364c | 800; 31745 | 0 | 80%; 89%; 88% | 721; 786 | 721; 786 |
+| | 850; 25112 | 0 | 85%; 89%; 88% | 786; 852 | 786; 852 |
+| | 900; 1815 | **2**, in the cold start | 90%; 96%; 93% | 786; 852 | 786; 786 |
+
+Here the votes outweigh the bursts, and the machine carries 1.8 times as many. dc743fb had held 500 on an earlier machine, which would make it 1.7. At 850 the kernel dropped 1.9 million packets, and none at 800 or 900. We did not trace that, and as many votes came as at 800.

@@ -21,7 +21,7 @@ Churn brings new nodes, so more can be slow than run at once. We did not record 
 
 ### The trace
 
-On a second machine we also read the lab's own CPU time and some 45 daemons' counters. These runs end at 150 s, 32 s after the heal, and the seed is 70,000 plus the size. Each has a twin in which the [ration](full-core.md) never takes a node under four polls a second (RATIONCOMMIT, reverted).
+On a second machine we also read the lab's own CPU time and some 45 daemons' counters. These runs end at 150 s, 32 s after the heal, and the seed is 70,000 plus the size. Each has a twin in which the [ration](full-core.md) never takes a node under four polls a second (778b4ee1, reverted).
 
 | Daemons | Code | Slow nodes | Busy: steady; start; heal | Gaps in schedules | Slowest 1%; 0.1%, ms | While a tenth are dead | Votes in the split and heal; hostile of those |
 |---|---|---|---|---|---|---|---|

@@ -116,6 +116,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [lab-at-full-size.md](lab-at-full-size.md) | What the lab costs a host and a client. It supersedes the relay's figures in host-cpu.md, and shared datagrams in testbed.md |
 | [thousand-hosts.md](thousand-hosts.md) | Two runs on 1,000 hosts, and who is still slow |
 | [slow-calls.md](slow-calls.md) | Where a call waits on a one-core host, and sightings without suspects |
+| [twice-the-size.md](twice-the-size.md) | 100,000 simulated nodes, and 50,000 at 20 rounds a second |
 | [full-size-on-hosts.md](full-size-on-hosts.md) | Hundreds of real hosts, with exact sightings |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |

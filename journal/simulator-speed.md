@@ -154,7 +154,7 @@ Fifteen treatments were then drawn independently for each step. These are their 
 ### Memory again
 
 50,000 nodes held 38 GiB at the end of the cold start, which is 6% over the estimate, so that is now 620 KiB a node.
-100,000 are put at 102 GiB, and were not run. On 125 GiB their heap now grows by 24% between collections, where it was 15%. A collection takes 0.2 ms a node, so that should cost about 5%.
+100,000 are put at 102 GiB, and [took that](twice-the-size.md). On 125 GiB their heap now grows by 24% between collections, where it was 15%. A collection takes 0.2 ms a node, so that should cost about 5%.
 
 **The estimate left out outages.** In `quarter-lost` a survivor draws five times as fast, and holds about 2 MB: extra slots, their searches, and the judge's tables for them.
 50,000 nodes went from 31 to 84 GiB under `--memory 68`, with what was made during each collection. The collector then never paused, and a simulated second took 30. Such a run is now put at 94 GiB, which has not been tried.

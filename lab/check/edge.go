@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/lab/check/internal/mix"
 	"github.com/tessellate/peersample/lab/check/measure"
 )
 
@@ -110,7 +111,7 @@ func (e *Edge) InHostile(packet []byte) bool {
 }
 
 func requestTag(kind wire.Kind, peer prefix.Host, nonce *wire.Nonce) uint64 {
-	return tagOf(peer, hash16(nonce[:])+uint64(kind))
+	return mix.Fold(hashHost(peer), hash16(nonce[:])+uint64(kind)) | 1
 }
 
 func (e *Edge) pulled(from prefix.Host, packet []byte) bool {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -53,6 +54,19 @@ func TestLateAnswerIsAsOldAsItsFirstChallenge(t *testing.T) {
 		}
 		e.Out(at, peer, challenge)
 		if h, ok := e.In(at, peer, answer, false); !ok || h.Sent != 1*sec {
+			t.Errorf("at %v: got %+v, %v", at, h, ok)
+		}
+	}
+}
+
+// A full-size run sends 10 billion challenges, so it meets such a pair.
+func TestChallengesWhoseHashesShare47BitsKeepTheirOwnAges(t *testing.T) {
+	network, e, peer := wire.NewNetwork("lab"), NewEdge("lab", false), prefix.V4(20<<24, 1)
+	for i, number := range []uint64{0x4bddb7a26d327bc1, 0xbf878f948fbb3b32} {
+		at, nonce := time.Duration(i)*20*sec, wire.Nonce{}
+		binary.LittleEndian.PutUint64(nonce[:], number)
+		e.Out(at, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: nonce, Host: peer}))
+		if h, ok := e.In(at, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Answer, Nonce: nonce}), false); !ok || h.Sent != at {
 			t.Errorf("at %v: got %+v, %v", at, h, ok)
 		}
 	}

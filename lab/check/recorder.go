@@ -37,7 +37,10 @@ type Recorder struct {
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
-	return &Recorder{judge: j, index: index, life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world), rounds: newRounds(j.world, index)}
+	return &Recorder{
+		judge: j, index: index, verified: verified{handshakes: table{uses: usesMask}},
+		life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world), rounds: newRounds(j.world, index),
+	}
 }
 
 // roundsPanel is about the most nodes whose rounds are measured.
@@ -73,7 +76,7 @@ func (r *Recorder) Up(t time.Duration, how Start) {
 func (r *Recorder) Down(t time.Duration) {
 	r.Pause(t)
 	r.starts.End()
-	r.verified.handshakes, r.verified.waiting = table{}, 0
+	r.verified.handshakes, r.verified.waiting = table{uses: usesMask}, 0
 }
 
 // Pause notes that the node's process was frozen.

@@ -18,10 +18,12 @@ type table struct {
 	used    int
 	// built is when it was last rebuilt.
 	built time.Duration
+	// uses are the bits of each tag that count uses, and so are no part of its hash.
+	uses uint64
 }
 
 type entry struct {
-	// tag is a 48-bit hash, never zero, above two bytes that count uses.
+	// tag is a hash, never zero.
 	tag uint64
 	// sent is when the challenge left, in milliseconds.
 	sent int32
@@ -30,6 +32,7 @@ type entry struct {
 }
 
 const (
+	// Handshakes give two bytes to their uses. Requests give none, since a run has billions of different ones.
 	usesMask = 0xffff
 	// These are the shifts of those bytes. One has all uses, and the other those that count toward evenness.
 	allUses, countedUses = 8, 0
@@ -73,7 +76,7 @@ func (t *table) touch(tag uint64) uint64 {
 // slot returns the entry with the tag, or the empty one where it belongs.
 func (t *table) slot(tag uint64) *entry {
 	for i := t.home(tag); ; {
-		if e := &t.entries[i]; e.tag&^usesMask == tag || e.tag == 0 {
+		if e := &t.entries[i]; e.tag&^t.uses == tag || e.tag == 0 {
 			return e
 		}
 		if i++; i == len(t.entries) {
@@ -99,7 +102,7 @@ func (t *table) add(now time.Duration, e entry, life time.Duration) {
 		t.rebuild(now, life)
 	}
 	if t.used < maxEntries {
-		*t.slot(e.tag &^ usesMask) = e
+		*t.slot(e.tag &^ t.uses) = e
 		t.used++
 	}
 }
@@ -119,7 +122,7 @@ func (t *table) rebuild(now, life time.Duration) {
 		clear(t.entries)
 	}
 	for _, e := range kept {
-		*t.slot(e.tag &^ usesMask) = e
+		*t.slot(e.tag &^ t.uses) = e
 	}
 	t.used, t.built = len(kept), now
 }

@@ -74,6 +74,11 @@ func TestEachFaultOfThePacedWorldIsFound(t *testing.T) {
 			w.add(149.8, record.Voice, 1).Reply = "blue"
 			w.add(149.89, record.Confirm, 1).For = 10
 		}},
+		{"a reply that was replaced after a lost call", "votes are true", "not the reply during the poll", func(w *world) {
+			w.add(149.7, record.Voice, 1).Reply = "green"
+			w.add(149.8, record.Voice, 1).Reply = "blue"
+			w.add(149.89, record.Confirm, 1).For = 10
+		}},
 		{"a dead neighbour", verified, "after it can have answered", func(w *world) { w.add(100, record.Down, 1) }},
 		{"a neighbour across a cut", verified, "after it can have answered", func(w *world) { w.add(100, record.Cut, 0).Peers = []string{host(1)} }},
 		{"a neighbour where nobody lives", verified, "after it left", reports(100, 101, func(e *record.Event) { e.Call.Answer.Peers[0].Address = host(99) })},

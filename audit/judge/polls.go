@@ -66,7 +66,13 @@ func (r *run) voices() map[*node]map[string]*voice {
 	for _, n := range r.nodes {
 		voices := map[string]*voice{}
 		all[n] = voices
-		replaced, standing := new(voice), new(voice)
+		// Any of the standing replies since the last confirmed one may be in force.
+		standing := []*voice{{}}
+		end := func(at float64, these []*voice) {
+			for _, v := range these {
+				v.to = min(v.to, at)
+			}
+		}
 		for _, e := range n.events {
 			switch {
 			case e.Kind == record.Voice && e.Query != "":
@@ -74,12 +80,14 @@ func (r *run) voices() map[*node]map[string]*voice {
 					voices[e.Reply] = &voice{span{e.T, forever}, e.Query}
 				}
 			case e.Kind == record.Voice:
-				replaced, standing = standing, &voice{span: span{e.T, forever}}
-				voices[e.Reply] = standing
+				voices[e.Reply] = &voice{span: span{e.T, forever}}
+				standing = append(standing, voices[e.Reply])
 			case e.Kind == record.Confirm:
-				replaced.to, standing.to = min(replaced.to, e.T), min(standing.to, e.T+e.For)
+				end(e.T, standing[:len(standing)-1])
+				standing = standing[len(standing)-1:]
+				end(e.T+e.For, standing)
 			case e.Kind == record.Down:
-				replaced.to, standing.to = min(replaced.to, e.T+stopSlack), min(standing.to, e.T+stopSlack)
+				end(e.T+stopSlack, standing)
 			}
 		}
 	}

@@ -716,3 +716,21 @@ A second reader checked both changes.
 | The relay | Its sockets hold 4 MB, and the daemons run under `nice`. It used to lose packets before the cores were full |
 
 `TestALinkThatIsALittleShortIsNotUsedUp` keeps its limits for each way of polling. Its known bug must now show in one of the two ways, and no longer in both: after the fix for short steps they use 90% and 81% of the room.
+
+## A second reading of the changes since 0.7.0
+
+A second reader compared each changed test and check with its former self. Two had become worse, and are mended.
+
+- **`votes are true`** followed only the last two replies. After a `SetReply` that failed, the one before was allowed for its whole term, or for ever if it was unconfirmed too. A confirmation or a stop now ends all earlier ones (09700e57).
+- **The lab's judge** gave a second byte of each tag to counting uses, which left 47 bits, also in its table of challenges. There a collision dates a handshake by an earlier challenge, so that a fresh sample seems stale. By arithmetic that hits one run of 50,000 nodes in 15, and over a third at 20 rounds a second. Challenges now have 63 bits (c9fa1a30). It could only add breaches, so earlier passes stand. Handshakes keep 47, since their tags come from a few hundred thousand identities, and not from billions of nonces.
+
+These were not yet listed.
+
+| Test | Change |
+|---|---|
+| `real-faults-16.toml` | It destroys host 9 in place of host 7, which has a seed. Losing a seed had left Steady and Recovers without a verdict, so more is judged now. But this scenario no longer tries the loss of a seed for good |
+| `twenty-rounds-12000.toml` | It became `twenty-rounds-50000.toml` |
+| `votes arrive`, and the check of the stated reach | They leave out polls with a quorum, and reports of neighbours. No earlier trial gave either to them |
+| `votes are true` | It accepts `not_awaited`, only in a poll with a quorum |
+
+The other changes add cases or assertions.

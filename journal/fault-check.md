@@ -1087,3 +1087,7 @@ Short steps now count together for the extra draws, and soundings fall due every
 The same record found that [neighbours often took over 15 s](neighbours.md#filling-among-the-dead) (0ab4fed3).
 
 Three errors of the new checks were corrected after that record. `votes arrive` counted votes that a quorum had not awaited. `neighbours last` gave a returning prefix 60 s to take its slot back, where the promise to be known again is 2 minutes. And it forbade dropping a neighbour while the node, serving again, verifies them; it now forbids any change while rounds are refused.
+
+### A second reading of short steps
+
+A search of the protocol for rates that are multiplied by a step found no other that rounds down: the rest carry their fractions. Extra draws still lose theirs. By arithmetic, a link with no room gets 7 or 8 of its 14 a second at short steps, and 12 at the usual ones. And `noteRepeats` wants 12 repeats in one step, which short steps seldom have, so the driver then does not space its packets. Such steps space them anyway. Neither was changed.

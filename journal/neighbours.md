@@ -108,3 +108,10 @@ A halt now ends each call and forgets each miss. The same cuts then replace 4, w
 | 40% | 10.4%; 9.4% | 315; 68 | 3.4%; 10.4% |
 
 So the fault costs time now: a holder that was kept must be verified before the refusal ends. In a cut that the node serves through, a holder that misses two calls still loses its slot until it is called again.
+
+## A second reading of the halt and the scouts
+
+Neither gave attackers anything that could be measured, among 1,000 prefixes.
+
+- **Silence while 16 slots fill.** All honest prefixes were cut off for 2 to 12 s, on ten seeds. The node halts before a call ends, so attackers had 7 to 8% with scouts and without. With 30, 45 and 60% cut off for 12 s, on 40 seeds, they had up to 16, 16 and 20% with scouts, and 16, 14 and 19% without. That had gone 40 s after the cut began.
+- **A cut at each return to service,** for 15 minutes, on six seeds. No spell lasts the 5 s of a call, so the slots freeze: no new holder enters, not even at its turn, and a dead one stays. But those are the holders from before the attack, and the dead one came without a refusal only for its first 15.5 s. The price is that neighbours were refused nearly throughout, while rounds were served for a third of the time.

@@ -198,6 +198,24 @@ func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
 	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
 }
 
+func TestAWarnedNodeSaysCutOffThoughItCountsAboutWhatItRequires(t *testing.T) {
+	t.Parallel()
+	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
+	var nodes []*node
+	for i := range 8 {
+		saved := Snapshot{Usual: usualOf(float64(62+2*i), time.Hour)}
+		nodes = append(nodes, w.start(public(101+i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute}))
+	}
+	w.run(40*time.Second, nil)
+	w.run(3*time.Minute, func() {
+		for _, n := range nodes {
+			if _, err := n.Sample(w.now, Request{Count: 20}, nil); !errors.Is(err, ErrCutOff) {
+				t.Fatalf("one that requires %.0f gives the error %v", n.gate.Size.Required(), err)
+			}
+		}
+	})
+}
+
 func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
 	t.Parallel()
 	w, n := cutUnderAStaleFloor(t, -time.Minute)

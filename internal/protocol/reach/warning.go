@@ -20,8 +20,11 @@ func (g *Gate) Warns() bool {
 	return (g.cutOff || g.need.pressed) && g.Size.Backstop() > float64(g.Size.Floor())
 }
 
-// Warned reports whether the node refuses for its peers' warnings.
-func (g *Gate) Warned() bool { return g.warned }
+// Warned reports whether the node refuses for its peers' warnings. They also
+// hold back one that seems to be a little short, until its own draws show the cut.
+func (g *Gate) Warned() bool { return g.warned || !g.cutOff && !g.Open() && g.hearsWarnings() }
+
+func (g *Gate) hearsWarnings() bool { return g.Size.isNew() && g.Meter.isWarned(warningShare) }
 
 // heedWarnings bars a proof while peers warn. A node that falls short of its own usual size is cut off all the same, and says so.
 func (g *Gate) heedWarnings() {
@@ -29,7 +32,7 @@ func (g *Gate) heedWarnings() {
 	if g.Size.accepted && m.isWarned(calmShare) {
 		g.Size.calm = 0
 	}
-	if g.warned = g.Size.isNew() && m.isWarned(warningShare); !g.warned {
+	if g.warned = g.hearsWarnings(); !g.warned {
 		return
 	}
 	m.barred = m.newest

@@ -62,6 +62,7 @@ The last two causes are from smaller runs that printed why each node stopped. Am
 
 | | Before | After |
 |---|---|---|
+| Those 2,000: nodes that stop; rounds served | 13; 99.66% | 1; 99.93% |
 | Modelled nodes that stop within 25 s of losing 26%, of 900 | 8 | 1 |
 | Seconds to notice a cut of 40%: mean; slowest of 200 | 9.3; 13.75 | 9.8; 13.75 |
 | Of 50% | 7.0; 9.75 | 7.0; 9.75 |

@@ -107,7 +107,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.shedDead(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
-	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now)})
+	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2

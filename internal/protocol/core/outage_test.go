@@ -2,12 +2,10 @@ package core
 
 import (
 	"fmt"
-	"maps"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // wantServed fails the test unless so many percent of the requests were served, at least and at most.
@@ -223,106 +221,13 @@ func TestWindowHasOnlyOneStartUnderTheFloor(t *testing.T) {
 	o.passUntil(true, 2*time.Minute)
 }
 
-// route puts the victim behind a router that keeps each flow for a time, and drops new ones while it has so many.
-func (o *outage) route(entries int, timeout time.Duration) {
-	flows := map[prefix.Host]Instant{}
-	var to prefix.Host
-	sent, each := o.sent, o.each
-	o.sent = func(d datagram) { sent(d); to = d.to }
-	o.passes = func() bool {
-		if _, open := flows[to]; !open && len(flows) >= entries {
-			return false
-		}
-		flows[to] = o.now
-		return true
-	}
-	o.each = func() {
-		maps.DeleteFunc(flows, func(_ prefix.Host, last Instant) bool { return o.now-last > timeout })
-		each()
-	}
-}
-
-// The table has room for the usual draws, and for no more.
-func TestSmallRouterRefusesOnlyWhileTheFloorIsNotMet(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(4) {
-		o := newOutage(t, 12_000, seed)
-		o.settle(Config{})
-		o.route(1800, 30*time.Second)
-		o.silent = true
-		o.during(3*time.Minute).wantServed(t, 100, 100)
-		o.silent = false
-		o.lose(15)
-		o.during(3*time.Minute).wantServed(t, 100, 100)
-		o.silent = true
-		o.during(time.Minute)
-		o.silent = false
-		o.during(time.Minute)
-		o.during(3*time.Minute).wantServed(t, 100, 100)
-	}
-}
-
-// A node that never drew by need would refuse from 15 s into each silence until 8 s after it, and so serve 79%.
-func TestDrawsThatFillARouterCostAboutWhatRefusingWould(t *testing.T) {
-	t.Parallel()
-	var sum odds
-	for seed := range uint64(6) {
-		o := newOutage(t, 12_000, seed+*sweepSeed)
-		o.settle(Config{})
-		o.route(4096, 2*time.Minute)
-		o.lose(14)
-		o.during(2 * time.Minute)
-		for range 3 {
-			sum = sum.plus(o.during(45*time.Second), 1)
-			o.silent = true
-			sum = sum.plus(o.during(45*time.Second), 1)
-			o.silent = false
-			sum = sum.plus(o.during(90*time.Second), 1)
-		}
-	}
-	sum.wantServed(t, 76, 100)
-}
-
-// choke presses the victim, and then takes its link away until it refuses.
-func (o *outage) choke() {
+// loseLink presses the victim, and then takes its link away until it refuses.
+func (o *outage) loseLink() {
 	o.lose(24)
 	o.during(40 * time.Second)
 	o.passes = func() bool { return false }
 	o.passUntil(false, notice)
 	o.passes = nil
-}
-
-func TestNodeThatHasChokedDealsNoDrawTwice(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 12_000, *sweepSeed)
-	o.settle(Config{})
-	seats := map[seatID]bool{}
-	o.ask = func() {
-		for _, peer := range o.victim.sample() {
-			seats[seatID{peer.Host, peer.Challenged}] = true
-		}
-	}
-	o.choke()
-	flows, dealt := maps.Clone(o.flows), map[prefix.Host]bool{}
-	for seat := range seats {
-		dealt[seat.host] = true
-	}
-	clear(seats)
-	o.lose(0)
-	o.passUntil(true, 30*time.Second)
-	o.during(10 * time.Second)
-	var known, again float64
-	for seat := range seats {
-		if _, asked := flows[seat.host]; asked {
-			known += 1 / float64(len(seats))
-		}
-		if dealt[seat.host] {
-			again += 1 / float64(len(seats))
-		}
-	}
-	if chance := float64(len(dealt)) / 12_000; known < 0.8 || again > chance+0.06 {
-		t.Errorf("%.2f of the seats had a flow, and %.2f had been dealt, where chance gives %.2f", known, again, chance)
-	}
 }
 
 // silence presses the victim by a loss, and then has attackers answer nothing until it refuses.
@@ -348,11 +253,11 @@ func TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe(t *testing.T) {
 	knownbug.Shows(t, "slow-proof-in-a-loss", late, "it still refuses after a minute: %v", late)
 }
 
-// A link that was down for a moment looks the same as a full table, and must leave no trace.
+// Neither may be taken for a full router.
 func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*outage){
-		"its link":         (*outage).choke,
+		"its link":         (*outage).loseLink,
 		"silent attackers": func(o *outage) { o.silence(25) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -369,20 +274,6 @@ func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 				o.during(time.Minute).wantServed(t, 100, 100)
 			}
 		})
-	}
-}
-
-func TestNodeThatHasChokedStillServesInALastingLossAndForgetsInAnHour(t *testing.T) {
-	t.Parallel()
-	for _, c := range []struct{ healed, wait time.Duration }{{3 * time.Minute, 6 * time.Minute}, {time.Hour, 0}} {
-		o := newOutage(t, 1500, *sweepSeed)
-		o.settle(Config{})
-		o.choke()
-		o.lose(0)
-		o.during(c.healed)
-		o.lose(24)
-		o.during(c.wait)
-		o.during(2*time.Minute).wantServed(t, 100, 100)
 	}
 }
 

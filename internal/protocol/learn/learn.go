@@ -38,6 +38,8 @@ type Need struct {
 	// Answering is the share of the remembered prefixes that answer.
 	Answering float64
 	Serving   bool
+	// Choked says that the node has lately filled its own router or link.
+	Choked bool
 }
 
 // Config is what a learner starts from.
@@ -120,6 +122,9 @@ func (l *Learner) Advance(need Need) {
 func (l *Learner) gossip() {
 	var pulled bool
 	switch {
+	case l.need.Choked && (l.inShortCut() || l.need.Serving && !l.settled()):
+		// The audits would take the room that a start needs.
+		return
 	case l.launch.waits:
 		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()
 	case l.inShortCut():

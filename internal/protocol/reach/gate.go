@@ -57,6 +57,8 @@ type Gate struct {
 	opened uint64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
+	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
+	chokedUntil time.Duration
 	// soundings are due at this step, and spent is how many have yet to be earned back.
 	soundings int
 	spent     float64
@@ -73,7 +75,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, need: need{startsFrom: now + joinTime, chokedUntil: now}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, need: need{startsFrom: now + joinTime}}
 	g.Meter.moveTo(now)
 	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)

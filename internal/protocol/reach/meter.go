@@ -55,12 +55,12 @@ type Meter struct {
 type count struct{ all, ipv6 float64 }
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-type tally struct{ tries, tried, answered, answered6, warned float32 }
+type tally struct{ tries, tried, answered, answered6, warned, prompt float32 }
 
 func (t tally) plus(u tally, times float32) tally {
 	return tally{
 		t.tries + times*u.tries, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned,
+		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned, t.prompt + times*u.prompt,
 	}
 }
 

@@ -49,13 +49,6 @@ const (
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
 	// Among the dead that takes thousands of tries, so a node hastens for closeTime.
 	closeTime = 45 * time.Second
-
-	// A router's table or a link that fills drops nearly all new draws. So a node has choked if its count falls
-	// under chokedShare of its need once it draws more. A link that is down for a moment looks the same, so the node waits
-	// only chokedWait. Until it has started under its floor again, or for chokedTime, it sits out the first window of a new loss.
-	chokedShare = 0.75
-	chokedWait  = 20 * time.Second
-	chokedTime  = time.Hour
 )
 
 // luck is the variance of a draw at a reach, over the square of what is left under the promise. So z² = 300n/luck.
@@ -82,14 +75,11 @@ type need struct {
 	// startsFrom is the soonest that the node may start under its floor. A node that joins first has time to learn the
 	// network. And short spells have few samples whatever it draws, so a window gets only one such start.
 	startsFrom time.Duration
-	// unpressed is the last tick in which the node made only its usual draws.
-	unpressed   int64
-	chokedUntil time.Duration
 }
 
 // SetPace gives the samples a second that the node is asked for, and how many independent ones its draws give.
 func (g *Gate) SetPace(asked, drawn float64) {
-	if g.need.asked, g.need.drawn = asked, drawn; asked < fewestSamples {
+	if g.need.asked, g.need.drawn = asked, drawn; asked < fewestSamples || g.Choked() {
 		g.need.asked = 0
 	}
 }
@@ -99,9 +89,6 @@ func (g *Gate) Wanted() float64 { return g.need.wanted }
 
 // Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
 func (g *Gate) Pressed() bool { return g.need.pressed }
-
-// Choked reports whether the node has stopped at this step, for what may be its own draws.
-func (g *Gate) Choked() bool { return g.need.chokedUntil == g.advanced+chokedTime }
 
 // Close reports whether a start under the floor may lack only tries.
 func (g *Gate) Close() bool {
@@ -139,16 +126,11 @@ func (g *Gate) judge(mayLack float64) {
 	m, least := &g.Meter, g.neededWith(g.need.asked)
 	m.settle(g.neededNow())
 	if !g.need.pressed {
-		g.need.unpressed = m.newest
-		spares := g.Open() && g.advanced < g.need.chokedUntil
-		if spares {
-			g.need.startsFrom = g.advanced + window
-		}
 		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack})
 		if !short {
 			return
 		}
-		if spares || !g.Open() || least >= g.Needed() || g.isHopeless(found) {
+		if !g.Open() || least >= g.Needed() || g.isHopeless(found) {
 			m.stop(found)
 			return
 		}
@@ -164,10 +146,6 @@ func (g *Gate) judge(mayLack float64) {
 	if found, short := m.findShortfall(bar{least, 1, pressedOdds, mayLack}); short {
 		m.stop(found)
 		g.need.startsFrom = max(g.need.startsFrom, g.advanced)
-		// The tries that stopped it were picked for their bad luck, so the open ones count too.
-		if m.settled > g.need.unpressed && m.latest(hopeAge, m.patience).live() < chokedShare*least {
-			g.need.startsFrom, g.need.chokedUntil = max(g.need.startsFrom, g.advanced+chokedWait), g.advanced+chokedTime
-		}
 	}
 }
 
@@ -187,7 +165,7 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 		return false
 	}
 	g.need.pressed, g.wary = true, false
-	g.need.startsFrom, g.need.chokedUntil = g.advanced+window, g.advanced
+	g.need.startsFrom = g.advanced + window
 	return true
 }
 

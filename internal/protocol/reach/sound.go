@@ -28,7 +28,7 @@ const (
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	pace := g.soundingPace()
 	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned/pace*elapsed.Seconds())
-	if !g.Open() || g.Meter.shortfall <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings {
+	if !g.Open() || g.Choked() || g.Meter.shortfall <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings {
 		g.calm = max(g.calm, g.advanced)
 	}
 	if g.advanced-g.calm >= suspicionLasts {

@@ -81,6 +81,7 @@ func (v *View) Advance() {
 	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
 	v.catchUp(now)
+	v.watchForChoking()
 	v.weighDemand()
 	if v.gate.Open() {
 		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*standingDraws), float64(len(v.slots)))
@@ -213,6 +214,7 @@ func (v *View) tryHost(i int) {
 			}
 			v.noteAnswer(a, r)
 			v.extra.noteAnswer(r)
+			v.choking.noteWinner(v.x.Now(), i, host)
 			v.memory.Prove(r.Peer.Prefix, r.Host)
 			v.hooks.Drawn(s.drawn, r)
 		default:
@@ -238,6 +240,9 @@ func (v *View) tryHost(i int) {
 // noteAnswer tells the meter of an attempt's first answer.
 func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 	v.gate.Meter.Answered(a.try, !r.Host.Is4())
+	if r.Host == a.hosts[0] && isPrompt(r) {
+		v.gate.Meter.WasPrompt(a.try)
+	}
 	if r.Flags&wire.Warning != 0 {
 		v.gate.Meter.Warned(a.try)
 	}
@@ -254,6 +259,10 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 	ask.Done = func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 {
 			done(r)
+			return
+		}
+		if r == nil && v.choking.excuses(sent) {
+			done(nil)
 			return
 		}
 		// While the node lacks prefixes, the fault may be its own link, and it will need these hosts after a heal.

@@ -6,7 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 )
 
-// A router whose table is full still passes the flows that it has. So a node that has choked draws with
+// A router whose table is full still passes the flows that it has. So a node that has filled one draws with
 // the seeds of its latest soundings, which need no new entries, while the old ones expire.
 //
 // Those are uniform draws that have given no sample. All are used, in order and once, whether or not they were answered.

@@ -75,10 +75,6 @@ func (v *View) savings() float64 { return 2 * (standingSlots - standingDraws*fil
 // drawForProof draws the next slots. It waits for one that is still being drawn, so
 // the slots bound the open requests.
 func (v *View) drawForProof(seconds float64) {
-	if v.gate.Choked() {
-		// A full table takes new flows only as fast as the usual ones expire.
-		v.tries, v.sounded.drawing = 0, true
-	}
 	made, earned := v.paces()
 	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1))
 	v.due += min(seconds*made, max(made, hastyDraws))

@@ -1,0 +1,72 @@
+package reach
+
+import (
+	"math"
+	"time"
+)
+
+// More draws can fill a node's own link, or its router's table. Its prompt answers then collapse, as they do in a cut,
+// and view/choke.go tells the two apart. A node that has choked makes only the usual draws, and so is held to its floor.
+
+const (
+	// Prompt answers have collapsed if CollapsedShare of the earlier ones would give so few less often than once in collapseOdds.
+	CollapsedShare, collapseOdds = 0.85, 100
+	// Some repeats still get through, which in a cut none does. So the part of the answers that is late rises by moreLate.
+	moreLate = 0.05
+	// The earlier ones are those from BeforeFrom to BeforeTo ago. Routers keep a flow for longer, and a collapse shows sooner.
+	BeforeFrom, BeforeTo = 15 * time.Second, 5 * time.Second
+	// An answer is prompt if the first host gives it within PromptTime, and without a repeat. At promptAge ticks, it has been checked too.
+	PromptTime, promptAge = 1750 * time.Millisecond, 9
+	// latestTicks have the tries of two rests.
+	latestTicks = 6
+)
+
+// WasPrompt records that of a try's answer.
+func (m *Meter) WasPrompt(try Try) {
+	if m.counts(try) {
+		m.enter(try, tally{prompt: try.population})
+	}
+}
+
+// Collapse has the prompt answers from before one.
+type Collapse struct{ before tally }
+
+// Collapsed reports whether the latest tries have had far fewer prompt answers than those of a node that was not yet hopeless.
+func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
+	m := &g.Meter
+	var before tally
+	for age := BeforeTo; age < BeforeFrom; age += tick {
+		before = before.plus(*m.at(m.newest - int64(age/tick)), 1)
+	}
+	c = Collapse{before.promptly()}
+	shows := func(ticks int64) bool {
+		all := m.latest(promptAge, ticks)
+		run := all.promptly()
+		least := CollapsedShare * c.due(run)
+		return all.late() > before.late()+moreLate && run.live() < least && run.surprise(least) >= math.Log(collapseOdds)
+	}
+	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
+}
+
+// Left returns the prompt answers as a part of those before a collapse. The very latest show if that has ended, and the recent ones vary less.
+func (g *Gate) Left(c Collapse) float64 {
+	latest, recent := g.Meter.latest(promptAge, latestTicks).promptly(), g.Meter.latest(promptAge, recentTicks).promptly()
+	return max(latest.live()/c.due(latest), recent.live()/c.due(recent))
+}
+
+// due is the count that some tries should give. Ghosts lower only the share that answers, and a new map only the count.
+func (c Collapse) due(run tally) float64 {
+	return min(c.before.live(), c.before.share()*run.population())
+}
+
+// late is the part of the answers that were not prompt.
+func (t tally) late() float32 { return 1 - t.prompt/t.answered }
+
+// promptly takes the other answers for silence.
+func (t tally) promptly() tally { return tally{tries: t.tries, tried: t.tried, answered: t.prompt} }
+
+// Choke holds the node to its usual draws for a time.
+func (g *Gate) Choke(lasts time.Duration) { g.chokedUntil = g.advanced + lasts }
+
+// Choked reports whether it is so held.
+func (g *Gate) Choked() bool { return g.advanced < g.chokedUntil }

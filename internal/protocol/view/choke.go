@@ -1,0 +1,128 @@
+package view
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// When its prompt answers collapse, a node challenges some peers that answered just before. A cut, a dead link or a
+// full host silences as many of those witnesses as of the draws. A full router silences none, since it has their flows.
+// They get no seat and are not counted, so a hearing can only make the node draw less.
+
+const (
+	// The winners of one standing slot in slotsPerWitness are kept, and a hearing takes leastWitnesses to mostWitnesses.
+	slotsPerWitness               = 3
+	leastWitnesses, mostWitnesses = 40, 64
+	// Attackers may have gone silent since, so leastPresent of them do. But each that is absent may show a cut, and so counts absentWeight times.
+	leastPresent, absentWeight = 0.8, 3
+	// Whether an answer is prompt depends on how the steps fall. So witnesses are asked throughout
+	// callTime, and after hearingTime they are compared with the draws of the same steps.
+	callTime, hearingTime = 1500 * time.Millisecond, 3500 * time.Millisecond
+
+	// A router stays as small as it is. But attackers who answer only as witnesses can, with luck, look like one that drops a few flows.
+	// So unless under surelyFull of the answers are left, the node is held no longer than they could halt it anyway.
+	surelyFull           = 0.7
+	routerTime, weakTime = time.Hour, 5 * time.Minute
+	// A link has room again at once, and one that was down for a moment may look full.
+	linkTime = 20 * time.Second
+)
+
+// choking is what a node knows of the drops that it may cause itself.
+type choking struct {
+	// witnesses have lately answered, the oldest first, and hearing is set while they are asked again.
+	witnesses []witness
+	hearing   *hearing
+	// excused is until when its own load may have crowded a challenge out.
+	excused time.Duration
+}
+
+type witness struct {
+	host prefix.Host
+	at   time.Duration
+}
+
+type hearing struct {
+	collapse       reach.Collapse
+	called         []witness
+	asked, present int
+	began          time.Duration
+}
+
+func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
+	if !isExtra(slot) && slot%slotsPerWitness == 0 {
+		c.witnesses = append(c.witnesses, witness{host, now})
+	}
+}
+
+func isPrompt(r *exchange.Reply) bool { return !r.Late && r.Took <= reach.PromptTime }
+
+// excuses reports whether the silence after a challenge may be the node's own doing.
+func (c *choking) excuses(sent time.Duration) bool {
+	// Half of the witnesses may have been asked only in this step.
+	h := c.hearing
+	return sent < c.excused || h != nil && float64(2*h.present) > leastPresent*float64(h.asked)
+}
+
+func (v *View) watchForChoking() {
+	c, now := &v.choking, v.x.Now()
+	for len(c.witnesses) > 0 && now-c.witnesses[0].at > reach.BeforeFrom {
+		c.witnesses = c.witnesses[1:]
+	}
+	if c.hearing != nil {
+		v.hear(c.hearing)
+	}
+	collapse, collapsed := v.gate.Collapsed()
+	if !collapsed || v.gate.Choked() {
+		return
+	}
+	c.openHearing(now, collapse)
+	if v.gate.CutOff() && v.x.Repeating() {
+		v.choke(linkTime)
+	}
+}
+
+func (c *choking) openHearing(now time.Duration, collapse reach.Collapse) {
+	n := 0
+	for n < min(len(c.witnesses), mostWitnesses) && now-c.witnesses[n].at >= reach.BeforeTo {
+		n++
+	}
+	if n >= leastWitnesses {
+		c.hearing, c.witnesses = &hearing{collapse: collapse, called: c.witnesses[:n], began: now}, nil
+	}
+}
+
+// hear asks the witnesses that are due, or ends the hearing.
+func (v *View) hear(h *hearing) {
+	since := v.x.Now() - h.began
+	for due := len(h.called) * int(min(since, callTime).Milliseconds()) / int(callTime.Milliseconds()); h.asked < due; h.asked++ {
+		v.x.Ask(exchange.Request{Kind: wire.Challenge, To: h.called[h.asked].host, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
+			if r != nil && r.Flags&wire.NotServing == 0 && isPrompt(r) {
+				h.present++
+			}
+		}})
+	}
+	if since < hearingTime {
+		return
+	}
+	v.choking.hearing = nil
+	present := float64(h.present) / float64(h.asked)
+	left := v.gate.Left(h.collapse) / math.Pow(present, absentWeight)
+	if present >= leastPresent && left < reach.CollapsedShare {
+		lasts := weakTime
+		if left < surelyFull {
+			lasts = routerTime
+		}
+		v.choke(lasts)
+		v.sounded.drawing = true
+	}
+}
+
+func (v *View) choke(lasts time.Duration) {
+	v.gate.Choke(lasts)
+	v.choking.excused = v.x.Now() + stepLag
+}

@@ -41,8 +41,13 @@ func (v *View) Stock() reach.Stock {
 	return reach.Stock{Winners: int(winners), Slots: standingSlots, Keeps: lead + tenure}
 }
 
-// haste returns how many draws a second the host's cores leave for a first view.
-func (v *View) haste() float64 { return leastHaste + v.x.Spare()*(hastyDraws-leastHaste) }
+// haste returns how many draws a second the host's cores and link leave for a first view.
+func (v *View) haste() float64 {
+	if v.gate.Choked() && v.x.Repeating() {
+		return leastHaste
+	}
+	return leastHaste + v.x.Spare()*(hastyDraws-leastHaste)
+}
 
 // WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
 func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }

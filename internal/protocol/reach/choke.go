@@ -11,6 +11,8 @@ import (
 const (
 	// Prompt answers have collapsed if CollapsedShare of the earlier ones would give so few less often than once in collapseOdds.
 	CollapsedShare, collapseOdds = 0.85, 100
+	// A link that has just come back passes its witnesses too, so later tries must rule that out, by goesOnOdds.
+	goesOnOdds = 1e4
 	// Some repeats still get through, which in a cut none does. So the part of the answers that is late rises by moreLate.
 	moreLate = 0.05
 	// The earlier ones are those from BeforeFrom to BeforeTo ago. Routers keep a flow for longer, and a collapse shows sooner.
@@ -48,10 +50,11 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
 }
 
-// Left returns the prompt answers as a part of those before a collapse. The very latest show if that has ended, and the recent ones vary less.
-func (g *Gate) Left(c Collapse) float64 {
+// Left returns the prompt answers as a part of those before a collapse, and whether the very latest prove that it goes on.
+func (g *Gate) Left(c Collapse) (left float64, goesOn bool) {
 	latest, recent := g.Meter.latest(promptAge, latestTicks).promptly(), g.Meter.latest(promptAge, recentTicks).promptly()
-	return max(latest.live()/c.due(latest), recent.live()/c.due(recent))
+	left = max(latest.live()/c.due(latest), recent.live()/c.due(recent))
+	return left, left < CollapsedShare && latest.surprise(c.due(latest)) >= math.Log(goesOnOdds)
 }
 
 // due is the count that some tries should give. Ghosts lower only the share that answers, and a new map only the count.

@@ -28,7 +28,7 @@ const (
 	// So unless under surelyFull of the answers are left, the node is held no longer than they could halt it anyway.
 	surelyFull           = 0.7
 	routerTime, weakTime = time.Hour, 5 * time.Minute
-	// A link has room again at once, and one that was down for a moment may look full.
+	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 )
 
@@ -60,6 +60,11 @@ func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
 }
 
 func isPrompt(r *exchange.Reply) bool { return !r.Late && r.Took <= reach.PromptTime }
+
+// calling reports whether witnesses are asked at a step.
+func (c *choking) calling(now time.Duration) bool {
+	return c.hearing != nil && c.hearing.began < now && now <= c.hearing.began+reach.PromptTime
+}
 
 // excuses reports whether the silence after a challenge may be the node's own doing.
 func (c *choking) excuses(sent time.Duration) bool {
@@ -111,13 +116,19 @@ func (v *View) hear(h *hearing) {
 	}
 	v.choking.hearing = nil
 	present := float64(h.present) / float64(h.asked)
-	left := v.gate.Left(h.collapse) / math.Pow(present, absentWeight)
-	if present >= leastPresent && left < reach.CollapsedShare {
-		lasts := weakTime
-		if left < surelyFull {
-			lasts = routerTime
-		}
-		v.choke(lasts)
+	if present < leastPresent {
+		return
+	}
+	left, goesOn := v.gate.Left(h.collapse)
+	switch left /= math.Pow(present, absentWeight); {
+	case !goesOn:
+		// The link was only down for a moment.
+		v.gate.Choke(0)
+	case left < surelyFull:
+		v.choke(routerTime)
+		v.sounded.drawing = true
+	case left < reach.CollapsedShare:
+		v.choke(weakTime)
 		v.sounded.drawing = true
 	}
 }

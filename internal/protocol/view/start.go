@@ -60,6 +60,10 @@ func (v *View) paces() (made, earned float64) {
 		// It will make as many once it serves.
 		return triesPerDraw * v.haste(), triesPerDraw * v.haste()
 	}
+	if v.choking.calling(v.x.Now()) {
+		// Fewer draws would say too little beside the witnesses.
+		return hastyDraws, hastyDraws
+	}
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)

@@ -22,7 +22,7 @@ const (
 	leastPresent, absentWeight = 0.8, 3
 	// Whether an answer is prompt depends on how the steps fall. So witnesses are asked throughout
 	// callTime, and after hearingTime they are compared with the draws of the same steps.
-	callTime, hearingTime = 1500 * time.Millisecond, 3500 * time.Millisecond
+	callTime, hearingTime = 1500 * time.Millisecond, 3750 * time.Millisecond
 
 	// A router stays as small as it is. But attackers who answer only as witnesses can, with luck, look like one that drops a few flows.
 	// So unless under surelyFull of the answers are left, the node is held no longer than they could halt it anyway.
@@ -85,7 +85,10 @@ func (v *View) watchForChoking() {
 	if !collapsed || v.gate.Choked() {
 		return
 	}
-	c.openHearing(now, collapse)
+	// Among few prefixes the draws share flows, and take earlier answers that say nothing of the present.
+	if !v.amongFew() {
+		c.openHearing(now, collapse)
+	}
 	if v.gate.CutOff() && v.x.Repeating() {
 		v.choke(linkTime)
 	}

@@ -126,7 +126,7 @@ The routers gain little from that wait. Their gain is from sitting out the *next
 
 Only that one was committed. A start under the floor now also clears the suspicion, since its many draws have come through. [Some proofs still take minutes](bugs/slow-proof-in-a-loss.md).
 
-The small routers pay up to 9 points for it. Against no draws by need, three of six cases are better, by 2 to 15 points, one is level, and the two above are worse. So **not every node behind a router serves as much as it did.**
+The small routers pay up to 9 points for it. Against no draws by need, three of six cases are better, by 2 to 15 points, one is level, and the two above are worse. So **not every node behind a router serves as much as it did.** [A later design](full-routers.md) replaced A, C and the wait.
 
 ### What held
 

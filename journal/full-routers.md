@@ -109,3 +109,21 @@ Before the last two cures there was none among 600 nodes that lost 25 or 30%, no
 - If many *peers'* routers are full, a sound node sees the same signs, and is held too.
 - A node that has choked makes no soundings, so it notices a shallow cut later. The answers that it may lack are as few.
 - [Starts in a loss](bugs/slow-proof-in-a-loss.md) are no faster. Of 40 restarts among crowds, 2 took over 60 s at 25% lost, and 13 at 25.8%. No newcomer did. Among the dead, 74.2% takes about 8,000 tries to prove, and the slots make about 100 a second.
+
+## A second reading
+
+**What broke.** In a loss of 23%, with a lag that swings between none and 3 s, 12 of 192 sound nodes choked within 5 minutes. Without hearings all served throughout. The draws were compared one step too early, and ending the hearing a step later left 5. Those were among few prefixes, where extra draws reuse earlier answers, so no hearing is held there. `TestLagThatSwingsIsNotTakenForAFullRouter` failed on five seeds before, and passes on them now.
+
+**A choked node is as fair as one at its floor.** We choked nodes by force. In cuts, dips, timed cuts and brief silences at five depths, their least margin of a full window was 5.8, and their worst window 14.0%. These are seconds to notice a cut, as the median and the slowest of 60 or 100:
+
+| Cut | Sound | Choked |
+|---|---|---|
+| 30.5% | 21; 31 | 14; 21 |
+| 30.5%, just after twice as many ghosts were put in the memory | 17; 23 | 20; 33 |
+| 40% | 10; 13 | 9; 13 |
+
+**Attackers alone choked nobody.** None of 72 nodes choked when they answered only witnesses promptly, or began to name dead hosts in honest prefixes. Among 1,800 simulated nodes that lost a quarter under the lab's tactics, 260 hearings choked none. Nor did lossy spells, at usual or short steps.
+
+**Whoever controls a node's link can.** Dropping its new flows for 4 s choked 12 of 16 nodes, and for 8 s all. So seconds of that can cost an hour of service in a loss. The threat model says so.
+
+Real routers and daemons were not tried, nor a cut timed by watching the soundings.

@@ -1066,7 +1066,7 @@ The other 16 trials, the lab and the plain black box were not run. No trial has 
 
 ## Short steps, neighbours, and every node at 20 rounds
 
-A model that wrote none of the product listed the promises afresh from the design and the manual, and only then read the audit. That had no check of neighbours, of `agreed` and early ends, or of a delivered pace over 4. It tried independence only under kills, and a loss of 22.5% for the promised quarter. The trials `four` and `twenty` now have all of those, and 21 planted faults show that the checks can fail.
+A model that wrote none of the product listed the promises afresh from the design and the manual, and only then read the audit. That had no check of neighbours, of `agreed` and early ends, or of a delivered pace over 4. It tried independence only under kills, and a loss of 22.5% for the promised quarter. The trials `four` and `twenty` now have all of those, and 22 planted faults show that the checks can fail.
 
 ### A flood took away a node's extra draws
 

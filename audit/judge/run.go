@@ -79,6 +79,7 @@ type node struct {
 	lives   []*life
 	pauses  []span
 	hidden  []span // set to not serving
+	leased  bool   // an offer with an expiry has yet to be confirmed
 	cuts    []span // the splits that hid a notable part of the network from it
 
 	// Only in a trial, where cuts are the times at which it need not serve.
@@ -219,7 +220,13 @@ func (n *node) add(e *record.Event) error {
 			return errors.New("the node was never overloaded")
 		}
 		n.overloads[len(n.overloads)-1].to = e.T
+	case record.Confirm: // a reply that has waited through a freeze counts from here
+		if n.leased {
+			n.unhide(e.T)
+			n.hidden, n.leased = append(n.hidden, span{e.T + e.For, forever}), false
+		}
 	case record.Offer:
+		n.leased = e.For > 0
 		if n.unhide(e.T); e.For > 0 {
 			n.hidden = append(n.hidden, span{e.T + e.For, forever})
 		}

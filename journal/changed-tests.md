@@ -735,3 +735,13 @@ These were not yet listed.
 | `votes are true` | It accepts `not_awaited`, only in a poll with a quorum |
 
 The other changes add cases or assertions.
+
+## Full routers
+
+A dead link no longer counts as choking, so the tests that choked a node by one now use a router.
+
+| Test | Change |
+|---|---|
+| DrawsThatFillARouterCostAboutWhatRefusingWould | Replaced by NodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed. Its case must serve 79%, for 76, and there are four more |
+| NodeThatHasChokedDealsNoDrawTwice | The same checks and limits, behind a router |
+| NodeThatHasChokedStillServesInALastingLossAndForgetsInAnHour | Replaced by NodeThatHasChokedDrawsByNeedAgainInAnHour. The first claim follows the product: a node that has filled its router keeps to its floor for the hour. After a dead link, NodeInALossServesWithinAMinuteOfAShortFault still demands full service in the next loss |

@@ -8,6 +8,21 @@ At b8c71f67 [the results](../docs/results.md) had 6,000 words. Their figures cam
 
 Each figure was run again, or left that page. Running all of them again at their old sizes would have taken 1,000 hosts and many core-days, so some runs became smaller, and the page gives their sizes. Keeping old figures with a mark is what had made the page unreadable. A missed goal or a limit that still holds stayed there as a sentence, even where its figure went.
 
+## What the smaller runs showed
+
+They were made at commits from b8c71f67 to e3c2df76. Only the first three rows ran after [the change for full routers](full-routers.md).
+
+| Run | Before | Again |
+|---|---|---|
+| The slowest start behind closed routers | 44.2 s | 42.3 s at 32445dd1 (seed 640101), and 42.5 at e3c2df76 |
+| Rounds served in a gradual loss; the worst node | 99.4%; 14.3% | 99.5%; 14.2% at 0c86666f (640103), and then 99.8%; 14.3% |
+| Rounds served in a slow rolling restart | 99.5% | 99.5% at 0c86666f (640104), and then 99.8% |
+| Starved in five runs of a great crowd | 0 | [**3**](great-crowds.md#five-more-seeds-miss-the-requirement) |
+| `floor-half-cut` | Held | [**A wrong reason**](bugs/warned-says-catching-up.md) at one node, since mended |
+| `launch-and-heal.toml` (640102): the median join; 99% of a heal | 12.6; 11.3 s | 12.8; 11.5 s |
+| Snowman's median | 1.0 s | 1.15 s, at the same 1.02 times the known list's |
+| Gossip's slowest 1% under attack, over that without | About the same, but 1.28 times on one seed | 1.15 and 1.16 times |
+
 ## Whose these figures are
 
 The rest of this entry is the page as it stood, with its methods.

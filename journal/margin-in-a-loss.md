@@ -77,7 +77,7 @@ That run's memory grew from 80 to 90 GB while its load was steady. A user's hand
 
 ## 50,000 nodes at the worst depth
 
-`worst-depth.toml --nodes 50000 --seed 411222` ran once, on the code of fb16b700 less some small changes that are no part of the rule. It took 34 minutes on 20 cores. **No node passed 15%: the worst of 12,634 full windows drew 14.6%.** We had predicted 14.6 to 14.9.
+`worst-depth.toml --nodes 50000 --seed 411222` ran once, on the product of fb16b700 without f42f6a9d. It took 34 minutes on 20 cores. **No node passed 15%: the worst of 12,634 full windows drew 14.6%.** We had predicted 14.6 to 14.9.
 
 - That window varied like 21,200 independent draws, and its node stated a reach of 73.4%. So its mean was 13.6%, and it was about four standard errors out, as the worst of so many should be.
 - 24,955 of 46,032 nodes refused at some time, where we had guessed a third to a half. From 170 to 215 s the lab counted the network as halted. So with churn, service ends between 25 and 26.3%.

@@ -71,6 +71,9 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
 func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
+	if testing.Short() {
+		t.Skip("both cases would be skipped")
+	}
 	var short atomic.Bool
 	t.Cleanup(func() {
 		knownbug.Shows(t, "short-uplink-collapses", short.Load(), "over a tenth of the room is left unused")

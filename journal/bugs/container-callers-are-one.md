@@ -24,6 +24,10 @@ A second reader tried the one other source of a parent or a control group, `PIDF
 
 The daemon no longer asks what started a caller, and `Peersample-Lineage` is gone. Calls without a name [get unused seats](k9-unnamed-pollers.md#the-fix), wherever they come from. Processes are still told apart for their shares of streams and connections, and before Linux 6.9 a user's processes outside the namespace still have one share.
 
+## On full cores
+
+The tester's two scripts, which want 92%, still fail where the daemon and its 1,000 peers share full cores. They met 83 to 93% in four such runs, and 96 to 98% in two with more room. Their calls need 170 draws a second. With room the node gets there in about 8 s, and reports `tooSoon` until then. Without, its live count fell by a tenth, its view grew to only 450 prefixes in 30 s, and it reported `tooSoon` throughout. By reading, the late answers look like a full link, which leaves it 14 extra draws a second.
+
 ## Tests
 
 `TestCallersThatShareAnAnonymousClientEachHaveIndependentRounds` and `TestProcessesOutsideTheDaemonsNamespaceHaveSharesOfTheirOwn`.

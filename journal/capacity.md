@@ -4,7 +4,7 @@
 
 [The first runs](bursts.md#thousands-on-one-machine) found few limits, came from different machines, and showed no gain for voters at four polls a second, though a vote costs a third less. We did not know whether the lab or the product stopped them.
 
-Here dc743fb (0.6.0) and 0.7 took turns on one idle virtual machine for each load (32 cores, AMD EPYC family 25). Each run of `bench/capacity` chose the next one's size: a step up until one broke, and then halfway. "Busy" is the cores' load between the faults, and over 5 s at the peak of the cold start and after the heal. The lab's histogram has steps of about 9%, so equal times are only close. Only Steady ever broke. Three minutes judge neither Fair nor Recovers in full, and we did not run the whole `tessellate` at these sizes.
+Here dc743fb (0.6.0) and 0.7 took turns on one idle virtual machine for each load (32 cores, AMD EPYC family 25). Each run of `bench/capacity` chose the next one's size: a step up until one broke, and then halfway. "Busy" is the cores' load between the faults, and over 5 s at the peak of the cold start and after the heal. The lab's histogram has steps of about 9%, so equal times are only close. Among voters only Steady broke. Three minutes judge neither Fair nor Recovers in full, and we did not run the whole `tessellate` at these sizes.
 
 ## Voters at four polls a second
 
@@ -56,3 +56,18 @@ On a second machine we also read the lab's own CPU time and some 45 daemons' cou
 | | 900; 1815 | **2**, in the cold start | 90%; 96%; 93% | 786; 852 | 786; 786 |
 
 Here the votes outweigh the bursts, and the machine carries 1.8 times as many. dc743fb had held 500 on an earlier machine, which would make it 1.7. At 850 the kernel dropped 1.9 million packets, and none at 800 or 900. We did not trace that, and as many votes came as at 800.
+
+## Samplers
+
+**We did not find their limit.** This machine's host was overcommitted, and every run broke, at sizes that both releases had carried before. So the results keep the earlier single runs: 4,720 of 0.7.0 held with the cores 65% busy, and of dc743fb 3,000 held, while 3,540 broke at one node.
+
+| Code | Daemons; seed | The host stole | Broke | Slowest 1%; 0.1% of rounds, s | Oldest sample, s |
+|---|---|---|---|---|---|
+| dc743fb | 3,800; 16960 | 40% | Steady, Recovers, Verified | 3.7; 13.6 | 30.5 |
+| | 3,200; 17834 | 37% | Those, and independence | 1.0; 5.8 | 34.0 |
+| | 2,600; 5949 | 7% | Steady, at 209 nodes | 0.02; 0.15 | Under 30 |
+| 09b5497c | 5,100; 27964 | 31% | Steady, Recovers, Verified | 0.8; 9.4 | 31.8 |
+| | 4,500; 8904 | 28% | The same | 1.6; 5.8 | 32.6 |
+| | 3,900; 30517 | 13% | The same | 1.3; 7.3 | 34.9 |
+
+**The judge found stale samples in the five runs that collapsed:** at up to 7 nodes in four of them, and at 131 in the last, which also had 121 samples without a handshake in the last 30 s. The lab's one process was starved too, and it read a round's time after the client had checked its expiry. We suspect that gap. These runs kept no record that could show it.

@@ -4,6 +4,25 @@
 
 The builds took turns on idle 32-core virtual machines (AMD EPYC family 25), with each row on cores of its own. Cells list every run, in order.
 
+### The daemon's costs
+
+`bench/costs`, on a host that kept the machine waiting for under a second in each run.
+
+| | dc743fb | 097e2909 | Share, of the medians | Must |
+|---|---|---|---|---|
+| The lab's flood, µs | 43.9, 43.6, 43.2 | 33.2, 33.3, 31.7 | **0.76** | 0.70 |
+| Challenges | 134.1, 128.7, 130.4 | 62.0, 63.1, 62.1 | 0.48 | 0.55 |
+| With fresh shares | 126.1, 124.9, 124.0 | 57.4, 57.7, 58.5 | 0.46 | 0.55 |
+| A voter | 159.5, 151.0, 147.1 | 99.8, 101.4, 93.4 | 0.66 | 0.70 |
+| At 20 rounds | 97.6, 96.2, 96.4 | 49.9, 46.4, 47.3 | 0.49 | 0.90 |
+| 70 flooded samplers, all with today's client | 40.8, 39.3, 37.5 | 33.4, 33.6, 31.9 | 0.85 | |
+| The library on four cores | 23.6, 23.9, 23.3 | 15.1, 15.9, 16.1 | 0.67 | |
+| A voter's GB a month | 174, 174, 175 | 134, 134, 134 | 0.77 | 0.85 |
+| A sampler's MiB, among 70 | 12.0, 11.9, 12.0 | 8.5, 8.4, 8.5 | 0.71 | 0.75 |
+| A voter's MiB | 11.8, 11.7, 11.6 | 8.8, 8.9, 8.9 | 0.76 | |
+
+**The flooded sampler misses its must,** as it did in 0.7.0.
+
 ### Paces
 
 `steady -flood 0 -daemons 1 -duration 35s -rounds R`, built without cgo, with ad04364c's harness and client for both. The seeds are 15743, 5175 and 9345, and ours 20369, 21261 and 23402. Voters got at least 99.96% of their votes, and gave 99.99%.

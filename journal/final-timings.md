@@ -23,6 +23,19 @@ The builds took turns on idle 32-core virtual machines (AMD EPYC family 25), wit
 
 **The flooded sampler misses its must,** as it did in 0.7.0.
 
+### The library and discv5
+
+`versus -systems peersample`, with seed 1. The must is to cost no more than 1accaed. The first machine's host was overcommitted, so we ran it all again on another.
+
+| The cores' wait for the host, in a run | 1accaed, µs a sample | 097e2909 | Share, of the medians |
+|---|---|---|---|
+| 44 to 153 s, and 1,246 s in our last, which included discv5 | 29.5, 28.4, 29.0 | 38.0, 29.9, 20.6 | **1.03** |
+| Under 0.3 s | 21.8, 20.5, 20.1 | 17.8, 17.4, 17.2 | 0.85 |
+
+No sample was bad. On the busy host our first two runs waited two to three times as long as 1accaed's, and averaged 78.7 and 79.7 samples a second, for its 80.
+
+discv5 ran once, on the busy host, just before our 20.6 µs. With cached pings it took 795 µs, 2.13 packets and 850 bytes, which is 39, 3.5 and 7.6 times ours. Without, it took 961 µs. The 574 µs that it took [on an earlier machine](#the-library) are 33 times our 17.4, so **the goal of 40 is still not met**.
+
 ### Paces
 
 `steady -flood 0 -daemons 1 -duration 35s -rounds R`, built without cgo, with ad04364c's harness and client for both. The seeds are 15743, 5175 and 9345, and ours 20369, 21261 and 23402. Voters got at least 99.96% of their votes, and gave 99.99%.

@@ -28,3 +28,7 @@ Every promise held in both, and nothing was changed for them.
 - **A fast caller adds 4 s to each start,** since the first view waits for enough seats.
 - **The heap's peak sets the size.** At 20 rounds it was twice the steady heap, with what was made during that collection. We took 50,000 for want of time. By that peak about 70,000 would fit in 125 GiB, or more with a tighter `--memory`.
 - [The estimate](simulator-speed.md#memory-again) of 102 GiB for 100,000 nodes was right: the heap reached 104, under `--memory 114`.
+
+## The full size once more
+
+`tessellate --seed 427021` kept every promise on the finished product (980aaf50), in 5.8 core-hours. [The results](../docs/results.md#fairness) have its figures. Its slowest start took 50.0 s, where three other launches of this size had 43.9 to 51.2 s. Such a node starts among the first, and waits 18 s for the floor.

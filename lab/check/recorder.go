@@ -132,7 +132,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	defer r.judge.giveBack(tally)
 
 	// Age is judged by the true time, even of a reply that comes after the end or is reported late.
-	bad, dead, squares := r.inspect(tally, t, second(now), peers)
+	bad, dead, squares := r.inspect(tally, t-latency, t, second(now), peers)
 	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
 	r.starts.Served(now, len(peers), bad)
@@ -173,7 +173,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 
 // inspect does the work that each sample needs, and counts the hostile, the departed, and what
 // the round adds to a window's squares. It leaves the round's prefixes in the tally.
-func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core.Peer) (bad, dead, squares int) {
+func (r *Recorder) inspect(tally *tally, asked, t time.Duration, sec int, peers []*core.Peer) (bad, dead, squares int) {
 	j, d := r.judge, r.judge.directory
 	seen := &tally.seen[sec%len(tally.seen)]
 	if sec != seen.second {
@@ -186,7 +186,7 @@ func (r *Recorder) inspect(tally *tally, t time.Duration, sec int, peers []*core
 		prefixes = append(prefixes, uint64(j.world.Rules.Of(p.Host)))
 	}
 	tally.tags, tally.prefixes = tags, prefixes
-	r.verified.file(t, tags)
+	r.verified.file(asked, tags) // however late the round is, what it was dealt from is not forgotten
 
 	for i, p := range peers {
 		e := r.verified.check(t, tags[i], p.Host)

@@ -82,12 +82,16 @@ func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, ph
 	for answered := false; h.sleepUntil(ctx, next); next, stolen = next+period, h.vitals.stolen.Load() {
 		asked := watch.start(max(next, received))
 		round, err := c.SampleContext(ctx, request)
+		var came time.Duration
+		if err == nil {
+			came = h.observer.date(s)
+		}
 		call := watch.stop()
 		received = call.Due + call.Took
 		switch reason := reasonOf(err); {
 		case err == nil:
 			answered = true
-			h.observer.round(s, asked, &round)
+			h.observer.round(s, asked, came, &round)
 			if received < h.plan.Duration && !h.observer.frozenSince(call.Due) {
 				h.vitals.called(call, stolen)
 			}
@@ -112,10 +116,11 @@ func (h *host) stream(ctx context.Context, c *client.Client, s *subject, period,
 		for event, err := range peersample.WhenDue(ctx, source, request, nil) {
 			switch reason := reasonOf(event.Refusal); {
 			case err == nil && event.Refusal == nil:
+				came := h.observer.date(s)
 				answered = true
 				h.vitals.missed.Add(source.cameInTime(cmp.Or(next, event.Number), event.Number))
 				next = event.Number + 1
-				h.observer.round(s, h.clock()-time.Since(event.DueAt), &event.Round)
+				h.observer.round(s, h.clock()-time.Since(event.DueAt), came, &event.Round)
 			case reason != "":
 				answered, next = true, 0
 				h.observer.refusal(s, reason)

@@ -215,19 +215,28 @@ func (o *observer) move(s *subject, node int) {
 	o.life(s, now, "up")
 }
 
-// receive is enter for a client's reply. It returns the time before the wait for the locks, which
-// can take seconds on a full core. Meanwhile tick records nothing later for that subject.
-func (o *observer) receive(s *subject) time.Duration {
+// date returns when a reply came, and must be its client's first step: on a full core any lock
+// or system call can take seconds. Until the reply is handed in, tick records nothing later for that subject.
+func (o *observer) date(s *subject) time.Duration {
 	s.holding.Store(true)
-	defer s.holding.Store(false)
-	received := o.host.clock()
-	o.enter(s)
-	return received
+	return o.host.clock()
 }
 
-// round records a round that was asked for or due at a time, and has just come. It counts as received no sooner.
-func (o *observer) round(s *subject, asked time.Duration, round *peersample.Round) {
-	received := o.receive(s)
+// handIn is enter for a reply that has been dated.
+func (o *observer) handIn(s *subject) {
+	o.enter(s)
+	s.holding.Store(false)
+}
+
+// receive is date and handIn at once.
+func (o *observer) receive(s *subject) time.Duration {
+	defer o.handIn(s)
+	return o.date(s)
+}
+
+// round records a dated round that was asked for or due at a time. It counts as received no sooner.
+func (o *observer) round(s *subject, asked, received time.Duration, round *peersample.Round) {
+	o.handIn(s)
 	defer o.exit(s)
 	o.record(s, asked, max(asked, received), round)
 }

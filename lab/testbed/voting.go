@@ -24,10 +24,6 @@ func (h *host) vote(ctx context.Context, c *client.Client, s *subject, period, p
 	for answered := false; h.sleepUntil(ctx, (h.clock()-phase).Truncate(period)+period+phase); {
 		opened, last := h.clock(), uint64(0)
 		for event, err := range c.Polls(ctx, schedule) {
-			if event.Number > last+1 {
-				h.observer.note("polls were skipped, because a daemon or its client stood still for an interval")
-			}
-			last = event.Number
 			switch reason := reasonOf(event.Refusal); {
 			case err == nil && event.Refusal == nil:
 				answered = true
@@ -38,6 +34,10 @@ func (h *host) vote(ctx context.Context, c *client.Client, s *subject, period, p
 			case answered && ctx.Err() == nil && !s.stopping.Load():
 				h.observer.failure(s, cmp.Or(err, event.Refusal))
 			}
+			if event.Number > last+1 {
+				h.observer.note("polls were skipped, because a daemon or its client stood still for an interval")
+			}
+			last = event.Number
 			v.count(ctx, event.Votes)
 		}
 	}

@@ -745,3 +745,15 @@ A dead link no longer counts as choking, so the tests that choked a node by one 
 | DrawsThatFillARouterCostAboutWhatRefusingWould | Replaced by NodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed. Its case must serve 79%, for 76, and there are four more |
 | NodeThatHasChokedDealsNoDrawTwice | The same checks and limits, behind a router |
 | NodeThatHasChokedStillServesInALastingLossAndForgetsInAnHour | Replaced by NodeThatHasChokedDrawsByNeedAgainInAnHour. The first claim follows the product: a node that has filled its router keeps to its floor for the hour. After a dead link, NodeInALossServesWithinAMinuteOfAShortFault still demands full service in the next loss |
+
+A second reader compared them with those of b8c71f67. Two are as strict, and the third is not.
+
+- **The first is stricter.** The router, the loss, the seeds and the times of the silences are the same. The 9 minutes that count begin 45 s later, which drops time before the first silence and adds time after the last.
+- **The second is as strict,** by two broken products. Old and new both fail if seeds that were dealt are used again (0.37 had been dealt, for 0.19 by chance; now 0.92 for 0.31), and if no sounding's seed is used. Behind a full router the check on flows says less, so there the limit of 30 s fails first.
+- **The third is weaker, because the product promises less.** Its claim about the hour is the same, among 12,000 prefixes for 1,500. Its claim of full service from 6 minutes into the next loss is gone. Below is the percent served then, on five seeds. The old test's own fault still passes both claims. The hour is in the known issues and the threat model.
+
+| Before the next loss | b8c71f67 | 9759801b |
+|---|---|---|
+| A dead link, as in the old test | All 100 | All 100 |
+| A router of 4,096 entries filled, and stays | 12, and four of 0 | All 0 |
+| It filled, and then has no limit | 0, and four of 100 | **All 0** |

@@ -84,7 +84,7 @@ An overloaded run of 100 × 50 (178007b) had 50 samples "unverified" and two sta
 
 - **Unverified.** At all 13 nodes, the first such peer was a fake. A fake sends a false answer ahead of its true one, which the node then ignores; the retry's answer can carry a new key; and the judge forgot an answered challenge after 5 s.
   40 nodes that were frozen for 1 to 6 s at a time, under `replay` and `rekey`, gave 122 unverified samples with that judge, and none with today's, which remembers for 30 s (9deb6d5).
-- **Stale.** One fell inside a 3.6 s stall of its host's judging process, and the other 3 s after a stall of 4.5 s. The judge dates a round when it gets to it. Freezing that process on purpose did not reproduce this, so the cause is likely and not proven.
+- **Stale.** One fell inside a 3.6 s stall of its host's judging process, and the other 3 s after a stall of 4.5 s. The judge dates a round when it gets to it. Freezing that process on purpose did not reproduce this, so the cause is likely and not proven. A like case was [reproduced later](late-rounds.md).
 
 Those stalls had been taken for the machines standing still. Since the host process outranks its children, no heartbeat has been over 0.12 s late in nine runs of 100 hosts, even on saturated ones, so it was probably waiting behind 53 equals.
 Each host now reports its stalls, steal, drops and links, so that the next such question is answered by the report.

@@ -22,7 +22,7 @@ func (b *builder) addNode(index int, addr prefix.Host, at time.Duration) {
 	}
 	n.Link.Faults, n.Link.Place = l.faults, b.homes[l.home].place
 	if l.greedy {
-		n.RoundsPerSecond *= greed
+		n.RoundsPerSecond = min(greed*n.RoundsPerSecond, scenario.MostRounds)
 	}
 	if l.joiner != nil && addr == l.first {
 		n.Seeds = []prefix.Host{b.lineages[0].first}

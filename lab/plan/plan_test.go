@@ -351,3 +351,17 @@ func BenchmarkLookupFullSize(b *testing.B) {
 		p.Lookup(p.Fakes[i%len(p.Fakes)].Addr)
 	}
 }
+
+func TestAGreedyClientAsksNoFasterThanAStreamCanGo(t *testing.T) {
+	for usual, want := range map[int]int{4: 40, 20: 100} {
+		s := load(t, "flood", scenario.Overrides{Nodes: 100})
+		s.Clients.Greedy, s.Clients.RoundsPerSecond = 0.5, usual
+		fastest := 0
+		for _, n := range build(t, s, 0).Nodes {
+			fastest = max(fastest, n.RoundsPerSecond)
+		}
+		if fastest != want {
+			t.Errorf("beside %d rounds a second, the fastest asks for %d, want %d", usual, fastest, want)
+		}
+	}
+}

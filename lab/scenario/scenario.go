@@ -97,6 +97,9 @@ type Node struct {
 	MinReach float64 `toml:"-"`
 }
 
+// MostRounds a second is the pace of the fastest stream.
+const MostRounds = 100
+
 // Clients is the [clients] table: the demand on each node.
 type Clients struct {
 	// RoundsPerSecond is how often a client asks for RoundSize peers.
@@ -148,7 +151,7 @@ func (s *Scenario) Validate() error {
 		within("churn", s.Churn, 0, 1),
 		within("node.draws_per_second", cmp.Or(s.Node.DrawsPerSecond, core.DefaultDraws), core.MinDraws, core.MaxDraws),
 		within("node.floor", s.Node.Floor, minFloor, maxFloor),
-		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, 100),
+		within("clients.rounds_per_second", s.Clients.RoundsPerSecond, 1, MostRounds),
 		within("clients.greedy", s.Clients.Greedy, 0, 1),
 		within("clients.never_read", s.Clients.NeverRead, 0, 1),
 		within("clients.none", s.Clients.None, 0, 1),

@@ -714,6 +714,7 @@ A second reader checked both changes.
 | `no seat comes too soon` | Its 20 s begin again after a refusal, as the manual says. No node of `fast`, its only earlier trial, may refuse once it has served |
 | `independent rounds` | It also takes clients of 20 rounds a second, with the same limit |
 | `ages and expiry` | A reply's lease now counts from when `SetReply` has returned. One that had waited through a freeze of 12 s was taken for lapsed on arrival, so a true age seemed false |
+| The trial `polls` | Its daemons have `votes` set, without which a node whose application stops no longer goes on standby. Its checks are unchanged |
 | The relay | Its sockets hold 4 MB, and the daemons run under `nice`. It used to lose packets before the cores were full |
 
 `TestALinkThatIsALittleShortIsNotUsedUp` keeps its limits for each way of polling. Its known bug must now show in one of the two ways, and no longer in both: after the fix for short steps they use 90% and 81% of the room.

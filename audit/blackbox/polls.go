@@ -23,7 +23,7 @@ func pollsTrial() *trial {
 		} else if i == 35 {
 			answer = setReplies(190, 260)
 		}
-		t.members[i].apps = []app{(*client).askForVotes, answer}
+		t.members[i].apps, t.members[i].flags = []app{(*client).askForVotes, answer}, []string{"--votes"}
 	}
 	t.launch(0, between(0, all)...)
 	for i := range 24 {

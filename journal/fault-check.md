@@ -1091,3 +1091,42 @@ Three errors of the new checks were corrected after that record. `votes arrive` 
 ### A second reading of short steps
 
 A search of the protocol for rates that are multiplied by a step found no other that rounds down: the rest carry their fractions. Extra draws still lose theirs. By arithmetic, a link with no room gets 7 or 8 of its 14 a second at short steps, and 12 at the usual ones. And `noteRepeats` wants 12 repeats in one step, which short steps seldom have, so the driver then does not space its packets. Such steps space them anyway. Neither was changed.
+
+### Before the last fix
+
+These ran on three cores, at b8c71f67 and the commits after it. `signed`, `cures`, `launch`, `shrink`, `erode`, `sync`, `rolling`, `keys`, `idle` and `shallow` held all their 208 checks, and were not run again. `links` found [an open bug](bugs/challenges-hide-a-full-link.md).
+
+Two runs of `fast`, three of `outage`, and one each of `four` and `twenty` were starved, and failed from one check to ten. In the first two of `outage` the whole network refused, and the second showed that the relay was losing packets to every daemon. It now goes before the daemons, and has lost none since. Two errors of the old checks came to light, and are in [the changed tests](changed-tests.md#the-audits-votes-and-its-relay). One had called 14 votes wrong in starved seconds. Those records lack the time at which `SetReply` returned, so they can't be judged again. No later record has a wrong vote.
+
+### After it, at 980aaf50
+
+Fourteen records ran on 12 cores, up to seven at a time. `audit/run` as a whole needs more.
+
+| Record | Held | What failed | Cause |
+|---|---|---|---|
+| The lab at 4 and at 20 rounds a second | 24 of 24 | | |
+| The black box, `fast`, `polls`, `seeds`, `upgrade` | 91 of 91 | | |
+| `four` | 32 of 33 | One node of 31 refused for 8 s, 81 s into the loss of a quarter | The product. A nameless caller asked it for 40 rounds a second, so it was at its cap of 320 draws. Why it stopped just then was not traced. It did not in three other records of this plan |
+| `twenty` | 32 of 33 | 9 polls were refused as `overloaded` as a freeze of 3 s ended | The product, and [known](full-core.md#what-held): the backlog makes its steps late |
+| `outage` | 25 of 26 | 60 polls were refused so | The same freeze, and at three other nodes a starved host |
+| `ways` | 23 of 24 | With a new nameless schedule each second, 20 polls shared 18 pairs over chance, where 10 are allowed | The product's cap. Beside the audit's other callers those nodes drew 320 a second, and marked 60% of the polls `tooSoon`. The other ways were within 2 pairs |
+| `links` | 22 of 24 | The thin voter seldom named its uplink. It, and two voters whose links an upload had filled, understated their reach | The open bug. For those two, the check takes no account of the packets that the upload displaces |
+| `overload` | 18 of 22 | Two daemons that run a tenth of the time refused 352 calls | Starved in those seconds, so **not judged** |
+| `busy` | 25 of 26 | The largest crowd got 35% of the best, where 80% are due | Starved in those seconds, so **not judged** |
+
+| | `four` | `twenty` |
+|---|---|---|
+| Samples; worst 5 minutes | 3.7 million; 11.9% | 6.8 million; 12.0% |
+| Votes checked; share of those due that came | 0.7 million; 99.98% | 3.7 million; 99.99% |
+| Least rounds a second | 4.0 | 19.8 |
+| Pairs over chance in 20 rounds, by the worst way (10) | 4.1 | 3.6 |
+| Last `tooSoon` after service began (20 s) | 10.3 s | 13.3 s |
+| Slowest recovery (60 s) | 16.6 s | 16.6 s |
+| Slowest filling of 16 neighbours (15 s) | 10.8 s | 10.9 s |
+
+Two of those records are second runs, after an error in their setup:
+
+- **`polls` failed five checks,** since a node whose application had stopped was still sampled. The trial did not say that its network votes, which nodes no longer infer.
+- **The lab at 20 rounds failed the rate,** and its own judge failed recovery. Five nodes had neither a round nor a refusal: their greedy clients asked for a stream every 5 ms, which the API does not allow. The second run has no greedy clients.
+
+**No run of the whole audit has held every check.**

@@ -59,7 +59,7 @@ Here the votes outweigh the bursts, and the machine carries 1.8 times as many. d
 
 ## Samplers
 
-**We did not find their limit.** This machine's host was overcommitted, and every run broke, at sizes that both releases had carried before. So the results keep the earlier single runs: 4,720 of 0.7.0 held with the cores 65% busy, and of dc743fb 3,000 held, while 3,540 broke at one node.
+**No size of this code held,** since we began too high: 4,720 of 0.7.0 had held once, and 3,000 of dc743fb. The first machine's host was overcommitted, and every run broke.
 
 | Code | Daemons; seed | The host stole | Broke | Slowest 1%; 0.1% of rounds, s | Oldest sample, s |
 |---|---|---|---|---|---|
@@ -70,4 +70,17 @@ Here the votes outweigh the bursts, and the machine carries 1.8 times as many. d
 | | 4,500; 8904 | 28% | The same | 1.6; 5.8 | 32.6 |
 | | 3,900; 30517 | 13% | The same | 1.3; 7.3 | 34.9 |
 
-**The judge found stale samples in the five runs that collapsed:** at up to 7 nodes in four of them, and at 131 in the last, which also had 121 samples without a handshake in the last 30 s. The lab's one process was starved too, and it read a round's time after the client had checked its expiry. We suspect that gap. These runs kept no record that could show it.
+**The judge found stale samples in the five runs that collapsed:** at up to 7 nodes in four of them, and at 131 in the last, which also had 121 samples without a handshake in the last 30 s. The lab's one process was starved too, and it read a round's time after the client had checked its expiry. That gap was then [reproduced and narrowed](late-rounds.md); these runs were not judged again.
+
+A second machine was quiet after its first run. These runs end at 150 s, and their lab still has that gap.
+
+| Code | Daemons; seed | Verdict | Busy: steady; start; heal | Slowest 1%; 0.1% of rounds, ms | In faults |
+|---|---|---|---|---|---|
+| dc743fb | 3,600; 1754 | The host stole 10%. **Steady, Recovers and Verified broke** (30.7 s) | 97%; 99%; 98% | 229; 1,704 | 131; 1,180 |
+| | 3,000; 32488 | **3 slow nodes,** in the heal | 49%; 85%; 87% | 14; 106 | 12; 37 |
+| | 2,400; 5525 | None broke | 37%; 64%; 69% | 10; 33 | 8; 14 |
+| e3ccdf3e | 5,100; 21650 | None: the lab could start no more processes, probably for the 32,768 process numbers | | | |
+| | 4,500; 16206 | **Nearly all slow,** and **stale samples** at 7 nodes (32.2 s), after the heal | 63%; 95%; 99% | 262; 1,835 | 147; 524 |
+| | 3,900; 8934 | **133 slow nodes,** down to 70 samples a second, from the split's start to the heal | 56%; 93%; 91% | 66; 295 | 74; 360 |
+
+Both releases did worse here than on the earlier machines, at about the same steady load. We did not run 0.7.0 beside this code, so we can't rule out that a change since then has a part in it. At 3,900 the lab's clients missed 1,064 rounds that had come in time, so the lab may be what stops the samplers first. That was not traced.

@@ -84,3 +84,5 @@ A second machine was quiet after its first run. These runs end at 150 s, and the
 | | 3,900; 8934 | **133 slow nodes,** down to 70 samples a second, from the split's start to the heal | 56%; 93%; 91% | 66; 295 | 74; 360 |
 
 Both releases did worse here than on the earlier machines, at about the same steady load. We did not run 0.7.0 beside this code, so we can't rule out that a change since then has a part in it. At 3,900 the lab's clients missed 1,064 rounds that had come in time, so the lab may be what stops the samplers first. That was not traced.
+
+One more run of 3,900, at cf4fef97, had the mended lab, the full 3 minutes and a third machine, with 1% stolen. **No promise broke.** The oldest sample was 28.7 s old, and the slowest start took 58.8 s. The cores were 52% busy, and 94% at the peak. The slowest 1% and 0.1% of rounds took 20 and 180 ms, and in faults 18 and 37. The clients still missed 1,355 rounds. So 3,900 is about the limit.

@@ -1124,6 +1124,8 @@ Fourteen records ran on 12 cores, up to seven at a time. `audit/run` as a whole 
 | Slowest recovery (60 s) | 16.6 s | 16.6 s |
 | Slowest filling of 16 neighbours (15 s) | 10.8 s | 10.9 s |
 
+`overload` and `busy` were then run once more, on ten cores of their own and with the same product. Neither was starved, and all their 48 checks held.
+
 Two of those records are second runs, after an error in their setup:
 
 - **`polls` failed five checks,** since a node whose application had stopped was still sampled. The trial did not say that its network votes, which nodes no longer infer.

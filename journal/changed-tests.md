@@ -758,3 +758,10 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 | A dead link, as in the old test | All 100 | All 100 |
 | A router of 4,096 entries filled, and stays | 12, and four of 0 | All 0 |
 | It filled, and then has no limit | 0, and four of 100 | **All 0** |
+
+## The chain's application and store
+
+- The record of real validators forbade any repeated height, and allowed gaps. It now forbids gaps, and allows only the last height once more, as the first after a start ([why](bugs/crash-skips-execute.md)).
+- The store's tests expect the advice "move it aside" for "remove it".
+- `TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor` counts minutes on a virtual clock, and has two more cases.
+- `TestAFirstStartOnAFullDiskLeavesNothingBehind` runs in a process of its own. Its limit on file sizes also hit the log that `go test` keeps, whenever that was flushed meanwhile.

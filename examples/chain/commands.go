@@ -79,7 +79,7 @@ func printSignature(out io.Writer, dir, genesisPath, handoverPath string) error 
 		return err
 	}
 	defer s.Close()
-	ledger, err := finality.Open(genesis, s.Key, s, func(*block.Block, uint32) {})
+	ledger, err := finality.Open(genesis, s.Key, s, finality.Application{})
 	if err != nil {
 		return err
 	}

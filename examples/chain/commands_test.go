@@ -56,7 +56,7 @@ func openAll(t *testing.T, genesisPath string, dirs ...string) (all []offline) {
 		must(t, err)
 		t.Cleanup(func() { v.disk.Close() })
 		v.validator = &validator{key: v.disk.Key, log: slog.New(slog.NewTextHandler(v.logged, nil)), jobs: new(errgroup.Group)}
-		v.ledger, err = finality.Open(genesis, v.key, v.disk, v.execute)
+		v.ledger, err = finality.Open(genesis, v.key, v.disk, v.application(v.disk))
 		must(t, err)
 		all = append(all, v)
 	}

@@ -79,3 +79,22 @@ func TestALeaveWaitsAWhileForADaemonThatIsDown(t *testing.T) {
 		})
 	}
 }
+
+// pausedDaemon keeps its connections open, and answers nothing.
+type pausedDaemon struct{ sampler }
+
+func (pausedDaemon) Leave(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestALeaveEndsThoughTheDaemonHasStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began, v := time.Now(), &validator{sampler: pausedDaemon{}, log: slog.New(slog.DiscardHandler)}
+		stop, signal := context.WithCancel(t.Context())
+		signal()
+		if err := v.leave(t.Context(), stop); err == nil || time.Since(began) > peersample.LeaveTime+maxSilence {
+			t.Errorf("it ends with %v after %v", err, time.Since(began))
+		}
+	})
+}

@@ -82,7 +82,7 @@ func run(stop context.Context, o options) error {
 	v.key = disk.Key
 	key := v.key.Public().(ed25519.PublicKey)
 	v.log.Info("validator", "key", hex.EncodeToString(key), "genesis", fmt.Sprintf("%x", genesis.Hash()))
-	if v.ledger, err = finality.Open(genesis, v.key, disk, v.execute); err != nil {
+	if v.ledger, err = finality.Open(genesis, v.key, disk, v.application(disk)); err != nil {
 		return err
 	}
 	if o.handover != "" {

@@ -16,6 +16,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
 	"github.com/tessellate/peersample/examples/chain/finality"
+	"github.com/tessellate/peersample/examples/chain/store"
 	"github.com/tessellate/peersample/examples/chain/transfer"
 )
 
@@ -35,6 +36,8 @@ type validator struct {
 	// undone tells leave that one has been, so that peers may have sampled it.
 	undone  chan struct{}
 	fetches finality.Fetches
+	// polled is the last poll, or nil.
+	polled atomic.Pointer[polled]
 }
 
 // run votes until a job fails, or until stop has ended and the node has left.
@@ -48,6 +51,7 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	v.jobs.Go(func() error { return v.persist(ctx, v.watch) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.answer) })
 	v.jobs.Go(func() error { return v.persist(ctx, v.vote) })
+	v.jobs.Go(func() error { return v.reportHalts(ctx) })
 	v.jobs.Go(func() error { return v.propose(ctx, meanGap) })
 	v.jobs.Go(func() error { return v.leave(ctx, stop) })
 	if err := v.jobs.Wait(); !errors.Is(err, errLeft) {
@@ -56,7 +60,16 @@ func (v *validator) run(stop context.Context, blocks net.Listener, meanGap time.
 	return nil
 }
 
-// execute is where a real chain applies a final block, and after a crash those that it has missed.
+// application notes each block after it has been executed, so a crash between the two repeats that one.
+// A real chain saves the height in the same write as the block's effects.
+func (v *validator) application(disk *store.Store) finality.Application {
+	return finality.Application{Executed: disk.Executed(), Execute: func(b *block.Block, serial uint32) error {
+		v.execute(b, serial)
+		return disk.SetExecuted(b.Height)
+	}}
+}
+
+// execute is where a real chain applies a final block.
 func (v *validator) execute(b *block.Block, serial uint32) {
 	v.log.Info("final", "height", b.Height, "id", b.ID.String(), "bytes", len(b.Bytes), "after", time.Since(b.Made).Round(time.Millisecond), "serial", serial)
 }
@@ -75,13 +88,13 @@ func (v *validator) leave(ctx, stop context.Context) error {
 	v.log.Info("leaving; a second signal stops at once")
 	v.leaving.Store(true)
 	for gone := time.Now(); ; {
-		attempt, cancel := context.WithCancel(ctx)
+		attempt, cancel := context.WithTimeout(ctx, peersample.LeaveTime+maxSilence)
 		left := make(chan error, 1)
 		go func() { left <- v.sampler.Leave(attempt) }()
 		select {
 		case err := <-left:
 			cancel()
-			// A daemon that is restarting comes back offered. One that stays down has left by itself.
+			// A daemon that is restarting comes back offered. One that stays down or stalls has left by itself.
 			if err == nil || ctx.Err() != nil || time.Since(gone) >= peersample.LeaveTime {
 				return cmp.Or(err, errLeft)
 			}

@@ -11,8 +11,8 @@ import (
 const (
 	// syncPolls are 5 s. Validators finalise a block at different times, so each is often behind for less.
 	syncPolls = 20
-	// haltPolls are a minute.
-	haltPolls = 240
+	// leaseTerm is how long a validator that has stalled, as on a hung disk, stays off standby.
+	leaseTerm = 10 * time.Second
 )
 
 // round takes the samples of a node that is cut off too. Attackers may have more than their share of
@@ -23,28 +23,28 @@ var round = peersample.Request{Count: finality.PollSize, AllowPartial: true}
 // question changes with what the validator has heard.
 func (v *validator) vote(ctx context.Context) error {
 	schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: round}, NextQuery: v.ledger.Query}
-	var height uint64
-	var behind, halted int
+	var behind int
 	for event, err := range v.sampler.Polls(ctx, schedule) {
 		if err != nil {
 			return samplerError{err}
 		}
+		v.polled.Store(&polled{at: time.Now(), refusal: event.Refusal})
 		outcome, err := v.count(ctx, event)
 		if err != nil {
 			return err
 		}
+		v.polled.Store(&polled{at: time.Now(), refusal: event.Refusal, counted: true})
 		// A validator that is syncing is of no use to those who sample it. A refused poll ends its
 		// standby too, since the peers that it lacks may be waiting for this one.
 		if behind++; !outcome.Behind {
 			behind = 0
 		}
-		if err := v.sampler.SetStandby(ctx, behind >= syncPolls, 0); err != nil {
-			return samplerError{err}
+		standby, expiry := behind >= syncPolls, leaseTerm
+		if standby {
+			expiry = 0
 		}
-		if halted++; height != v.ledger.Height() {
-			height, halted = v.ledger.Height(), 0
-		} else if halted%haltPolls == 0 {
-			v.log.Warn("waiting", "height", height, "for", v.ledger.Awaits(), "refusal", event.Refusal)
+		if err := v.sampler.SetStandby(ctx, standby, expiry); err != nil {
+			return samplerError{err}
 		}
 	}
 	return nil

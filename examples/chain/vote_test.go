@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -17,6 +18,7 @@ type scripted struct {
 	sampler
 	events  []peersample.PollEvent
 	standby bool
+	expiry  time.Duration
 }
 
 func (s *scripted) Polls(context.Context, peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
@@ -29,8 +31,8 @@ func (s *scripted) Polls(context.Context, peersample.PollSchedule) iter.Seq2[pee
 	}
 }
 
-func (s *scripted) SetStandby(_ context.Context, on bool, _ time.Duration) error {
-	s.standby = on
+func (s *scripted) SetStandby(_ context.Context, on bool, expiry time.Duration) error {
+	s.standby, s.expiry = on, expiry
 	return nil
 }
 
@@ -58,12 +60,43 @@ func TestAValidatorIsOnStandbyOnlyWhileMostOfItsPeersAreAhead(t *testing.T) {
 	}
 }
 
+// pacedPolls gives four empty polls a second, and then stalls.
+type pacedPolls struct {
+	scripted
+	count int
+}
+
+func (p *pacedPolls) Polls(ctx context.Context, _ peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+	return func(yield func(peersample.PollEvent, error) bool) {
+		for i := 0; i < p.count && ctx.Err() == nil && yield(peersample.PollEvent{}, nil); i++ {
+			time.Sleep(peersample.DefaultInterval)
+		}
+		<-ctx.Done()
+	}
+}
+
 func TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor(t *testing.T) {
-	v := openValidator(t)
-	_, err := v.ledger.Propose(time.Now(), nil)
-	must(t, err)
-	v.sampler = &scripted{events: make([]peersample.PollEvent, 3*haltPolls+1)}
-	if must(t, v.vote(t.Context())); strings.Count(v.logged.String(), "3 signers to agree") != 3 {
-		t.Errorf("three minutes have logged:\n%s", v.logged)
+	for polls, awaited := range map[int]string{1000: "3 signers to agree", 10: "the sampler", 0: "the sampler"} {
+		v := openValidator(t)
+		_, err := v.ledger.Propose(time.Now(), nil)
+		must(t, err)
+		v.sampler = &pacedPolls{count: polls}
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute+time.Second/2)
+			defer cancel()
+			go v.reportHalts(ctx) //nolint:errcheck // it ends with ctx
+			must(t, v.vote(ctx))
+		})
+		if strings.Count(v.logged.String(), awaited) != 3 {
+			t.Errorf("three minutes with %d polls have logged:\n%s", polls, v.logged)
+		}
+	}
+}
+
+func TestAValidatorStaysOffStandbyOnlyByALease(t *testing.T) {
+	v, node := openValidator(t), &scripted{events: make([]peersample.PollEvent, 1)}
+	v.sampler = node
+	if must(t, v.vote(t.Context())); node.standby || node.expiry == 0 {
+		t.Errorf("standby is %t, for %v", node.standby, node.expiry)
 	}
 }

@@ -36,6 +36,7 @@ type record struct {
 	contested map[uint64]bool
 	newest    map[*node]event
 	lost      map[*node]uint64
+	restarted map[*node]bool
 	missed    map[netip.AddrPort]time.Time
 	tails     map[*node][]string
 	broken    error
@@ -43,7 +44,7 @@ type record struct {
 
 func newRecord() *record {
 	return &record{
-		decided: map[uint64]string{}, firstMade: map[uint64]string{}, contested: map[uint64]bool{},
+		decided: map[uint64]string{}, firstMade: map[uint64]string{}, contested: map[uint64]bool{}, restarted: map[*node]bool{},
 		newest: map[*node]event{}, lost: map[*node]uint64{}, missed: map[netip.AddrPort]time.Time{}, tails: map[*node][]string{},
 	}
 }
@@ -72,13 +73,20 @@ func (r *record) note(n *node, e event) {
 		if e.Time.After(r.missed[e.Peer]) {
 			r.missed[e.Peer] = e.Time
 		}
+	case "validator":
+		r.restarted[n] = true
 	case "final":
 		r.decided[e.Height] = cmp.Or(r.decided[e.Height], e.ID)
 		if r.decided[e.Height] != e.ID {
 			r.broken = fmt.Errorf("at height %d, %s has finalised %s and another voter %s", e.Height, n.addr, e.ID, r.decided[e.Height])
 		}
-		if e.Height <= r.newest[n].Height {
-			r.broken = fmt.Errorf("%s has finalised height %d again", n.addr, e.Height)
+		// A voter that is killed between executing a block and noting that repeats it, as it starts.
+		last, restarted := r.newest[n].Height, r.restarted[n]
+		if delete(r.restarted, n); restarted && e.Height == last {
+			return
+		}
+		if last > 0 && e.Height != last+1 {
+			r.broken = fmt.Errorf("%s has executed height %d after %d", n.addr, e.Height, last)
 		}
 		r.newest[n] = e
 		if e.Height > r.lost[n] {

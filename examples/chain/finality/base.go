@@ -26,36 +26,24 @@ func (l *Ledger) takeMissing(s *stand, b *block.Block) error {
 // block instead, all up to the base are final.
 func (l *Ledger) descend(s *stand, from block.Ref) error {
 	last := l.disk.Final()
-	if _, s.missing = l.ancestors(from, last.Height); s.missing.Height > last.Height {
+	if s.missing = l.firstMissing(from, last.Height); s.missing.Height > last.Height {
 		return nil
 	}
 	if s.missing != last {
 		return fmt.Errorf("the store's final block %d is not on the chain of the genesis file's base: correct the base, or start with an empty directory", last.Height)
 	}
 	s.missing = block.Ref{}
-	if err := l.disk.Save(Change{Final: l.baseHeight}); err != nil {
-		return err
-	}
-	fresh, _ := l.ancestors(block.Ref{Height: l.baseHeight, ID: s.parent}, last.Height)
-	for i := range fresh {
-		b, err := block.Parse(l.disk.Block(fresh[len(fresh)-1-i]))
-		if err != nil {
-			return err
-		}
-		l.onFinal(b, 0)
-	}
-	return nil
+	return l.disk.Save(Change{Final: l.baseHeight})
 }
 
-// ancestors lists a block and its forebears above a height, for as long as the disk has them whole.
-// It also returns the next one.
-func (l *Ledger) ancestors(from block.Ref, above uint64) (held []block.Ref, next block.Ref) {
+// firstMissing follows a block's forebears for as long as the disk has them whole, but not below a height.
+func (l *Ledger) firstMissing(from block.Ref, above uint64) (next block.Ref) {
 	for next = from; next.Height > above; {
 		b, err := block.Parse(l.disk.Block(next))
 		if err != nil || b.Ref != next {
 			break
 		}
-		held, next = append(held, next), block.Ref{Height: b.Height - 1, ID: b.Parent}
+		next = block.Ref{Height: b.Height - 1, ID: b.Parent}
 	}
-	return held, next
+	return next
 }

@@ -13,6 +13,7 @@ import (
 type Disk interface {
 	// Final returns the last final block.
 	Final() block.Ref
+	FinalBlock(height uint64) []byte
 	Block(block.Ref) []byte
 	Certificate(height uint64) []byte
 	Stand(chain Hash) []byte

@@ -31,6 +31,9 @@ type Fetches struct {
 	tried map[block.Ref]time.Time
 	// slowness doubles usualTime so many times, for blocks that the validator can't do without.
 	slowness int
+	// A candidate has only a peer's word, and liars can name any number. So once one has been too slow,
+	// the next gets MaxFetchTime, but only one at a time.
+	candidateWasSlow, waitsForCandidate bool
 }
 
 // Begin returns how long a block may take, and what to call when it has come or failed. That is nil
@@ -50,14 +53,25 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 	if limit = usualTime; patient {
 		limit <<= f.slowness
 	}
+	long := !w.needed && !coming && f.candidateWasSlow && !f.waitsForCandidate
+	if long {
+		limit, f.waitsForCandidate = MaxFetchTime, true
+	}
 	return limit, func(took time.Duration, err error) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if !coming {
 			delete(f.tried, w.Ref)
 		}
+		timedOut := errors.Is(err, context.DeadlineExceeded)
+		if long {
+			f.waitsForCandidate = false
+		}
+		if !w.needed {
+			f.candidateWasSlow = timedOut || took > usualTime
+		}
 		switch longest := usualTime << f.slowness; {
-		case patient && errors.Is(err, context.DeadlineExceeded) && longest < MaxFetchTime:
+		case patient && timedOut && longest < MaxFetchTime:
 			f.slowness++
 		case w.needed && err == nil && took < longest/4 && f.slowness > 0:
 			f.slowness--

@@ -62,6 +62,8 @@ func (m *memory) Final() block.Ref                 { return m.blocks[m.final].Re
 func (m *memory) Certificate(height uint64) []byte { return m.certificates[height] }
 func (m *memory) Stand(chain Hash) []byte          { return m.stands[chain] }
 
+func (m *memory) FinalBlock(height uint64) []byte { return m.blocks[height].Bytes }
+
 func (m *memory) Block(ref block.Ref) []byte {
 	if b := m.blocks[ref.Height]; b != nil && b.Ref == ref {
 		return b.Bytes

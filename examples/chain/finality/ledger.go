@@ -20,7 +20,7 @@ import (
 type Ledger struct {
 	key        ed25519.PrivateKey
 	disk       Disk
-	onFinal    func(b *block.Block, serial uint32)
+	app        Application
 	baseHeight uint64
 	// handover is the payload that HandOver has made.
 	handover       []byte
@@ -33,12 +33,11 @@ type Ledger struct {
 	shown atomic.Pointer[stand]
 }
 
-// Open carries on from what a disk holds. It calls onFinal with each block that becomes final, in order,
-// and with the serial of the last handover up to there.
+// Open carries on from what a disk holds. It first gives the application the final blocks that it lacks.
 //
 // The key must be kept with that disk and lost with it, since a signer that forgets its votes is faulty.
-func Open(g Genesis, key ed25519.PrivateKey, disk Disk, onFinal func(b *block.Block, serial uint32)) (*Ledger, error) {
-	l := &Ledger{key: key, disk: disk, onFinal: onFinal, baseHeight: g.base.Height}
+func Open(g Genesis, key ed25519.PrivateKey, disk Disk, app Application) (*Ledger, error) {
+	l := &Ledger{key: key, disk: disk, app: app, baseHeight: g.base.Height}
 	last := disk.Final()
 	s, ok := newStand(g.base, g.first, key), last.Height <= g.base.Height
 	if saved := disk.Stand(g.Hash()); saved != nil {
@@ -53,7 +52,7 @@ func Open(g Genesis, key ed25519.PrivateKey, disk Disk, onFinal func(b *block.Bl
 		}
 	}
 	l.shown.Store(s)
-	return l, nil
+	return l, l.execute()
 }
 
 // update makes a change, saves what must be saved, and only then shows it.
@@ -75,6 +74,9 @@ func (l *Ledger) update(change func(*stand) error) error {
 		s.sign(l.key)
 	}
 	l.shown.Store(s)
+	if before.lacksBase() && !s.lacksBase() {
+		return l.execute()
+	}
 	return nil
 }
 
@@ -86,8 +88,7 @@ func (l *Ledger) finalise(s *stand) error {
 		return err
 	}
 	l.shown.Store(next)
-	l.onFinal(s.final, next.list.serial)
-	return nil
+	return l.execute()
 }
 
 // Propose makes a block the validator's candidate and returns it, unless it has one already.
@@ -123,7 +124,7 @@ func (l *Ledger) Awaits() string {
 		return fmt.Sprintf("a peer that holds block %d, which leads up to the genesis file's base", s.missing.Height)
 	}
 	if s.candidate == none {
-		return "somebody to make a block"
+		return "somebody to make a block, and to send it from an open TCP port"
 	}
 	steps := s.steps()
 	return fmt.Sprintf("%d signers to agree; their steps, in the order of their list, are %d, and one whose step stays low is not being heard", needed(s.signers), steps[:s.signers])

@@ -35,7 +35,10 @@ func newRig(t testing.TB, key ed25519.PrivateKey, moreLines string) *rig {
 
 func (r *rig) open(key ed25519.PrivateKey) {
 	var err error
-	r.Ledger, err = Open(r.genesis, key, r.disk, func(b *block.Block, _ uint32) { r.finals = append(r.finals, b.Ref) })
+	r.Ledger, err = Open(r.genesis, key, r.disk, Application{r.disk.final, func(b *block.Block, _ uint32) error {
+		r.finals = append(r.finals, b.Ref)
+		return nil
+	}})
 	must(r.t, err)
 }
 
@@ -304,7 +307,7 @@ func TestBlocksUpToTheBaseAreCheckedByHash(t *testing.T) {
 	}
 
 	for name, disk := range map[string]*memory{"passes": oldStore("", 21), "contradicts": oldStore("rival", 20)} {
-		if _, err := Open(holder.genesis, maker, disk, nil); err == nil || !strings.Contains(err.Error(), "base") {
+		if _, err := Open(holder.genesis, maker, disk, Application{}); err == nil || !strings.Contains(err.Error(), "base") {
 			t.Errorf("a store that %s the base: %v", name, err)
 		}
 	}

@@ -33,11 +33,21 @@ func parseQuery(data cryptobyte.String) (q query, ok bool) {
 	return q, ok && data.Empty()
 }
 
-// reply has the peer's candidate at the asker's height, or none. Then comes the first of these that
-// the asker lacks: that height's certificate, a lock, or single votes.
+// reply has the peer's candidate at the asker's height, or none. Then comes that height's
+// certificate, or else the lock and the single votes that the asker lacks.
 type reply struct {
 	candidate block.ID
 	news      []signed
+}
+
+// maxReply is the most that a poll carries.
+const maxReply = 1024
+
+// add leaves out news that does not fit. The asker's next query then asks for less.
+func (r *reply) add(news signed) {
+	if len(news.append(r.encode())) <= maxReply {
+		r.news = append(r.news, news)
+	}
 }
 
 func (r reply) encode() []byte {

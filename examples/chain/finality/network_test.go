@@ -44,6 +44,10 @@ type host struct {
 	up             bool
 	// slowness is how many more ticks each block takes to reach it.
 	slowness int
+	// closed says that it takes no calls for blocks, and idle that it makes none.
+	closed, idle bool
+	// executed is the last height that its application has had.
+	executed uint64
 
 	polls     [delay]openPoll
 	fetches   *Fetches
@@ -116,10 +120,15 @@ func (n *network) start(hosts ...*host) {
 	for _, h := range hosts {
 		var err error
 		h.up, h.polls, h.fetches, h.transfers, h.disk.sync = true, [delay]openPoll{}, new(Fetches), nil, nil
-		h.Ledger, err = Open(n.genesis, h.key, h.disk, func(b *block.Block, _ uint32) {
+		h.Ledger, err = Open(n.genesis, h.key, h.disk, Application{min(h.executed, h.disk.final), func(b *block.Block, _ uint32) error {
+			if b.Height > h.executed+1 {
+				n.t.Errorf("host %d is given block %d after %d", h.number, b.Height, h.executed)
+			}
+			h.executed = b.Height
 			n.forked = differs(n.final, b.Ref) || n.forked
 			n.streaksForked = differs(n.streaks, b.Ref) || n.streaksForked
-		})
+			return nil
+		}})
 		must(n.t, err)
 	}
 }
@@ -178,7 +187,7 @@ func (n *network) work(h *host, hosts int) error {
 	for _, want := range outcome.Wants {
 		n.fetch(h, transfer{want: want, from: poll.peers[want.Peer], due: n.now + delay})
 	}
-	if err == nil && n.random.IntN(hosts*second) == 0 {
+	if err == nil && n.random.IntN(hosts*second) == 0 && !h.idle {
 		_, err = h.Propose(n.clock(), nil)
 	}
 	return err
@@ -188,7 +197,7 @@ func (n *network) sends(from, to *host) bool {
 	if from == nil {
 		return !n.liars.withhold()
 	}
-	return from.up && from.side&to.side != 0
+	return from.up && !from.closed && from.side&to.side != 0
 }
 
 func (n *network) fetch(h *host, x transfer) {

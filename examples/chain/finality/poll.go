@@ -24,13 +24,14 @@ func (l *Ledger) Answer(asked []byte) ([]byte, bool) {
 	if q.height < s.height {
 		return append(reply{}.encode(), l.disk.Certificate(q.height)...), true
 	}
-	if s.lockStep > q.lockStep {
-		return reply{s.candidate, []signed{s.lock()}}.encode(), true
-	}
 	r := reply{candidate: s.candidate}
+	if s.lockStep > q.lockStep {
+		r.add(s.lock())
+	}
+	// An asker that can't fetch the lock's block still needs the votes, or no round would end.
 	for signer := range s.signers {
 		if s.latest[signer].step > q.steps[signer] {
-			r.news = append(r.news, signed{s.latest[signer], s.latestBy[signer : signer+1]})
+			r.add(signed{s.latest[signer], s.latestBy[signer : signer+1]})
 		}
 	}
 	return r.encode(), true

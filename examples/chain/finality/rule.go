@@ -52,6 +52,9 @@ type rule struct {
 	latest [maxSigners]vote
 	// These count polls: at this height, in the candidate's streak, and in the signer's round.
 	polls, streak, waited int
+	// scarce says that under half of the peers who named a block in the last poll named the candidate.
+	// A signer does not bind itself to such a block, since the others may be unable to fetch it.
+	scarce bool
 }
 
 // needed is over two thirds of the signers.
@@ -67,6 +70,9 @@ func (r *rule) tally(named []block.ID) (place int, found bool) {
 		return count(named, id)
 	}
 	own := backers(r.candidate)
+	if naming := len(named) - count(named, none); naming > 0 {
+		r.scarce = 2*own < naming
+	}
 	if r.streak++; own < streakVotes {
 		r.streak = 0
 	}
@@ -112,7 +118,7 @@ func (r *rule) move() {
 	led := r.latest[leader]
 
 	switch {
-	case r.lockStep > 0 && r.own.step <= r.lockStep:
+	case r.lockStep > 0 && r.own.step <= r.lockStep && !r.scarce:
 		r.own, r.bound = vote{stepOf(r.lockStep.round(), commit), r.candidate}, true
 	case othersRound > round:
 		r.own = vote{step: stepOf(othersRound, ready)}

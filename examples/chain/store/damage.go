@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"os"
 	"runtime/debug"
 	"slices"
@@ -16,37 +18,56 @@ import (
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
+// damaged is the error for a file that bbolt or check finds fault with. To bbolt a page that it could
+// not read looks like a wrong one, so only a file that can be read through is called damaged.
 func damaged(path string, how any) error {
-	return fmt.Errorf("%s is damaged (%v): remove it to start afresh with a new key. Never restore a signer's from a copy, which lacks its latest votes", path, how)
+	if err := readable(path, math.MaxInt64); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s is damaged (%v): move it aside to start afresh with a new key. Never restore a signer's from a copy, which lacks its latest votes", path, how)
 }
 
-// openSound opens and locks a file, reads it through, and makes the first write. bbolt panics or faults
-// at a page that is missing or wrong, so this finds those while an error can still name the cure.
-func openSound(path string, firstWrite func(*bolt.DB) error) (db *bolt.DB, err error) {
+// readable reads the first bytes of a file.
+func readable(path string, size int64) error {
+	file, err := os.Open(path)
+	if err == nil {
+		defer file.Close()
+		_, err = io.Copy(io.Discard, io.LimitReader(file, size))
+	}
+	if err != nil {
+		return fmt.Errorf("the store may be intact, so keep it and check its disk: %w", err)
+	}
+	return nil
+}
+
+// guard turns bbolt's panic or fault, at a page that is missing or wrong, into an error.
+func guard(path string, use func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if how := recover(); how != nil {
 			err = damaged(path, how)
 		}
-		if err != nil && db != nil {
-			db, err = nil, errors.Join(err, db.Close())
-		}
 	}()
-	db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: time.Second})
+	return use()
+}
+
+// openSound opens and locks the file, and checks it. The caller closes any database that it has set.
+func (s *Store) openSound() (err error) {
+	s.db, err = bolt.Open(s.path, 0o600, &bolt.Options{Timeout: time.Second})
 	if errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
-		return nil, damaged(path, err)
+		return damaged(s.path, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open and lock %s: %w", path, err)
+		return fmt.Errorf("open and lock %s: %w", s.path, err)
 	}
-	info, err := os.Stat(path)
+	info, err := os.Stat(s.path)
 	if err != nil {
-		return db, err
+		return err
 	}
-	if err := db.View(func(tx *bolt.Tx) error { return check(tx, info.Size()) }); err != nil {
-		return db, damaged(path, err)
+	if err := s.db.View(func(tx *bolt.Tx) error { return check(tx, info.Size()) }); err != nil {
+		return damaged(s.path, err)
 	}
-	return db, firstWrite(db)
+	return nil
 }
 
 // check covers all that a vote is made of. It parses the last final block, and each
@@ -58,9 +79,8 @@ func check(tx *bolt.Tx, size int64) error {
 	if name, _ := tx.Cursor().First(); name == nil {
 		return nil
 	}
-	// An earlier release keeps no sum, and leaves that of an older commit.
-	if kept := tx.Bucket(ownBucket).Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(tx.ID()))) && !bytes.Equal(kept, sum(tx)) {
-		return errors.New("its key, its votes or its final height has changed")
+	if err := checkSum(tx, tx.ID()); err != nil {
+		return err
 	}
 	final, ids, blocks := finalHeight(tx), tx.Bucket(idsBucket), tx.Bucket(blocksBucket)
 	var parent []byte
@@ -79,8 +99,21 @@ func check(tx *bolt.Tx, size int64) error {
 	return nil
 }
 
+// checkSum compares the entries with the sum that a commit has left. An earlier release keeps no sum,
+// and leaves that of an older commit.
+func checkSum(tx *bolt.Tx, commit int) error {
+	own := tx.Bucket(ownBucket)
+	if own == nil {
+		return nil
+	}
+	if kept := own.Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(commit))) && !bytes.Equal(kept, sum(tx, commit)) {
+		return errors.New("its key, its votes or its final height has changed")
+	}
+	return nil
+}
+
 // sum is the number of a commit, and a hash of the entries that no block's ID covers.
-func sum(tx *bolt.Tx) []byte {
+func sum(tx *bolt.Tx, commit int) []byte {
 	own := tx.Bucket(ownBucket)
 	hash := sha256.New()
 	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
@@ -91,5 +124,5 @@ func sum(tx *bolt.Tx) []byte {
 			hash.Write(stand)
 		}
 	}
-	return hash.Sum(encode(uint64(tx.ID())))
+	return hash.Sum(encode(uint64(commit)))
 }

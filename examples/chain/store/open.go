@@ -33,6 +33,8 @@ func Open(dir string) (*Store, error) {
 		err = makeWhole(path)
 	case err == nil && info.Size() < leastSize:
 		err = damaged(path, "it is cut short")
+	case err == nil:
+		err = readable(path, leastSize) // bbolt drops the error of this read
 	}
 	if err != nil {
 		return nil, err
@@ -90,19 +92,21 @@ func syncDir(path string) error {
 }
 
 func open(path string) (*Store, error) {
-	s := new(Store)
-	// This commit also syncs what a killed process has written last.
-	_, err := openSound(path, func(db *bolt.DB) error {
-		s.db = db
-		return s.update(s.load)
-	})
-	if err != nil {
-		return nil, err
+	s := &Store{path: path}
+	err := guard(path, s.openSound)
+	if err == nil {
+		err = s.update(s.load) // this also syncs and repeats what a killed process has written last
 	}
-	return s, nil
+	if err == nil {
+		return s, nil
+	}
+	if s.db != nil {
+		err = errors.Join(err, s.Close())
+	}
+	return nil, err
 }
 
-// load adds what a new store lacks, or one from before certificates.
+// load adds what a new store lacks, or one of an earlier release.
 func (s *Store) load(tx *bolt.Tx) error {
 	isNew := tx.Bucket(ownBucket) == nil
 	for _, name := range [][]byte{idsBucket, blocksBucket, certificatesBucket, standsBucket, ownBucket} {
@@ -115,6 +119,11 @@ func (s *Store) load(tx *bolt.Tx) error {
 		seed := make([]byte, ed25519.SeedSize)
 		rand.Read(seed)
 		if err := errors.Join(own.Put(seedEntry, seed), own.Put(finalEntry, encode(0)), tx.Bucket(idsBucket).Put(encode(0), block.Genesis[:])); err != nil {
+			return err
+		}
+	}
+	if own.Get(executedEntry) == nil {
+		if err := own.Put(executedEntry, encode(finalHeight(tx))); err != nil {
 			return err
 		}
 	}

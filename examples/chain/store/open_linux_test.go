@@ -2,12 +2,21 @@ package store
 
 import (
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 )
 
 // A limit on the size of files cuts writes short as a full disk does.
 func TestAFirstStartOnAFullDiskLeavesNothingBehind(t *testing.T) {
+	if os.Getenv("STORE_TEST_ALONE") == "" { // the limit would also cut go test's own log of this process
+		alone := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+		alone.Env = append(os.Environ(), "STORE_TEST_ALONE=1")
+		if said, err := alone.CombinedOutput(); err != nil {
+			t.Fatalf("%v:\n%s", err, said)
+		}
+		return
+	}
 	var usual syscall.Rlimit
 	must(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &usual))
 	for room := uint64(0); room <= leastSize; room += 4096 {

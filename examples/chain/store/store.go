@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -25,22 +26,27 @@ var (
 	finalEntry         = []byte("final")        // the height of the last final block
 	joinedEntry        = []byte("joined")       // unused, but the sum of an older store covers it
 	sumEntry           = []byte("sum")          // of those three, and of the stands
+	executedEntry      = []byte("executed")     // the height up to which the application has had the blocks
 )
 
 // Store is a finality.Disk. It is safe for concurrent use. bbolt shows a commit to its readers while
 // the sync is still under way, so never answer with a vote that was read from here.
 type Store struct {
-	db *bolt.DB
+	db   *bolt.DB
+	path string
+	// broken is the damage that a transaction has met. Nothing is saved after that.
+	broken atomic.Pointer[error]
 	// Key is the validator's key, which is made when the store is.
 	Key ed25519.PrivateKey
 }
 
-// Close waits for calls in progress, and unlocks the store.
-func (s *Store) Close() error { return s.db.Close() }
+// Close waits for calls in progress, and unlocks the store. One that has met damage stays locked until
+// the process ends, since bbolt may have panicked with its mutexes held.
+func (s *Store) Close() error { return s.guarded(s.db.Close) }
 
 // Save returns once a change is synced. A crash leaves all of it or none.
 func (s *Store) Save(c finality.Change) error {
-	return s.update(func(tx *bolt.Tx) (err error) {
+	err := s.update(func(tx *bolt.Tx) (err error) {
 		put := func(bucket, key, value []byte) {
 			if value != nil {
 				err = errors.Join(err, tx.Bucket(bucket).Put(key, value))
@@ -58,15 +64,49 @@ func (s *Store) Save(c finality.Change) error {
 		put(ownBucket, finalEntry, encode(max(c.Final, finalHeight(tx))))
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	// bbolt's commits take turns at two meta pages. It takes damage to the newer for a torn write, and
+	// silently goes back to the older. After a second commit, both have the change.
+	return s.update(func(*bolt.Tx) error { return nil })
+}
+
+// Executed returns the last height that SetExecuted has saved.
+func (s *Store) Executed() (height uint64) {
+	s.view(func(tx *bolt.Tx) { height = binary.BigEndian.Uint64(tx.Bucket(ownBucket).Get(executedEntry)) })
+	return height
+}
+
+// SetExecuted notes how far the application has come.
+func (s *Store) SetExecuted(height uint64) error {
+	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(executedEntry, encode(height)) })
 }
 
 func (s *Store) update(change func(*bolt.Tx) error) error {
-	return s.db.Update(func(tx *bolt.Tx) error {
-		if err := change(tx); err != nil {
-			return err
-		}
-		return tx.Bucket(ownBucket).Put(sumEntry, sum(tx))
+	return s.guarded(func() error {
+		return s.db.Update(func(tx *bolt.Tx) error {
+			if err := checkSum(tx, tx.ID()-1); err != nil { // or the new sum would hide the damage
+				return damaged(s.path, err)
+			}
+			if err := change(tx); err != nil {
+				return err
+			}
+			return tx.Bucket(ownBucket).Put(sumEntry, sum(tx, tx.ID()))
+		})
 	})
+}
+
+// guarded runs a transaction, and remembers if that has met a damaged page.
+func (s *Store) guarded(transaction func() error) (err error) {
+	if damage := s.broken.Load(); damage != nil {
+		return *damage
+	}
+	if damage := guard(s.path, func() error { err = transaction(); return nil }); damage != nil {
+		s.broken.Store(&damage)
+		return damage
+	}
+	return err
 }
 
 // Final returns the last final block.
@@ -76,6 +116,14 @@ func (s *Store) Final() (last block.Ref) {
 		last.ID = block.ID(tx.Bucket(idsBucket).Get(encode(last.Height)))
 	})
 	return last
+}
+
+// FinalBlock returns the bytes of the final block at a height, or nil.
+func (s *Store) FinalBlock(height uint64) []byte {
+	if height > s.Final().Height {
+		return nil
+	}
+	return s.get(blocksBucket, encode(height))
 }
 
 // Block returns the bytes of a block, or nil.
@@ -99,11 +147,13 @@ func (s *Store) get(bucket, key []byte) (value []byte) {
 	return value
 }
 
-// view reads mapped memory. That fails only after Close, when the store holds nothing and saves nothing.
+// view reads mapped memory. That fails only after Close or damage, when the store holds nothing and saves nothing.
 func (s *Store) view(read func(*bolt.Tx)) {
-	_ = s.db.View(func(tx *bolt.Tx) error {
-		read(tx)
-		return nil
+	_ = s.guarded(func() error {
+		return s.db.View(func(tx *bolt.Tx) error {
+			read(tx)
+			return nil
+		})
 	})
 }
 

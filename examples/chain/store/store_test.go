@@ -56,7 +56,7 @@ func TestAFileThatIsCutShortGetsAnErrorWithItsCure(t *testing.T) {
 	must(t, opened(t, dir).Close())
 	for _, size := range []int64{12288, 8192, 4096, 1, 0} {
 		must(t, os.Truncate(filepath.Join(dir, "chain.db"), size))
-		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "remove it") {
+		if _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "move it aside") {
 			t.Errorf("%d bytes: %v", size, err)
 		}
 	}
@@ -81,7 +81,7 @@ func TestADamagedFileGetsAnErrorWithItsCure(t *testing.T) {
 			must(t, os.WriteFile(filepath.Join(dir, "chain.db"), data, 0o600))
 			s, err := Open(dir)
 			if err != nil {
-				if !strings.Contains(err.Error(), "remove it") {
+				if !strings.Contains(err.Error(), "move it aside") {
 					t.Errorf("%d bytes kept of %d: %v", size, len(data), err)
 				}
 				continue
@@ -123,7 +123,7 @@ func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
 			if err == nil {
 				must(t, s.Close())
 			}
-			if err == nil || !strings.Contains(err.Error(), "remove it") {
+			if err == nil || !strings.Contains(err.Error(), "move it aside") {
 				t.Errorf("byte %d of %x: %v", place, entry, err)
 			}
 		}

@@ -1,0 +1,32 @@
+package finality
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheChainAdvancesThoughNoBlockReachesItsSignersQuickly(t *testing.T) {
+	simulation(t)
+	for seed := range 6 * *seeds {
+		n := newNetwork(t, seed, 18, 18, 0, silent)
+		slowness := (4 + n.random.IntN(36)) * second
+		for _, h := range n.hosts[:3+n.random.IntN(15)] {
+			h.slowness, h.idle = slowness, true
+		}
+		if took := n.recover(5 * time.Minute); took > 5*time.Minute || n.forked {
+			t.Errorf("seed %d: forked is %t, and a block was final after %v", seed, n.forked, took)
+		}
+	}
+}
+
+func TestFiveSignersHandOverThoughOneTakesNoCallsForBlocks(t *testing.T) {
+	simulation(t)
+	for seed := range *seeds {
+		for closed := range honestSigners {
+			n := newNetwork(t, seed, 16, 16, 2, silent)
+			n.warm()
+			n.hosts[closed].closed = true
+			n.check(func(n *network) { n.handOver(n.hosts[:honestSigners]) }, seed)
+		}
+	}
+}

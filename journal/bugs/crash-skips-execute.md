@@ -1,0 +1,23 @@
+# After a crash, a final block is never executed
+
+Fixed. Found by a tester of the connectors.
+
+## How it showed
+
+Five of six kills during a store's commit left a height that `execute` never got.
+
+## Cause
+
+The ledger saved a final block and then told the application, in two places. Nothing recorded how far the application had come.
+
+## Fix
+
+The application states its height, and one loop brings it up to the final one from the disk: at a start, at each final block and at the base. The example keeps that height in its store. An earlier store has none, and counts as executed to its end.
+
+## Tests
+
+Every simulation now fails if an application misses a height, and `power-cuts` ends writes that have reached the disk. The record of real validators checks for gaps too. The tester's script finds none after six kills.
+
+## Cost
+
+One more commit for each block. A line in a log can't be written atomically with that commit, so the example can repeat its last block after a kill. A replayed block carries the newest handover's serial, and not that of its own height.

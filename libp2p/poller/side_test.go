@@ -11,10 +11,12 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/control"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/peerstore"
 	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
+	ma "github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessellate/peersample"
@@ -124,5 +126,40 @@ func TestAPeerThatTheApplicationBlocksStaysBlocked(t *testing.T) {
 	a := newVoter(t, 1, LimitsWith(rcmgr.NewFixedLimiter(own.Build(rcmgr.DefaultLimits.AutoScale()))))
 	if vote := a.poll(a.announce(blocked.sample()))[0]; !errors.Is(vote.Err, ErrNotConnected) {
 		t.Errorf("its vote is %+v", vote)
+	}
+}
+
+func TestALiarCannotMakeAHostPollItself(t *testing.T) {
+	a := newVoter(t, 1)
+	claim, _ := relay(t, "127.3.0.1", a)
+	if vote := a.poll(a.announce(claim))[0]; !errors.Is(vote.Err, ErrNotConnected) || a.polled.Load() > 0 {
+		t.Errorf("its vote is %+v", vote)
+	}
+}
+
+// embargo is a gater that can be told to dial nobody.
+type embargo struct{ atomic.Bool }
+
+func (e *embargo) InterceptPeerDial(peer.ID) bool             { return !e.Load() }
+func (*embargo) InterceptAddrDial(peer.ID, ma.Multiaddr) bool { return true }
+func (*embargo) InterceptAccept(network.ConnMultiaddrs) bool  { return true }
+func (*embargo) InterceptSecured(network.Direction, peer.ID, network.ConnMultiaddrs) bool {
+	return true
+}
+func (*embargo) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
+
+func TestNoPollGoesPastTheGater(t *testing.T) {
+	for _, connectedBefore := range []bool{false, true} {
+		gater := new(embargo)
+		a, banned := newVoter(t, 1, libp2p.ConnectionGater(gater)), newVoter(t, 2)
+		claim, _ := relay(t, "127.3.0.1", banned)
+		if a.expectVotes(a.announce(claim), banned); connectedBefore {
+			a.expectVotes(a.announce(banned.sample()), banned)
+		}
+		gater.Store(true)
+		must(t, a.host.Network().ClosePeer(banned.host.ID()))
+		if vote := a.poll(a.announce(banned.sample()))[0]; vote.Err == nil {
+			t.Errorf("connected before the ban: %t; its vote is %+v", connectedBefore, vote)
+		}
 	}
 }

@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/libp2p/go-libp2p/core/transport"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	ma "github.com/multiformats/go-multiaddr"
 )
 
@@ -26,6 +28,9 @@ type sideConn struct {
 
 // Side opens a connection beside the swarm.
 func Side(ctx context.Context, d Swarm, t Target, addr ma.Multiaddr) (network.Conn, error) {
+	if err := Forbidden(d, t.ID); err != nil {
+		return nil, err
+	}
 	if !d.CanDial(t.ID, addr) {
 		return nil, errors.New("the host's transports or gater rule out the address")
 	}
@@ -36,6 +41,17 @@ func Side(ctx context.Context, d Swarm, t Target, addr ma.Multiaddr) (network.Co
 	c := &sideConn{CapableConn: conn, swarm: d, opened: time.Now(), streams: map[*sideStream]bool{}}
 	go c.accept()
 	return c, nil
+}
+
+// Forbidden returns an error if the swarm would refuse to dial an ID: its own, or one that its gater bans.
+func Forbidden(d Swarm, id peer.ID) error {
+	// A swarm does not show its gater. But it makes both checks before it looks at a dial's context.
+	ended, end := context.WithCancel(context.Background())
+	end()
+	if _, err := d.DialPeer(ended, id); errors.Is(err, swarm.ErrDialToSelf) || errors.Is(err, swarm.ErrGaterDisallowedConnection) {
+		return err
+	}
+	return nil
 }
 
 // CloseSide closes a connection if it is beside the swarm, where nobody else would.
@@ -69,8 +85,12 @@ func (c *sideConn) NewStream(ctx context.Context) (network.Stream, error) {
 	return c.adopt(muxed, network.DirOutbound)
 }
 
-// adopt counts a stream toward the host's limits.
+// adopt counts a stream toward the host's limits. It hangs up on a peer that has been banned
+// since the dial, because the swarm's ClosePeer can't.
 func (c *sideConn) adopt(muxed network.MuxedStream, direction network.Direction) (network.Stream, error) {
+	if err := Forbidden(c.swarm, c.RemotePeer()); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	scope, err := c.swarm.ResourceManager().OpenStream(c.RemotePeer(), direction)
 	if err != nil {
 		_ = muxed.ResetWithError(network.StreamResourceLimitExceeded)

@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/libp2p/internal/dial"
@@ -22,34 +20,24 @@ const retryEvery = 2 * time.Second
 
 // links keeps a host connected to its neighbours.
 type links struct {
-	swarm   dial.Swarm
-	manager connmgr.ConnManager
-
-	mu sync.Mutex
-	// proven counts the neighbours at whose address each ID has answered. Any node can publish any ID.
-	proven map[peer.ID]int
-}
-
-func (l *links) has(id peer.ID) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.proven[id] > 0
-}
-
-func (l *links) count(id peer.ID, change int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.proven[id] += change; l.proven[id] == 0 {
-		delete(l.proven, id)
-	}
+	swarm    dial.Swarm
+	manager  connmgr.ConnManager
+	sessions *sessions
 }
 
 // follow holds a link to each of the source's neighbours, until ctx ends.
 func (l *links) follow(ctx context.Context, source peersample.NeighbourSource, request peersample.NeighboursRequest, log *slog.Logger) {
 	var held map[dial.Target]context.CancelFunc
 	var trouble error
+	offer := offerOf(source, l.swarm.LocalPeer())
 	for ok := true; ok; ok = !errors.Is(trouble, peersample.ErrClosed) && pause(ctx) {
+		offered := false // a daemon that restarts ends the stream
 		for hood, err := range source.Neighbours(ctx, request) {
+			if err == nil && !offered {
+				if offered = offer.renew(ctx) == nil; !offered {
+					break
+				}
+			}
 			err = cmp.Or(err, hood.Refusal)
 			if err != nil && trouble == nil && len(held) > 0 && ctx.Err() == nil {
 				log.Warn("gossip keeps its last neighbours, and attackers' share of them has no bound", "error", err)
@@ -90,34 +78,33 @@ func (l *links) replace(ctx context.Context, old map[dial.Target]context.CancelF
 
 // hold keeps a connection to a target until ctx ends. It returns the last that it has opened, if any.
 func (l *links) hold(ctx context.Context, target dial.Target) (opened network.Conn) {
-	connect := func() bool {
+	for ok := true; ok; ok = pause(ctx) {
 		verified, dialled, err := dial.Connect(ctx, l.swarm, target)
-		dial.CloseSide(verified) // gossipsub uses only the swarm's connections
-		opened = cmp.Or(dialled, opened)
-		return err == nil
-	}
-	for !connect() {
-		if !pause(ctx) {
-			return opened
-		}
-	}
-	tag := fmt.Sprintf("peersample-neighbour-%p", &target) // several links may lead to one ID
-	l.manager.Protect(target.ID, tag)
-	defer l.manager.Unprotect(target.ID, tag)
-	l.count(target.ID, 1)
-	defer l.count(target.ID, -1)
-	for pause(ctx) {
-		if l.swarm.Connectedness(target.ID) != network.Connected {
-			connect()
+		if opened = cmp.Or(dialled, opened); err == nil {
+			l.use(ctx, verified)
 		}
 	}
 	return opened
 }
 
-// pause waits for retryEvery, and reports whether ctx has lasted.
-func pause(ctx context.Context) bool {
+// use keeps a session on a connection to a neighbour's verified address, for as long as both last.
+func (l *links) use(ctx context.Context, conn network.Conn) {
+	defer dial.CloseSide(conn)
+	id, tag := conn.RemotePeer(), fmt.Sprintf("peersample-neighbour-%p", &conn) // several links may lead to one ID
+	l.manager.Protect(id, tag)
+	defer l.manager.Unprotect(id, tag)
+	defer l.sessions.trust(conn)()
+	for ok := true; ok && !conn.IsClosed() && dial.Forbidden(l.swarm, id) == nil; ok = wait(ctx, retryEvery/4) {
+		l.sessions.call(conn)
+	}
+}
+
+func pause(ctx context.Context) bool { return wait(ctx, retryEvery) }
+
+// wait reports whether ctx has lasted so long.
+func wait(ctx context.Context, long time.Duration) bool {
 	select {
-	case <-time.After(retryEvery):
+	case <-time.After(long):
 		return true
 	case <-ctx.Done():
 		return false

@@ -18,6 +18,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -95,7 +96,9 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 	if now == nil {
 		d.Now, d.newSleeper, d.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
 	}
-	d.pacer.sleeper, err = d.newSleeper()
+	if err = seal.Check(); err == nil {
+		d.pacer.sleeper, err = d.newSleeper()
+	}
 	if err != nil {
 		return nil, errors.Join(err, d.transport.Close())
 	}

@@ -111,6 +111,10 @@ func (l *loop) step(now core.Instant) int {
 		if err != nil {
 			l.TransportErrors.Add(1)
 		}
+		// A packet is judged at a time after it came. If the node has stood still, what was in force before may have expired.
+		if count > 0 {
+			now = l.Now()
+		}
 		l.receive(now, l.in[:count], keeps)
 		received += count
 		if count < batchSize {

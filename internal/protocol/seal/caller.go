@@ -40,8 +40,12 @@ type Vote struct {
 
 // Open returns the vote in a reply, if that was sealed in a session for this query. The vote's data is its own.
 func (c *Caller) Open(session Session, query, reply *wire.PollPacket) (_ Vote, ok bool) {
+	cipher, err := session.Key.cipher()
+	if err != nil {
+		return Vote{}, false
+	}
 	c.buffer = wire.AppendSealedQuery(appendNonce(c.buffer[:0], query, reply.Salt), query)
-	plain, err := session.Key.cipher().Open(c.plain[:0], c.buffer[:nonceSize], reply.Data, c.buffer[nonceSize:])
+	plain, err := cipher.Open(c.plain[:0], c.buffer[:nonceSize], reply.Data, c.buffer[nonceSize:])
 	head := 1
 	if query.Kind == wire.ShareQuery {
 		head += len(Key{})

@@ -56,11 +56,15 @@ func (r *Responder) Seal(query *wire.PollPacket, flags wire.Flags, data []byte) 
 	} else {
 		key = r.keyOf(query.Ticket)
 	}
+	cipher, err := key.cipher()
+	if err != nil {
+		return reply, false
+	}
 	plain = append(plain, data...)
 
 	reply = wire.PollPacket{Kind: wire.SealedReply, Nonce: query.Nonce, Salt: r.saltOf(query, plain)}
 	r.buffer = wire.AppendSealedQuery(appendNonce(r.buffer[:0], query, reply.Salt), query)
-	r.box = key.cipher().Seal(plain[:0], r.buffer[:nonceSize], plain, r.buffer[nonceSize:])
+	r.box = cipher.Seal(plain[:0], r.buffer[:nonceSize], plain, r.buffer[nonceSize:])
 	reply.Data = r.box
 	return reply, true
 }

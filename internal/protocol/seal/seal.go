@@ -10,6 +10,7 @@ package seal
 
 import (
 	"crypto/cipher"
+	"fmt"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -25,9 +26,18 @@ type Session struct {
 	Ticket wire.Ticket
 }
 
-func (k *Key) cipher() cipher.AEAD { return must(chacha20poly1305.NewX(k[:])) }
+// cipher fails only where Check does.
+func (k *Key) cipher() (cipher.AEAD, error) { return chacha20poly1305.NewX(k[:]) }
 
-// must is for calls that fail only on a wrong length, where that is a constant.
+// Check returns an error if the caller may not use the cipher, as under GODEBUG=fips140=only. Nothing is then sealed or opened.
+func Check() error {
+	if _, err := new(Key).cipher(); err != nil {
+		return fmt.Errorf("the protocol needs XChaCha20-Poly1305, so use GODEBUG=fips140=on in place of fips140=only: %w", err)
+	}
+	return nil
+}
+
+// must is for HKDF, which refuses only long outputs, secrets of under 14 bytes, and hashes other than SHA-2 and SHA-3.
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)

@@ -153,7 +153,7 @@ func TestAValidBoxOfAWrongLengthIsNoVote(t *testing.T) {
 		length int
 	}{{wire.ShareQuery, 0}, {wire.ShareQuery, len(Key{})}, {wire.TicketQuery, 0}, {wire.TicketQuery, wire.MaxPollData + 2}} {
 		query := &wire.PollPacket{Kind: wrong.kind}
-		box := session.Key.cipher().Seal(nil, appendNonce(nil, query, wire.Salt{}), make([]byte, wrong.length), wire.AppendSealedQuery(nil, query))
+		box := must(session.Key.cipher()).Seal(nil, appendNonce(nil, query, wire.Salt{}), make([]byte, wrong.length), wire.AppendSealedQuery(nil, query))
 		if _, ok := caller.Open(session, query, &wire.PollPacket{Data: box}); ok {
 			t.Errorf("%+v", wrong)
 		}

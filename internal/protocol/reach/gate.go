@@ -75,7 +75,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, need: need{startsFrom: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, need: need{far: now, learning: now + joinTime}}
 	g.Meter.moveTo(now)
 	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
@@ -83,10 +83,7 @@ func NewGate(now time.Duration, size Size) *Gate {
 }
 
 // Restart forgets the proof, and every draw so far.
-func (g *Gate) Restart(now time.Duration) {
-	g.Meter.restart(now)
-	g.need.pressed = false
-}
+func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
@@ -100,12 +97,8 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	m, needed := &g.Meter, g.Needed()
 	wasOpen := g.Open()
-	mayLack := float64(allowance)
-	if g.wary {
-		mayLack = waryAllowance
-	}
 	m.observe(now, population, slow)
-	g.judge(mayLack)
+	g.judge()
 	g.heedWarnings()
 	if wasOpen {
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
@@ -117,15 +110,21 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	if begins = !g.Open() && g.seekStart(stock); begins {
 		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
+	if m.verdict == enough && g.hearsOfLoss() {
+		m.verdict = pressed
+	}
 	g.aim()
 	g.planSoundings(elapsed)
 	m.estimate(needed)
+	if g.Open() || g.warned || !g.seemsNear() {
+		g.need.far = now
+	}
 	g.hopeful = g.Open() || !g.warned && m.seemsEnough(g.neededToStart())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	// A node that is warned has counted no cut itself, so it passes no warning on.
 	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)
 
-	if recent := m.latest(m.patience, recentTicks); g.Open() && !g.need.pressed && recent.tries > 0 {
+	if recent := m.latest(m.patience, recentTicks); m.verdict == enough && recent.tries > 0 {
 		g.Size.see(elapsed, recent.count().all)
 	}
 	return begins, proofFrom
@@ -135,7 +134,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 func (g *Gate) Needed() float64 { return threshold(g.Size.Required()) }
 
 // Open reports whether the node had its proof at the last step.
-func (g *Gate) Open() bool { return g.Meter.verdict == enough }
+func (g *Gate) Open() bool { return g.Meter.verdict.serves() }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
 func (g *Gate) Serving(now time.Duration) bool { return g.Open() && now-g.advanced <= longestStall }

@@ -38,6 +38,9 @@ type Meter struct {
 	// answers counts all but those of extra draws, so that demand does not shorten a short spell.
 	answers uint64
 
+	// While bracing, every other try is braced, and braced says whether the latest was.
+	bracing, braced bool
+
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
 	judged int64
@@ -55,12 +58,14 @@ type Meter struct {
 type count struct{ all, ipv6 float64 }
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-type tally struct{ tries, tried, answered, answered6, warned, prompt float32 }
+// Braced is the part of answered that is of braced tries, whose warnings are counted apart.
+type tally struct{ tries, tried, answered, answered6, warned, braced, bracedWarned, prompt float32 }
 
 func (t tally) plus(u tally, times float32) tally {
 	return tally{
 		t.tries + times*u.tries, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned, t.prompt + times*u.prompt,
+		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned,
+		t.braced + times*u.braced, t.bracedWarned + times*u.bracedWarned, t.prompt + times*u.prompt,
 	}
 }
 
@@ -72,15 +77,20 @@ func (t tally) count() count { return count{t.live(), float64(t.answered6 / t.tr
 // population is the mean size of the memory.
 func (t tally) population() float64 { return float64(t.tried / t.tries) }
 
+// answers returns how many make up one of the sums.
+func (t tally) answers(sum float32) float32 { return sum / t.tried * t.tries }
+
 // share is the part of the tries that were answered.
 func (t tally) share() float64 { return float64(t.answered / t.tried) }
 
-// Try is one asking of a uniformly chosen prefix.
+// Try is one asking of a uniformly chosen prefix. The zero value is one that is not counted.
 type Try struct {
 	tick       int64
 	population float32
 	// At most one of these is set.
 	sounding, extra bool
+	// Braced says that its challenges must have that flag: see warning.go.
+	Braced bool
 }
 
 // Try records a draw from the given number of prefixes.
@@ -103,6 +113,8 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	if try.tick = m.newest; try.sounding || try.extra {
 		m.barred = try.tick
 	}
+	m.braced = m.bracing && !m.braced
+	try.Braced = m.braced
 	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
 }
@@ -117,7 +129,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
@@ -131,6 +143,9 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	answer := tally{answered: try.population}
 	if ipv6 {
 		answer.answered6 = try.population
+	}
+	if try.Braced {
+		answer.braced = try.population
 	}
 	m.enter(try, answer)
 	if m.shortSince <= try.tick && try.tick <= m.settled {

@@ -22,7 +22,7 @@ import (
 // The reach is that of the prefixes which answer this node. Those that it has yet to hear of count as lost, here and in its count alike.
 //
 // Nothing of this applies until a node would have to stop, so it costs nothing where the floor is met. The node is then
-// pressed: it wants the samples that its measured reach calls for, and needs the reach that its actual samples call for.
+// pressed: it wants the samples that its measured reach calls for, and needs the reach that its actual draws call for.
 // Only the second is a verdict, and Page's sum holds the node to it over any span. So whoever moves the
 // measure, or slows the draws, can make a node work or refuse, but can't make it unfair.
 
@@ -34,8 +34,7 @@ const (
 	// window is that of the promise.
 	window = 5 * time.Minute
 	// The floor allows for usualSamples independent ones a second, and a node counts on at most mostSamples.
-	// Under fewestSamples it would gain less than the noise of its count.
-	usualSamples, fewestSamples, mostSamples = 20, 25, 80
+	usualSamples, mostSamples = 20, 80
 
 	// A pressed node measures its reach by aimTries, to within a point, and provides for aimUnder less.
 	aimTries = 2500
@@ -47,8 +46,14 @@ const (
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
-	// Among the dead that takes thousands of tries, so a node hastens for closeTime.
-	closeTime = 45 * time.Second
+	// That takes thousands of tries. So a node hastens once its latest nearTries or more have given hope
+	// of it throughout nearTime, which is enough for an ordinary proof.
+	nearTries, nearTime = 48, 8 * time.Second
+
+	// A caller is never held to over mostPace, which leaves one of four rounds a second room for an uneven clock.
+	// To be admitted it needs admitOver times what keeps it served, so that the noise of the count makes no short spells.
+	mostPace  = 0.95 * mostSamples
+	admitOver = 1.25
 )
 
 // luck is the variance of a draw at a reach, over the square of what is left under the promise. So z² = 300n/luck.
@@ -67,34 +72,55 @@ func reachFor(samples float64) float64 {
 	return attackerShare / p
 }
 
-// need is what a node knows of its own samples.
+// need is what a node knows of its own draws.
 type need struct {
-	// asked and drawn are as in SetPace, and wanted is as in Wanted.
-	asked, drawn, wanted float64
-	pressed              bool
-	// startsFrom is the soonest that the node may start under its floor. A node that joins first has time to learn the
-	// network. And short spells have few samples whatever it draws, so a window gets only one such start.
-	startsFrom time.Duration
+	// drawn is as in SetDrawn, and wanted as in Wanted.
+	drawn, wanted float64
+	// short is set while a pressed node's own count is why it is pressed.
+	short bool
+	// far is the last step at which the node served, or had no hope of a start under its floor.
+	far time.Duration
+	// A node makes no start under its floor until learning, since it may not yet know the whole network.
+	learning time.Duration
 }
 
-// SetPace gives the samples a second that the node is asked for, and how many independent ones its draws give.
-func (g *Gate) SetPace(asked, drawn float64) {
-	if g.need.asked, g.need.drawn = asked, drawn; asked < fewestSamples || g.Choked() {
-		g.need.asked = 0
-	}
-}
+// SetDrawn gives the part of the wanted draws that the node has lately made. If none are wanted, it is the part that it could make.
+func (g *Gate) SetDrawn(part float64) { g.need.drawn = part }
 
 // Wanted returns the independent samples a second that the node's reach calls for, or zero if the usual ones do.
 func (g *Gate) Wanted() float64 { return g.need.wanted }
 
+// Pace returns the samples a second that a caller must take to be admitted by a pressed node, or to stay so.
+func (g *Gate) Pace(admitted bool) float64 {
+	pace := max(g.need.wanted, admitOver*usualSamples)
+	if !g.Open() {
+		pace = mostPace // nobody knows yet at what reach it will start
+	} else if !admitted {
+		pace *= admitOver
+	}
+	return min(pace, mostPace)
+}
+
 // Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
-func (g *Gate) Pressed() bool { return g.need.pressed }
+func (g *Gate) Pressed() bool { return g.Meter.verdict == pressed }
 
 // Close reports whether a start under the floor may lack only tries.
-func (g *Gate) Close() bool {
-	m, least := &g.Meter, g.neededToStart()
-	live := m.Share() * m.population
-	return g.advanced < g.need.startsFrom+closeTime && least <= m.population && pressedMiss*least < live && max(live, least) < g.Needed()
+func (g *Gate) Close() bool { return g.advanced-g.need.far >= nearTime && g.Meter.Live() < g.Needed() }
+
+// seemsNear goes by every run of the latest tries, so the time that a fault has lasted plays no part.
+func (g *Gate) seemsNear() bool {
+	m, least := &g.Meter, g.least()
+	if least >= g.Needed() || least > m.population {
+		return false
+	}
+	for _, age := range []int64{hopeAge, m.patience} {
+		for _, run := range m.runs(age) {
+			if run.tries >= nearTries && run.live() >= least {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // neededWith is Needed for a node with so many independent samples a second.
@@ -105,47 +131,47 @@ func (g *Gate) neededWith(samples float64) float64 {
 	return min(threshold(max(g.Size.known()*reachFor(min(samples, mostSamples)), g.Size.insisted())), g.Needed())
 }
 
-// neededNow is what a node that serves is held to.
-func (g *Gate) neededNow() float64 {
-	if !g.need.pressed {
+// least is what the node needs with all the draws that it may make.
+func (g *Gate) least() float64 {
+	if g.Choked() {
 		return g.Needed()
 	}
-	return g.neededWith(min(g.need.asked, g.need.drawn))
+	return g.neededWith(mostSamples)
 }
 
 // neededToStart is the least that a node that refuses may prove.
 func (g *Gate) neededToStart() float64 {
-	if g.advanced < g.need.startsFrom {
+	if g.advanced < g.need.learning || g.need.drawn == 0 {
 		return g.Needed()
 	}
-	return g.neededWith(g.need.asked)
+	return g.least()
 }
 
 // judge looks for a shortfall, and stops the node unless more draws can make up for it.
-func (g *Gate) judge(mayLack float64) {
-	m, least := &g.Meter, g.neededWith(g.need.asked)
-	m.settle(g.neededNow())
-	if !g.need.pressed {
+func (g *Gate) judge() {
+	m, mayLack := &g.Meter, float64(allowance)
+	m.settle(max(g.neededWith(g.need.wanted*g.need.drawn), g.least()))
+	if !g.Pressed() {
+		if g.wary {
+			mayLack = waryAllowance
+		}
 		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack})
 		if !short {
 			return
 		}
-		if !g.Open() || least >= g.Needed() || g.isHopeless(found) {
+		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) {
 			m.stop(found)
 			return
 		}
-		g.need.pressed, m.oldest = true, max(m.oldest, found.first)
+		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
 	}
 	// The answers that a node may lack cost the same part of its margin if they grow as the root of its samples.
 	// Draws that are held back cut that in proportion, or a few good seconds would pay for a minute of reused seats.
-	samples := min(g.need.asked, mostSamples)
-	if g.need.wanted > 0 {
-		samples *= g.need.drawn / g.need.wanted
+	if mayLack = allowance; !g.wary {
+		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
 	}
-	mayLack *= math.Sqrt(max(samples/usualSamples, 1))
-	if found, short := m.findShortfall(bar{least, 1, pressedOdds, mayLack}); short {
+	if found, short := m.findShortfall(bar{g.least(), 1, pressedOdds, mayLack}); short {
 		m.stop(found)
-		g.need.startsFrom = max(g.need.startsFrom, g.advanced)
 	}
 }
 
@@ -158,21 +184,14 @@ func (g *Gate) isHopeless(found finding) bool {
 // seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, needed, least := &g.Meter, g.Needed(), g.neededToStart()
-	if m.seekProof(claim{needed, nearMiss * needed, 0}, stock) {
-		return true
-	}
-	if least >= needed || m.seemsEnough(needed) || !m.seekProof(claim{least, pressedMiss * least, pressedDoubt}, stock) {
-		return false
-	}
-	g.need.pressed, g.wary = true, false
-	g.need.startsFrom = g.advanced + window
-	return true
+	return m.seekProof(claim{needed, nearMiss * needed, 0, enough}, stock) ||
+		least < needed && !m.seemsEnough(needed) && m.seekProof(claim{least, pressedMiss * least, pressedDoubt, pressed}, stock)
 }
 
 // aim works out the samples that a pressed node wants, and ends that state once the usual ones will do.
 func (g *Gate) aim() {
 	m, n := &g.Meter, &g.need
-	if n.wanted, n.pressed = 0, n.pressed && g.Open(); !n.pressed {
+	if n.wanted = 0; !g.Pressed() {
 		return
 	}
 	live, since := m.population, m.first()
@@ -183,9 +202,13 @@ func (g *Gate) aim() {
 	}
 	// The answers that it has lacked are to be made up within as many tries.
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
-	if live >= g.Size.Required()*(1+aimUnder/FloorShare) {
-		n.pressed, m.oldest = false, since
-		return
+	switch n.short = live < g.Size.Required()*(1+aimUnder/FloorShare); {
+	case g.hearsOfLoss():
+		// Its own size may be stale, so it knows only that its peers can bear the loss.
+		n.wanted = mostSamples
+	case n.short:
+		n.wanted = min(samplesFor(max(live/g.Size.known()-aimUnder, LeastShare)), mostSamples)
+	default:
+		m.verdict, m.oldest = enough, since
 	}
-	n.wanted = min(samplesFor(max(live/g.Size.known()-aimUnder, LeastShare)), max(n.asked, usualSamples))
 }

@@ -153,7 +153,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{},
 		tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
-		need: need{askedAt: x.Now() - idleTime}, choking: choking{excused: x.Now()},
+		need: need{askedAt: x.Now(), reported: x.Now()}, choking: choking{excused: x.Now()},
 	}
 	standing := make([]slot, standingSlots)
 	for i := range standing {

@@ -22,8 +22,13 @@ const (
 	// bucket of 10 Mbit/s often allows. Rounds of short ones are not held back. Bytes are counted in units.
 	byteBurst, byteRate, byteUnit = 6000, 1_000_000, 100
 	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
-	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
+	// with more to send than sendRate is not held to it.
 	mostHeld = 64
+	// Those take 80 ms. If some are still held after longestHold, the node sends too much or steps too late for
+	// spacing, and all leave. If that happens again within twice waiverTime, none is held for waiverTime.
+	longestHold, waiverTime = 100 * time.Millisecond, time.Second
+	// spacedTime is how long after the spacing has ended a poll may still be late for it.
+	spacedTime = 400 * time.Millisecond
 	// spacingTime is how long a loss keeps a voter's spaced, since it is awake anyway. Behind a policer it costs one burst each time.
 	spacingTime = time.Minute
 )
@@ -32,10 +37,17 @@ const (
 type spacing struct {
 	until        core.Instant
 	sends, bytes limit.Bucket
+	// heldSince is from when there have always been packets left waiting, or poll.Never.
+	heldSince core.Instant
+	// overran is when that last went on for too long.
+	overran, waivedUntil core.Instant
 }
 
 func newSpacing(now core.Instant) spacing {
-	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst), bytes: limit.NewBucket(now, byteRate/byteUnit, byteBurst/byteUnit)}
+	return spacing{
+		until: now - spacedTime, heldSince: poll.Never, overran: now - 2*waiverTime, waivedUntil: now,
+		sends: limit.NewBucket(now, sendRate, sendBurst), bytes: limit.NewBucket(now, byteRate/byteUnit, byteBurst/byteUnit),
+	}
 }
 
 // space starts or prolongs the spacing. The caller holds mu.
@@ -49,7 +61,26 @@ func (l *loop) space(now core.Instant) {
 }
 
 // allowance returns how many of the waiting packets to send now.
-func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
+func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) int {
+	count := s.withinRate(now, waiting, voting)
+	switch s.heldSince = min(s.heldSince, now); {
+	case !voting:
+	case now < s.waivedUntil:
+		count = len(waiting)
+	case count < len(waiting) && now-s.heldSince >= longestHold:
+		if now-s.overran < 2*waiverTime {
+			s.waivedUntil = now + waiverTime
+		}
+		count, s.overran = len(waiting), now
+	}
+	if count == len(waiting) {
+		s.heldSince = poll.Never
+	}
+	return count
+}
+
+// withinRate returns how many of them the buckets have room for.
+func (s *spacing) withinRate(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
 	lossy := now < s.until
 	// Packets that are not spaced take tokens too. Spacing may begin within their step, when they have emptied the policer.
 	if !lossy && !voting {
@@ -81,6 +112,9 @@ func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool)
 }
 
 func isPing(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Ping }
+
+// yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
+func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
 
 // shorten returns how long the loop may pause while it holds so many packets.
 func (s *spacing) shorten(now core.Instant, pause time.Duration, held int) time.Duration {

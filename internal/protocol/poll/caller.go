@@ -74,6 +74,7 @@ type Poll struct {
 	Settled []int
 
 	request Request
+	cohort  *cohort
 	// began is when the peers were first asked.
 	began time.Duration
 	// due is when the silent peers are next thought of, or else given up, and repeats how often they have been asked again.
@@ -121,6 +122,7 @@ type caller struct {
 	held   holdings
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
+	tail         tail
 	burstCut     bool
 	opener       *seal.Caller
 }
@@ -151,7 +153,7 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	c.open = append(c.open, p)
 	c.places += request.Places
 	c.held.add(request.Owner, request.Places)
-	c.spendRation(now, request.Owner, len(request.Peers))
+	c.spendRation(now, p)
 	c.Counters.Polls++
 	return p, nil
 }
@@ -170,11 +172,25 @@ func (c *Core) Cancel(now time.Duration, p *Poll) {
 	}
 }
 
+// Awaited appends the peers whose votes must get past a full socket: up to so many distinct ones, from the oldest polls first.
+func (c *Core) Awaited(hosts []prefix.Host, most int) []prefix.Host {
+	named := map[prefix.Host]bool{}
+	for _, p := range c.open {
+		for i := range p.Ballots {
+			if b := &p.Ballots[i]; !b.settled && len(named) < most && !named[b.peer.Host] {
+				hosts, named[b.peer.Host] = append(hosts, b.peer.Host), true
+			}
+		}
+	}
+	return hosts
+}
+
 func (c *Core) ask(b *Ballot) { c.send(prefix.Host{}, b.peer.Host, new(b.query())) }
 
 // onResponse handles a vote or a Retry. One that fits no open ballot changes nothing. When it is
 // read does not matter: it may have waited in the socket while the node stood still.
 func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacket) {
+	c.tail.hear(p.Nonce)
 	b := c.asked.find(p.Nonce)
 	switch {
 	case b == nil || from != b.peer.Host:
@@ -227,7 +243,7 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 	if errors.Is(err, ErrNotAwaited) {
 		return
 	}
-	if c.weigh(b.peer.Host, err == nil || errors.Is(err, ErrDeclined)); err == nil {
+	if c.weigh(b, err == nil || errors.Is(err, ErrDeclined)); err == nil {
 		c.Counters.Votes++
 	} else {
 		c.Counters.MissingVotes++
@@ -236,10 +252,10 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 
 // Advance does what is due, and returns when it is next needed.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
-	c.burstCut = false
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}
+	c.burstCut = c.tail.lost(now)
 	c.watchUplink(now)
 	c.reviewRation(now)
 	c.open = slices.DeleteFunc(c.open, (*Poll).Done)

@@ -154,3 +154,5 @@ These are in `superseded/`. They describe mechanisms that are gone, and what was
 | [asmap.md](superseded/asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |
 | [backoff.md](superseded/backoff.md) | What a node does when its host is full | [one-proof.md](one-proof.md) |
 | [paced-views.md](superseded/paced-views.md) | Drawing a new view at a pace | [one-proof.md](one-proof.md) |
+
+Unfinished: [gossip-sessions.md](gossip-sessions.md).

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -65,16 +66,22 @@ func Decide(local *Local, newest *netfile.File) InForce {
 		File: newest, Floors: core.Floors{All: local.Floor}, Rules: local.Rules,
 		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
 	}
+	floor, confirmed, meant := newest.FloorFor(f.unit())
 	switch {
 	case local.Override != Override{} && local.Override.Under == newest.Edition:
 		f.Floors.All = local.Override.Floor
-	case newest.Signed != nil && !local.IgnorePublishers:
+	case newest.Signed == nil, local.IgnorePublishers && local.Floor != newest.MinPrefixes:
+	case meant:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		f.Floors.All = newest.FloorFor(local.Rules.Family)
+		f.Floors.All = floor
+	default:
+		// A floor that counts other prefixes can be far too low for this node.
+		f.Floors.All = max(floor, local.Floor)
 	}
-	// The publishers have confirmed no lower floor than theirs, and none that counts other prefixes.
-	if f.Floors.All >= newest.FloorFor(newest.Counted) && newest.Counted == local.Rules.Family {
-		f.Floors.Confirmed = newest.Confirmed.Time()
+	// The publishers have confirmed no lower floor than theirs.
+	if f.Floors.All >= floor {
+		f.Floors.Confirmed = confirmed.Time()
+		f.Floors.Word = reach.Word{Floor: int64(cmp.Or(floor, local.Floor)), ShrunkAt: newest.ShrunkAt}
 	}
 	if f.ASMap != nil {
 		f.Rules.AS = f.ASMap.Lookup
@@ -103,8 +110,11 @@ func (f *InForce) Published() int {
 	if len(f.File.Publishers) == 0 {
 		return 0
 	}
-	return f.File.FloorFor(f.Rules.Family)
+	floor, _, _ := f.File.FloorFor(f.unit())
+	return floor
 }
+
+func (f *InForce) unit() netfile.Unit { return netfile.UnitOf(&f.Rules, f.ASMap != nil) }
 
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {

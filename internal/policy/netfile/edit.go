@@ -66,15 +66,22 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 	}
 	body = sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil)
 	if f, err := Parse(body); err == nil { // the values may yet mend a fault
-		values = f.forMoved(values)
-	}
-	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if body, err = setKey(body, key, values[key]); err != nil {
-			return nil, fmt.Errorf("%s: %w", key, err)
+		if _, next, err := setKeys(body, values); err == nil {
+			values = f.forMoved(next, values)
 		}
 	}
-	_, err = Parse(body)
+	body, _, err = setKeys(body, values)
 	return body, err
+}
+
+func setKeys(body []byte, values map[string]any) (_ []byte, f *File, err error) {
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if body, err = setKey(body, key, values[key]); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", key, err)
+		}
+	}
+	f, err = Parse(body)
+	return body, f, err
 }
 
 func setKey(body []byte, key string, value any) ([]byte, error) {

@@ -23,10 +23,10 @@ func doubtIPv4(f *netfile.File, s Sight) error {
 	return fmt.Errorf("a floor of %d halts hosts that have only IPv4, which reach %d prefixes: peersample census says how to count only one family", next, ipv4)
 }
 
-// asTakenBy returns the file with the floor that it gives to a node which counts in a unit.
+// asTakenBy returns the file with the floor and the confirmation that it gives to a node which counts in a unit.
 func asTakenBy(f *netfile.File, unit netfile.Unit) *netfile.File {
 	taken := *f
-	taken.MinPrefixes, _, _ = f.FloorFor(unit)
+	taken.MinPrefixes, taken.Confirmed, _ = f.FloorFor(unit)
 	return &taken
 }
 

@@ -102,9 +102,10 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 // sight returns what the node knows, under the cap on an AS that a file would bring. The caller holds mu.
 func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
-		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt, Confirmed: e.File.Confirmed,
+		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt,
 		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
 	}
+	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
 	s.ByFamily, s.Quiet = e.Count()
 	if e.File.MovedMinPrefixes != 0 && len(e.File.Differences(s.Unit())) == 0 {
 		s.UnmovedFloor = e.File.MinPrefixes

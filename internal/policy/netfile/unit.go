@@ -93,3 +93,17 @@ func (f *File) forMoved(next *File, values map[string]any) map[string]any {
 	}
 	return values
 }
+
+// AsCountedAt returns values that set and confirm only the floor of nodes like the one that counted, which goes by this floor.
+func (f *File) AsCountedAt(floor int, values map[string]any) map[string]any {
+	if f.MovedMinPrefixes == 0 || floor == f.MovedMinPrefixes || floor != f.MinPrefixes {
+		return values
+	}
+	values = maps.Clone(values)
+	values["moved-min-prefixes"] = f.MovedMinPrefixes
+	if date, confirms := values["confirmed"]; confirms {
+		values["unmoved-confirmed"] = date
+		delete(values, "confirmed")
+	}
+	return values
+}

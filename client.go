@@ -63,8 +63,18 @@ type succession struct {
 }
 
 type succeeded struct {
-	user    *driver.User
-	running context.Context
+	user *driver.User
+	// done is closed when the stream ends. Its context must not be kept, since that refers to all that the stream had.
+	done <-chan struct{}
+}
+
+func (s succeeded) ended() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
 }
 
 // take returns the user of the latest stream that has ended, or a new one. It is taken until running ends.
@@ -73,7 +83,7 @@ func (s *succession) take(running context.Context) *driver.User {
 	defer s.mu.Unlock()
 	user := new(driver.User)
 	for i, earlier := range slices.Backward(s.streams) {
-		if earlier.running.Err() != nil {
+		if earlier.ended() {
 			user, s.streams = earlier.user, slices.Delete(s.streams, i, i+1)
 			break
 		}
@@ -81,6 +91,6 @@ func (s *succession) take(running context.Context) *driver.User {
 	if len(s.streams) == maxSucceeded {
 		s.streams = slices.Delete(s.streams, 0, 1)
 	}
-	s.streams = append(s.streams, succeeded{user, running})
+	s.streams = append(s.streams, succeeded{user, running.Done()})
 	return user
 }

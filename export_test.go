@@ -1,10 +1,13 @@
 package peersample
 
-import "github.com/tessellate/peersample/internal/protocol/core"
+import (
+	"github.com/tessellate/peersample/internal/host/fresh"
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
 
 const (
 	HungAfter  = hungAfter
-	StaleAfter = staleAfter
+	StaleAfter = fresh.Grace
 	VotingTime = votingTime
 )
 

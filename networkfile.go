@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/enforce"
 )
 
@@ -101,6 +102,11 @@ func (n *Node) PublishContext(ctx context.Context, signed []byte, options Publis
 // of an unsigned file's. If the node holds a newer signed file for which the new one's publishers
 // vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
+	return n.install(text, floors, func(*policy.Local) {})
+}
+
+// install is SetNetworkFile with an edit of the other local settings, which is made in the same step or not at all.
+func (n *Node) install(text []byte, floors Floors, edit func(*policy.Local)) error {
 	config := Config{Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged, MinPrefixes: floors.All}
 	file, err := config.mergeFile()
 	if err == nil && file.ASMapSHA256 != "" && !strings.EqualFold(file.ASMapSHA256, n.config.ASMapSHA256) {
@@ -110,7 +116,7 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 		floors.All, err = completeFloor(config.MinPrefixes, n.rules.Private)
 	}
 	if err == nil {
-		err = n.policy.Install(file, floors.All)
+		err = n.policy.Install(file, floors.All, edit)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)

@@ -126,7 +126,10 @@ func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 	if err != nil {
 		return saved, err
 	}
-	memory, files := n.disk.Recall(n.config.Network)
+	memory, files, err := n.disk.Recall(n.config.Network)
+	if err != nil {
+		return saved, errors.Join(err, n.disk.Close())
+	}
 	if err := local.File.CheckInstall(files.Signed); err != nil {
 		return saved, errors.Join(fmt.Errorf("network file: %w", err), n.disk.Close())
 	}

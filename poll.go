@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/process"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
@@ -19,9 +20,9 @@ import (
 const (
 	// MaxPollBytes is the longest query, and the longest reply. Each fits one datagram.
 	MaxPollBytes = wire.MaxPollData
-	// DefaultPollTimeout has room for two round trips to the far side of the world, so that
+	// DefaultPollTimeout is 700 ms. That has room for two round trips to the far side of the world, so that
 	// a lost packet, a peer's restart or a new mapping in a router costs no vote.
-	DefaultPollTimeout = 700 * time.Millisecond
+	DefaultPollTimeout = fresh.DefaultPollTimeout
 	// MinPollTimeout and MaxPollTimeout bound PollRequest.Timeout. A peer stays verified
 	// for the longest timeout.
 	MinPollTimeout = time.Millisecond

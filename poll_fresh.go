@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// staleAfter is how long after its poll's timeout a result may still be handed over.
-const staleAfter = time.Second
-
 // ErrExpired refuses a round or a poll that has grown too old before it could be handed over.
 // A pause of the process, or a clock that is set forward, causes it now and then. If it lasts,
 // the daemon is on another host whose clock is behind.

@@ -10,12 +10,13 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
-// PollSchedule asks for a poll at each interval.
+// PollSchedule asks for a poll at each interval. Its Query is copied as it starts: use NextQuery for one that changes.
 type PollSchedule struct {
 	PollRequest
 	// NextQuery, if set, gives the query in place of Query. It is called on the reader's
@@ -123,6 +124,7 @@ type scheduledPoll struct {
 func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *scheduler {
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
+	schedule.Query = slices.Clone(schedule.Query)
 	user := c.reader(ctx, &c.schedules)
 	c.node.driver.Miss(user, schedule.Missed)
 	now := c.node.driver.Now()
@@ -221,9 +223,9 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	if s.schedule.NextQuery != nil {
 		called := s.node.driver.Now()
 		request.Query = s.schedule.NextQuery()
-		s.slowQuery = s.node.driver.Now()-called > staleAfter/2
+		s.slowQuery = s.node.driver.Now()-called > fresh.Grace/2
 	}
-	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: s.node.driver.Now() + request.Timeout + staleAfter}
+	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: fresh.PollEnd(s.node.driver.Now(), request.Timeout)}
 	if p.refusal == nil {
 		request.Missed = s.dropped.Take()
 		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
@@ -282,7 +284,7 @@ func (s *scheduler) collect(p *scheduledPoll) {
 		})
 	}
 	// Single votes must not use up the time in which the result can still be given.
-	if len(p.arrived) > 0 && s.node.driver.Now() > p.staleAt-staleAfter/2 {
+	if len(p.arrived) > 0 && s.node.driver.Now() > p.staleAt-fresh.Grace/2 {
 		p.arrived = nil
 	}
 }

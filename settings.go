@@ -72,21 +72,49 @@ func (n *Node) SetCensusASMap(path string) error {
 	return n.setMap(path, "", func(l *policy.Local) **asmap.Map { return &l.CensusMap })
 }
 
-// setMap keeps a map that is read again unchanged, since a new one starts the census afresh.
 func (n *Node) setMap(path, sha256 string, field func(*policy.Local) **asmap.Map) error {
-	m, err := asmap.LoadIfSet(path)
+	m, err := loadMap(path, sha256)
 	if err == nil {
-		err = netfile.CheckMap(sha256, m)
+		n.policy.Change(func(l *policy.Local, _ *netfile.File) { replaceMap(field(l), m) })
 	}
+	return err
+}
+
+func loadMap(path, sha256 string) (*asmap.Map, error) {
+	m, err := asmap.LoadIfSet(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	n.policy.Change(func(l *policy.Local, _ *netfile.File) {
-		if held := field(l); !reflect.DeepEqual(*held, m) {
-			*held = m
+	return m, netfile.CheckMap(sha256, m)
+}
+
+// replaceMap keeps a map that is read again unchanged, since a new one starts the census afresh.
+func replaceMap(held **asmap.Map, m *asmap.Map) {
+	if !reflect.DeepEqual(*held, m) {
+		*held = m
+	}
+}
+
+// PrepareReload reads the AS maps that config names, and changes nothing. Apply then puts them in force together
+// with config's NetworkFile, MinPrefixes, Seeds and Votes. It reads no file, and after an error nothing has changed.
+func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
+	seeds, seedsErr := parseSeeds(config.Seeds)
+	capping, cappingErr := loadMap(config.ASMap, n.config.ASMapSHA256)
+	naming, namingErr := loadMap(config.CensusASMap, "")
+	if err := errors.Join(seedsErr, cappingErr, namingErr); err != nil {
+		return nil, err
+	}
+	return func() error {
+		err := n.install(config.NetworkFile, Floors{All: config.MinPrefixes}, func(l *policy.Local) {
+			l.Seeds = seeds
+			replaceMap(&l.ASMap, capping)
+			replaceMap(&l.CensusMap, naming)
+		})
+		if err == nil {
+			n.SetVotes(config.Votes)
 		}
-	})
-	return nil
+		return err
+	}, nil
 }
 
 // SetServing says whether other nodes may return this one to their clients, which

@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
@@ -54,7 +55,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		return PollResult{}, err
 	}
 	n, changed, eager := c.node, clock.NewSignal(), show != nil
-	staleAt := n.driver.Now() + cmp.Or(request.Timeout, DefaultPollTimeout) + staleAfter
+	staleAt := fresh.PollEnd(n.driver.Now(), request.Timeout)
 	p, err := c.startPoll(ctx, c.caller(&c.polls), request, poll.Request{Eager: eager, Urgent: eager || request.Quorum > 0, Changed: changed.Raise})
 	if err != nil {
 		return PollResult{}, err

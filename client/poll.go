@@ -13,17 +13,10 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 var _ peersample.Voter = (*Client)(nil)
-
-// staleAfter is how long after its poll's timeout a result may be handed over, as by a Node.
-const staleAfter = time.Second
-
-// staleAt returns the reading of clock.Now after which a poll is too old.
-func staleAt(request peersample.PollRequest, started time.Duration) time.Duration {
-	return started + cmp.Or(request.Timeout, peersample.DefaultPollTimeout) + staleAfter
-}
 
 // Poll does what [peersample.Node.Poll] does. It fails with ErrExpired if the result
 // arrives over a second after the timeout or a peer has expired, and with peersample.ErrTooManyPolls
@@ -68,7 +61,7 @@ func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (
 		c.openPolls.Add(-1)
 		return nil, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
 	}
-	request.Missed = c.lostResults.Take()
+	request.Query, request.Missed = bytes.Clone(request.Query), c.lostResults.Take()
 	return &askedPoll{c, request, clock.Now()}, nil
 }
 
@@ -78,11 +71,11 @@ func (p *askedPoll) admit(event *peersample.PollEvent) error {
 	if event.Asked != nil {
 		peers = peersOf(*event.Asked)
 	}
-	if clock.Now() > staleAt(p.request, p.at) || !p.client.admit(peers, p.at) {
+	if clock.Now() > fresh.PollEnd(p.at, p.request.Timeout) || !p.client.admit(peers, p.at) {
 		return ErrExpired
 	}
 	if event.Votes != nil {
-		event.Query, event.Quorum = bytes.Clone(p.request.Query), p.request.Quorum
+		event.Query, event.Quorum = p.request.Query, p.request.Quorum
 	}
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -30,6 +31,7 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 	return func(yield func(peersample.PollEvent, error) bool) {
 		s := &pollStream{client: c, schedule: schedule, yield: yield}
 		s.schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
+		s.schedule.Query = bytes.Clone(schedule.Query)
 		err := schedule.Validate()
 		for err == nil && !s.stopped {
 			if err = s.run(ctx); err != nil {
@@ -130,7 +132,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if fresh, err := s.deliver(m, m.at-idleSince > noBacklog); !fresh || s.stopped {
+			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
 				return c.explain(err)
 			}
 			if m.GetArrived() != nil {
@@ -173,7 +175,7 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 		}
 		var stale <-chan time.Time
 		if pace.ask == nil {
-			stale = time.After(staleAt(s.schedule.PollRequest, s.due(m.GetNumber())) - clock.Now())
+			stale = time.After(fresh.PollEnd(s.due(m.GetNumber()), s.schedule.Timeout) - clock.Now())
 		}
 		select {
 		case messages <- message:
@@ -197,14 +199,14 @@ func (s *pollStream) started(number uint64) time.Duration {
 
 // timeLeft returns how long it is until a poll is stale.
 func (s *pollStream) timeLeft(number uint64) time.Duration {
-	return staleAt(s.schedule.PollRequest, s.started(number)) - clock.Now()
+	return fresh.PollEnd(s.started(number), s.schedule.Timeout) - clock.Now()
 }
 
 // nextQuery cuts a query that is far too long to what a request can carry.
 func (s *pollStream) nextQuery() []byte {
 	called := clock.Now()
 	query := s.schedule.NextQuery()
-	s.slowQuery = clock.Now()-called > staleAfter/2
+	s.slowQuery = clock.Now()-called > fresh.Grace/2
 	return bytes.Clone(query[:min(len(query), 8*peersample.MaxPollBytes)])
 }
 
@@ -215,13 +217,13 @@ func (s *pollStream) untilNextQuery() time.Duration {
 }
 
 // deliver yields a message if it is of use, and reports whether it was fresh. If the reader has waited for it, awaited is set.
-func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) {
+func (s *pollStream) deliver(m pollMessage, awaited bool) (isFresh bool, _ error) {
 	event, err := apiconv.DecodePollEvent(m.StreamPollsResponse)
 	if err != nil {
 		return false, err
 	}
 	number := event.Number
-	s.timely = s.timely || clock.Now()-s.due(number) < staleAfter/2
+	s.timely = s.timely || clock.Now()-s.due(number) < fresh.Grace/2
 	if event.Arrived == nil {
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
@@ -234,9 +236,7 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) 
 	}
 	if event.Arrived == nil {
 		if event.Votes != nil {
-			if event.Quorum = s.schedule.Quorum; s.schedule.NextQuery == nil {
-				event.Query = s.schedule.Query
-			}
+			event.Quorum = s.schedule.Quorum
 		}
 		delete(s.open, number)
 		s.slowQuery = false
@@ -249,7 +249,7 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (fresh bool, _ error) 
 	for other := range s.open {
 		oldest = min(oldest, other)
 	}
-	inTime := s.timeLeft(oldest) > staleAfter/2
+	inTime := s.timeLeft(oldest) > fresh.Grace/2
 	if awaited && !inTime && !s.timely {
 		return false, nil // it is not the reader that is late: the stream began late, and all its polls would look old
 	}

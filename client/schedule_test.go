@@ -16,6 +16,7 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -138,7 +139,7 @@ func TestSlowReaderGetsOnlyWholeAndFreshResults(t *testing.T) {
 				if len(event.Votes) > 0 {
 					results++
 					made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
-					if age := time.Since(made); age > staleAfter+3*tick || len(event.Votes) != votesEach {
+					if age := time.Since(made); age > fresh.Grace+3*tick || len(event.Votes) != votesEach {
 						t.Errorf("%s: a result of %d votes is %v old", name, len(event.Votes), age)
 					}
 				}
@@ -152,7 +153,7 @@ func TestSlowReaderGetsOnlyWholeAndFreshResults(t *testing.T) {
 				}
 				time.Sleep(c.busy)
 			}
-			if results < 2 && (!c.eachVote || c.busy < staleAfter) {
+			if results < 2 && (!c.eachVote || c.busy < fresh.Grace) {
 				t.Errorf("%s: %d results", name, results)
 			}
 		})
@@ -161,7 +162,7 @@ func TestSlowReaderGetsOnlyWholeAndFreshResults(t *testing.T) {
 
 func TestLateResultOfPollIsRefused(t *testing.T) {
 	t.Parallel()
-	c := (&eagerDaemon{firstPause: staleAfter + 2*tick}).client(t)
+	c := (&eagerDaemon{firstPause: fresh.Grace + 2*tick}).client(t)
 	if result, err := c.Poll(t.Context(), quickPolls.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
 		t.Errorf("got %d votes, and %v", len(result.Votes), err)
 	}
@@ -205,7 +206,7 @@ func TestStreamThatOpensLateIsReplaced(t *testing.T) {
 func TestPollsThatOpenLateStillGiveSingleVotes(t *testing.T) {
 	t.Parallel()
 	// The pause makes single votes look too old, and results not.
-	d, schedule, votes := &eagerDaemon{firstPause: tick + staleAfter*2/3}, quickPolls, 0
+	d, schedule, votes := &eagerDaemon{firstPause: tick + fresh.Grace*2/3}, quickPolls, 0
 	schedule.EachVote = true
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 	defer cancel()
@@ -229,7 +230,7 @@ func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
 			client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]bool{},
 			yield: func(peersample.PollEvent, error) bool { return true },
 		}
-		s.asked = clock.Now() - tick - staleAfter/2 - time.Millisecond
+		s.asked = clock.Now() - tick - fresh.Grace/2 - time.Millisecond
 		voteOf := func(number uint64) *pb.StreamPollsResponse {
 			return &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: stamped().GetVotes()[0]}}
 		}

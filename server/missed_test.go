@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -166,7 +167,7 @@ func TestAResultThatTheGoClientDropsAfterAStallAtAVoteDoesNotCount(t *testing.T)
 		check(t, err)
 		if event.Arrived != nil && stalledAt == 0 {
 			stalledAt = event.Number
-			time.Sleep(peersample.DefaultPollTimeout + staleAfter + readerSlack)
+			time.Sleep(peersample.DefaultPollTimeout + fresh.Grace + readerSlack)
 		} else if event.Arrived == nil && event.Number == stalledAt {
 			if !errors.Is(event.Refusal, peersample.ErrExpired) {
 				t.Fatalf("after the stall came %+v", event)

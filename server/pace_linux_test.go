@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 // The node keeps a caller's rounds independent as it deals them, so each that it deals must be seen.
@@ -97,7 +98,7 @@ func TestUsualScheduleOutlastsItsReadersStall(t *testing.T) {
 	r := newRig(t)
 	for _, err := range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(20, "")}) {
 		check(t, err)
-		if time.Sleep(peersample.DefaultPollTimeout + staleAfter + readerSlack); r.fake.schedules.Load() != 1 {
+		if time.Sleep(peersample.DefaultPollTimeout + fresh.Grace + readerSlack); r.fake.schedules.Load() != 1 {
 			t.Error("the schedule has been ended")
 		}
 		break

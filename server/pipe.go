@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
@@ -116,6 +117,8 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 		p.sent()
 		p.waiting(time.Now())
 		idle.Reset(idleTimeout)
+		// A pipe whose next request is there already would otherwise keep the thread for a whole time slice.
+		runtime.Gosched()
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, pipe.ErrTooLarge) {
 		p.fail(full(cause.Error()))

@@ -14,28 +14,28 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 	"github.com/tessellate/peersample/internal/host/process"
 )
 
-const (
-	// readerSlack is how long a reader may take nothing from its socket before its polls stop.
-	readerSlack = 500 * time.Millisecond
-	// staleAfter is how long after its timeout a result is stale. Polls also stop for a reader that goes on reading, but is so far behind.
-	staleAfter = time.Second
-)
+// readerSlack is how long a reader may take nothing from its socket before its polls stop.
+// They also stop for one that goes on reading, but is so far behind that results go stale.
+const readerSlack = 500 * time.Millisecond
 
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
 	caller := s.users.of(callOf(ctx).name)
 	var event peersample.PollEvent
+	var staleAt time.Duration
 	err := s.withPollPlace(ctx, caller, m, func(ctx context.Context, request peersample.PollRequest) (err error) {
+		staleAt = fresh.PollEnd(s.now(), request.Timeout)
 		event.PollResult, err = caller.Poll(ctx, request)
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := s.prepareReply(ctx, event, caller); err != nil {
+	if err := s.prepareReply(ctx, event, staleAt, caller); err != nil {
 		return nil, err
 	}
 	return apiconv.EncodePollResult(event.PollResult), nil
@@ -73,8 +73,8 @@ func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollR
 }
 
 // prepareReply is prepareVotes for a poll on demand, which fails where a schedule would go on.
-func (s *service) prepareReply(ctx context.Context, event peersample.PollEvent, to *caller) error {
-	err := s.prepareVotes(ctx, &event, new(missed.Rounds))
+func (s *service) prepareReply(ctx context.Context, event peersample.PollEvent, staleAt time.Duration, to *caller) error {
+	err := s.prepareVotes(ctx, &event, staleAt, new(missed.Rounds))
 	if err == nil && event.Refusal != nil {
 		err = apiconv.EncodeError(event.Refusal)
 	}
@@ -95,11 +95,11 @@ func (c *call) placePoll(ctx context.Context) bool {
 	return polls.enter(&c.occupant) || polls.await(ctx, &c.occupant, 1)
 }
 
-// prepareVotes is the last thing before votes are sent. It makes a refusal of those that have expired.
+// prepareVotes is the last thing before votes are sent. It makes a refusal of those whose poll is stale, or whose peers have expired.
 // A result that will not be sent is added to unsent.
-func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent, unsent *missed.Rounds) error {
+func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent, staleAt time.Duration, unsent *missed.Rounds) error {
 	err := callOf(ctx).prepare(ctx, len(event.Votes))
-	expired := event.Expired(s.wallClock())
+	expired := s.now() > staleAt || event.Expired(s.wallClock())
 	if event.Votes != nil && (expired || err != nil) {
 		unsent.Add(1)
 	}

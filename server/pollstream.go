@@ -11,6 +11,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -25,7 +26,8 @@ type pollStream struct {
 	schedule peersample.PollSchedule
 	share    *pollShare
 	encoder  apiconv.Encoder
-	began    time.Time
+	// began is by the node's clock, which also numbers the polls.
+	began time.Duration
 	// owed has the polls of which single votes have been sent, and no outcome yet.
 	owed map[uint64]bool
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
@@ -38,7 +40,7 @@ type pollStream struct {
 
 // run returns why the stream has ended. After the reader has been away, it goes on with a new schedule.
 func (s *pollStream) run(ctx context.Context, u user) error {
-	s.began, s.stopListening = time.Now(), s.call.listen(&s.dropped)
+	s.began, s.stopListening = s.service.now(), s.call.listen(&s.dropped)
 	defer s.stopListening()
 	s.call.eachVote = s.schedule.EachVote
 	for skipped := uint64(0); ; {
@@ -54,16 +56,16 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 				return err
 			}
 		}
-		skipped = uint64(time.Since(s.began)/s.schedule.Interval) + 1
-		if sleep(ctx, time.Until(s.start(skipped+1))); ctx.Err() != nil {
+		skipped = uint64((s.service.now()-s.began)/s.schedule.Interval) + 1
+		if sleep(ctx, s.start(skipped+1)-s.service.now()); ctx.Err() != nil {
 			return whyEnded(ctx)
 		}
 	}
 }
 
 // start returns when a poll is due.
-func (s *pollStream) start(number uint64) time.Time {
-	return s.began.Add(time.Duration(number-1) * s.schedule.Interval)
+func (s *pollStream) start(number uint64) time.Duration {
+	return s.began + time.Duration(number-1)*s.schedule.Interval
 }
 
 // whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it
@@ -73,7 +75,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	next, stop := iter.Pull2(events)
 	stop = sync.OnceFunc(stop)
 	defer stop()
-	stale := s.schedule.Timeout + staleAfter
+	stale := s.schedule.Timeout + fresh.Grace
 	large := s.schedule.Count*int(stale/s.schedule.Interval+1) > mostKept
 	for {
 		event, err, _ := next() // only an error ends a schedule
@@ -105,13 +107,11 @@ func (s *pollStream) countUnused() {
 
 // deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
 func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) error {
-	c, isVote, taken := s.call, event.Arrived != nil, time.Now()
-	if err := s.service.prepareVotes(ctx, &event, &s.dropped); err != nil {
+	c, isVote := s.call, event.Arrived != nil
+	// A poll may have started after it was due. The node knows when, and has just found the event fresh.
+	staleAt := max(fresh.PollEnd(s.start(event.Number), s.schedule.Timeout), s.service.now()+readerCheck)
+	if err := s.service.prepareVotes(ctx, &event, staleAt, &s.dropped); err != nil {
 		return err
-	}
-	if waited := time.Since(taken) > readerCheck; c.holdsLarge && waited && time.Since(s.start(event.Number)) > s.schedule.Timeout+staleAfter {
-		s.dropped.Add(1)
-		event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
 	}
 	switch {
 	case !isVote:
@@ -125,7 +125,7 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	if c.holdsLarge { // only the messages of a small round are kept for the next
 		encoder = new(apiconv.Encoder)
 	}
-	if err := sendEvent(c, s.send, encoder.PollEvent(event), staleAfter); err != nil {
+	if err := sendEvent(c, s.send, encoder.PollEvent(event), fresh.Grace); err != nil {
 		if event.Votes != nil {
 			s.dropped.Add(1)
 		}

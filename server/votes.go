@@ -8,6 +8,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 func (s *service) StreamVotes(ctx context.Context, m *pb.StreamVotesRequest, stream *connect.ServerStream[pb.StreamVotesResponse]) error {
@@ -20,11 +21,12 @@ func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, sen
 	caller := s.users.of(c.name)
 	var unsent error
 	err := s.withPollPlace(ctx, caller, m.GetPoll(), func(ctx context.Context, request peersample.PollRequest) error {
+		staleAt := fresh.PollEnd(s.now(), request.Timeout)
 		for event, err := range caller.Votes(ctx, request) {
 			if err != nil {
 				return err
 			}
-			if unsent = s.prepareReply(ctx, event, caller); unsent != nil {
+			if unsent = s.prepareReply(ctx, event, staleAt, caller); unsent != nil {
 				break
 			}
 			unsent = send(new(apiconv.Encoder).VotesEvent(event))

@@ -61,8 +61,11 @@ func callDaemon(ctx context.Context, address string, use func(context.Context, *
 	return use(ctx, c)
 }
 
-// awaitVerdict makes a change that the daemon saves. It waits for as long as the daemon's disk
-// takes, since a caller that gave up could not say that nothing has changed.
+// verdictTimeout is for a daemon whose disk hangs in a step that can't be called off.
+const verdictTimeout = time.Minute
+
+// awaitVerdict makes a change that needs the daemon's disk. It waits far longer than other
+// calls do, since a caller that gave up could not say that nothing has changed.
 func awaitVerdict(ctx context.Context, cmd *cobra.Command, c *client.Client, change func(context.Context) error) error {
 	// A paused daemon is found by a call that is safe to give up.
 	if _, err := c.Status(ctx); err != nil {
@@ -71,13 +74,23 @@ func awaitVerdict(ctx context.Context, cmd *cobra.Command, c *client.Client, cha
 	defer time.AfterFunc(callTimeout, func() {
 		cmd.PrintErrln("peersample: waiting for the node's disk; if you stop this command, the change may still be made")
 	}).Stop()
-	err := change(context.WithoutCancel(ctx))
+	// The daemon is not told of this deadline, so whatever error it sends is a verdict.
+	ctx, giveUp := context.WithCancel(context.WithoutCancel(ctx))
+	defer giveUp()
+	defer time.AfterFunc(verdictTimeout, giveUp).Stop()
+	err := change(ctx)
 	// A call whose connection breaks is sent again, so a failed dial does not show that none was made.
-	_, called := errors.AsType[*connect.Error](err)
-	if _, lost := errors.AsType[net.Error](err); (called || lost) && !connect.IsWireError(err) {
+	if unanswered(err) {
 		return fmt.Errorf("%w; the node gave no verdict, so the change may have been made: repeat the command to be sure", err)
 	}
 	return err
+}
+
+// unanswered reports whether a call has failed with no word from the daemon.
+func unanswered(err error) bool {
+	_, called := errors.AsType[*connect.Error](err)
+	_, lost := errors.AsType[net.Error](err)
+	return (called || lost || errors.Is(err, context.Canceled)) && !connect.IsWireError(err)
 }
 
 // addCountFlag adds --count, whose default is the round that a node is tuned for.

@@ -13,6 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // maxConfigBytes stops a wrong path, such as a device, from filling the memory.
@@ -32,7 +34,10 @@ func readText(path string) ([]byte, error) {
 }
 
 func (s *settings) decode(text []byte, allowed []setting) error {
-	given, err := keysIn(text)
+	given, err := netfile.KeysIn(text)
+	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return atLine(bad, syntaxProblem(text, bad))
+	}
 	if err != nil {
 		return err
 	}
@@ -65,25 +70,6 @@ var kinds = map[reflect.Kind]string{
 	reflect.Float64: "a number, without quotes",
 	reflect.Bool:    "true or false, without quotes",
 	reflect.Slice:   `a list, such as ["a:7946", "b:7946"]`,
-}
-
-// keysIn checks the syntax, and refuses a key that comes twice in different letter case,
-// since case is ignored and one of the two would be lost.
-func keysIn(text []byte) (map[string]bool, error) {
-	var values map[string]any
-	err := toml.Unmarshal(text, &values)
-	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return nil, atLine(bad, syntaxProblem(text, bad))
-	}
-	seen := map[string]bool{}
-	for key := range values {
-		key = strings.ToLower(key)
-		if seen[key] {
-			return nil, fmt.Errorf("the key %q is given twice", key)
-		}
-		seen[key] = true
-	}
-	return seen, err
 }
 
 func atLine(at *toml.DecodeError, problem string) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -92,7 +93,9 @@ func findKey(name string) (string, error) {
 func findOrMakeKeys(names ...string) (keys []string, _ error) {
 	for _, name := range names {
 		public, err := findKey(name)
-		if stem, isKeyFile := strings.CutSuffix(name, ".key"); isKeyFile && errors.Is(err, os.ErrNotExist) {
+		info, statErr := os.Stat(name)
+		missing := errors.Is(err, os.ErrNotExist) || err != nil && statErr == nil && info.Size() == 0
+		if stem, isKeyFile := strings.CutSuffix(name, ".key"); isKeyFile && missing {
 			public, err = makeKeyPair(name, stem+".pub")
 		}
 		if err != nil {
@@ -108,8 +111,8 @@ func makeKeyPair(keyFile, publicFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := writeNew(publicFile, public+"\n", readableByAll); err != nil {
-		return "", errors.Join(err, os.Remove(keyFile))
+	if err := store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil {
+		return "", errors.Join(err, store.Remove(keyFile))
 	}
 	return public, nil
 }
@@ -119,19 +122,5 @@ func makeKey(keyFile string) (public string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return public, writeNew(keyFile, secret+"\n", ownerOnly)
-}
-
-// writeNew makes a file. It never replaces one.
-func writeNew(path, text string, mode os.FileMode) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
-		return err
-	}
-	_, err = file.WriteString(text)
-	err = errors.Join(err, file.Sync(), file.Close())
-	if err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
+	return public, store.Create(keyFile, []byte(secret+"\n"), ownerOnly)
 }

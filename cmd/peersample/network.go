@@ -51,6 +51,8 @@ type publication struct {
 	*signer
 	keyFiles []string
 	force    bool
+	// unattended makes it an error to end with a draft, since nobody may be there to pass it on.
+	unattended bool
 }
 
 func newPublication(cmd *cobra.Command) *publication {
@@ -106,6 +108,8 @@ func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.
 		return suggestForce(err)
 	}
 	cmd.PrintErrf("peersample: this draft is not published, since %v; pass it on for sign, and then publish it\n", lacking)
-	_, err = cmd.OutOrStdout().Write(draft)
+	if _, err = cmd.OutOrStdout().Write(draft); err == nil && r.unattended {
+		return errors.New("the floor is not confirmed: give the timer a key that the file in force lists under timers")
+	}
 	return err
 }

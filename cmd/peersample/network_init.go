@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
@@ -51,7 +52,7 @@ func newNetworkInit() *cobra.Command {
 		if text, err = signFirst(text, *publishers, *timer); err != nil {
 			return err
 		}
-		if err := writeNew(path, string(text), readableByAll); err != nil {
+		if err := store.Create(path, text, readableByAll); err != nil {
 			return err
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, from which every node starts. Keep the publishers' keys apart, and off the nodes.\n", path)

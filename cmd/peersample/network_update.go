@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample/client"
@@ -31,9 +33,10 @@ func newNetworkUpdate() *cobra.Command {
 	}
 	r := newPublication(cmd)
 	return calling(cmd, func(ctx context.Context, c *client.Client, paths []string) error {
+		r.unattended = len(paths) == 0
 		inForce, err := fileInForce(ctx, c)
 		if err != nil {
-			return err
+			return laterIfAway(cmd, err)
 		}
 		publish := func(values map[string]any) error {
 			draft, err := inForce.Next(values)
@@ -54,12 +57,21 @@ func newNetworkUpdate() *cobra.Command {
 	})
 }
 
+// laterIfAway turns the error of a daemon that is down or restarting into "try later". Nothing must have been published yet.
+func laterIfAway(cmd *cobra.Command, err error) error {
+	if away := unanswered(err) || connect.CodeOf(err) == connect.CodeUnavailable; !away || errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	cmd.PrintErrln("peersample: nothing is published, since the daemon does not answer:", err)
+	return errNotServing
+}
+
 // stepFloor publishes what the census of one node supports.
 func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(map[string]any) error) error {
 	status, statusErr := c.Status(ctx)
 	report, err := c.Census(ctx)
 	if err = errors.Join(statusErr, err); err != nil {
-		return err
+		return laterIfAway(cmd, err)
 	}
 	step, err := report.Step(int(status.GetUsualPrefixes()))
 	if err != nil {

@@ -1,9 +1,9 @@
 package main
 
 import (
+	"cmp"
+	"path/filepath"
 	"slices"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -63,11 +63,17 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 		}
 		return shipped.text, nil
 	}
-	return toml.Marshal(netfile.Settings{
-		Network: s.Network, Serial: s.Serial, Publishers: s.Publishers, MinSignatures: s.MinSignatures,
-		Rotation: s.Rotation, Timers: s.Timers, Proposal: s.Proposal,
-		Confirmed: s.Confirmed, ShrunkAt: s.ShrunkAt, PublishersAt: s.PublishersAt, Seeds: shipped.given.Seeds, Family: s.Family,
-	})
+	// The next version is made from this text, so it must lack nothing. But a node's own seeds, floor and paths stay out.
+	made := s.Settings
+	made.Seeds, made.MinPrefixes = shipped.given.Seeds, shipped.given.MinPrefixes
+	made.Votes = made.Votes || shipped.given.Votes
+	if made.ASMap != "" {
+		made.ASMap = filepath.Base(cmp.Or(shipped.given.ASMap, made.ASMap))
+	}
+	if made.IPv4Prefix == prefix.DefaultBits4 && made.IPv6Prefix == prefix.DefaultBits6 {
+		made.IPv4Prefix, made.IPv6Prefix = 0, 0
+	}
+	return made.Marshal()
 }
 
 func (s *settings) agreesWith(f *netfile.File) bool {

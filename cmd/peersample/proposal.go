@@ -12,6 +12,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -24,9 +25,9 @@ const proposalFile = "proposal.key"
 
 // proposalKey returns the public half of this folder's proposal, which it makes if need be.
 func proposalKey() (string, error) {
-	public, err := publicKeyIn(proposalFile)
-	if errors.Is(err, os.ErrNotExist) {
-		return makeKey(proposalFile)
+	public, err := makeKey(proposalFile)
+	if errors.Is(err, os.ErrExist) {
+		return publicKeyIn(proposalFile)
 	}
 	return public, err
 }
@@ -46,7 +47,8 @@ func (s *signer) sign(text []byte, keyFile string) ([]byte, error) {
 		return nil, err
 	}
 	f, err := netfile.Parse(signed)
-	if err != nil || !f.IsDraft() {
+	// Nothing makes the proposal's key sign last, so a change that it has signed is recorded too.
+	if err != nil || f.Proposal == "" {
 		return signed, err
 	}
 	return signed, s.pledge(f, keyFile)
@@ -67,17 +69,18 @@ func (s *signer) pledge(draft *netfile.File, keyFile string) error {
 		return fmt.Errorf("a change of keys needs a key in a file, beside which it is recorded: %w", err)
 	}
 	path := fmt.Sprintf("%s.rotation-%d", keyFile, draft.Rotation)
-	pledged, err := readText(path)
-	switch {
-	case errors.Is(err, os.ErrNotExist):
-		return writeNew(path, draft.Proposal, ownerOnly)
-	case err != nil || strings.TrimSpace(string(pledged)) == draft.Proposal:
-		return err
-	case s.abandon:
-		return errors.Join(os.Remove(path), writeNew(path, draft.Proposal, ownerOnly))
-	}
-	return fmt.Errorf("%s has signed a draft of rotation %d that was made elsewhere, and two such changes would split the network: "+
-		"have its maker publish it or draft the new one, or give --abandon if its %s is gone for good", keyFile, draft.Rotation, proposalFile)
+	return store.Update(path, []byte(draft.Proposal), ownerOnly, func() error {
+		text, err := readText(path)
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		// An earlier release left the record empty if it was killed, and had then given out no signature.
+		if pledged := strings.TrimSpace(string(text)); pledged == "" || pledged == draft.Proposal || s.abandon {
+			return nil
+		}
+		return fmt.Errorf("%s has signed a draft of rotation %d that was made elsewhere, and two such changes would split the network: "+
+			"have its maker publish it or draft the new one, or give --abandon if its %s is gone for good", keyFile, draft.Rotation, proposalFile)
+	})
 }
 
 // complete gives a draft of a change its last signature, and destroys the key that made it.
@@ -87,23 +90,22 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 		return nil, suggestForce(err)
 	}
 	saved := fmt.Sprintf("rotation-%d.signed", draft.Rotation)
-	if public, _ := publicKeyIn(proposalFile); public != draft.Proposal {
+	if public, err := publicKeyIn(proposalFile); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	} else if public != draft.Proposal {
 		return nil, fmt.Errorf("the draft's %s is not here: publish it from the folder in which it was made, or publish %s if that folder has it", proposalFile, saved)
 	}
 	signed, err := signWith(draft.Signed, proposalFile)
 	if err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(saved); err == nil && info.Size() == 0 {
-		_ = os.Remove(saved) // a crash has left it; if it stays, writeNew fails
-	}
-	if err := writeNew(saved, string(signed), readableByAll); errors.Is(err, os.ErrExist) {
+	if err := store.Create(saved, signed, readableByAll); errors.Is(err, os.ErrExist) {
 		return nil, fmt.Errorf("%s is complete, and nodes may have it: publish that, and then make this change", saved)
 	} else if err != nil {
 		return nil, err
 	}
 	cmd.PrintErrf("peersample: saved the change as %s; if it is not published now, publish that file\n", saved)
-	return signed, os.Remove(proposalFile)
+	return signed, store.Remove(proposalFile)
 }
 
 // checkDraft asks a node whether a draft lacks only its last signature.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,11 +20,13 @@ func newReload() *cobra.Command {
 		Long:  "Make the daemon read its settings files again, as SIGHUP does, and wait for its verdict.\nExits with 2 and the reason if it refuses them. The old settings then stay.",
 	}
 	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {
-		needRestart, err := c.Reload(ctx)
-		if len(needRestart) > 0 {
-			cmd.PrintErrln("peersample: reloaded, but a restart is needed for", strings.Join(needRestart, ", "))
-		}
-		return err
+		return awaitVerdict(ctx, cmd, c, func(ctx context.Context) error {
+			needRestart, err := c.Reload(ctx)
+			if len(needRestart) > 0 {
+				cmd.PrintErrln("peersample: reloaded, but a restart is needed for", strings.Join(needRestart, ", "))
+			}
+			return err
+		})
 	})
 }
 
@@ -34,46 +37,76 @@ type reloader struct {
 	node    *peersample.Node
 	level   *slog.LevelVar
 	log     *slog.Logger
+	// reading holds a token for each reading of the files that has not ended.
+	reading chan struct{}
 }
 
-// reload applies everything or nothing.
+const (
+	// readTime is how long a reload waits for its files. Other changes of settings wait behind it.
+	readTime = 4 * time.Second
+	// maxReadings bounds the threads that hung files can hold.
+	maxReadings = 16
+)
+
+var errSlowFiles = fmt.Errorf("the files take over %v to read", readTime)
+
+// reload applies everything or nothing. A reading that ends too late is thrown away.
 func (r *reloader) reload() (needRestart []string, _ error) {
-	next, err := r.from.load()
-	if err != nil {
+	var next reading
+	done, late := make(chan error, 1), time.After(readTime)
+	select {
+	case r.reading <- struct{}{}:
+	case <-late:
+		return nil, errSlowFiles
+	}
+	go func() {
+		done <- r.read(&next)
+		<-r.reading
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return nil, err
+		}
+	case <-late:
+		return nil, errSlowFiles
+	}
+	if err := next.apply(); err != nil {
 		return nil, err
 	}
-	s := &next.settings
+	r.level.Set(next.level)
+	if next.needRestart != nil {
+		r.log.Warn("some changes wait for a restart", "settings", strings.Join(next.needRestart, ", "))
+	}
+	r.log.Info("reloaded", "min-prefixes", next.settings.MinPrefixes, "seeds", len(next.settings.Seeds))
+	return next.needRestart, nil
+}
+
+// reading is all that a reload needs from the disk.
+type reading struct {
+	configuration
+	needRestart []string
+	apply       func() error
+}
+
+// read fills in next, and changes nothing else. It refuses what "check" would, in the same words.
+func (r *reloader) read(next *reading) (err error) {
+	if next.configuration, err = r.from.load(); err != nil {
+		return err
+	}
 	for _, k := range allSettings {
-		if k.reload || k.in(s).Equal(k.in(&r.started)) {
+		if k.reload || k.in(&next.settings).Equal(k.in(&r.started)) {
 			continue
 		}
 		// The new floor and seeds are then for another network, or in another unit.
 		if k.network {
-			return nil, fmt.Errorf("%s has changed, which needs a restart", k.key)
+			return fmt.Errorf("%s has changed, which needs a restart", k.key)
 		}
-		needRestart = append(needRestart, k.key)
+		next.needRestart = append(next.needRestart, k.key)
 	}
-	if err := s.checkMaps(); err != nil {
-		return nil, err
+	if err := next.settings.checkMaps(); err != nil {
+		return err
 	}
-	// Only the node can tell whether a signed file is whole. After that, a call fails only if a map has changed since its check.
-	if err := r.node.SetNetworkFile(next.daemon.Node.NetworkFile, peersample.Floors{All: s.MinPrefixes}); err != nil {
-		return nil, err
-	}
-	if err := r.node.SetCensusASMap(s.CensusASMap); err != nil {
-		return nil, err
-	}
-	if err := r.node.SetASMap(s.ASMap); err != nil {
-		return nil, err
-	}
-	if err := r.node.SetSeeds(next.daemon.Node.Seeds); err != nil {
-		return nil, err
-	}
-	r.node.SetVotes(s.Votes)
-	r.level.Set(next.level)
-	if needRestart != nil {
-		r.log.Warn("some changes wait for a restart", "settings", strings.Join(needRestart, ", "))
-	}
-	r.log.Info("reloaded", "min-prefixes", s.MinPrefixes, "seeds", len(s.Seeds))
-	return needRestart, nil
+	next.apply, err = r.node.PrepareReload(next.daemon.Node)
+	return err
 }

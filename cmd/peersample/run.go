@@ -50,8 +50,9 @@ func newRun() *cobra.Command {
 		options := config.daemon
 		options.Node.Logger = log
 		options.Hangups = hangups
+		readings := make(chan struct{}, maxReadings)
 		options.Reload = func(node *peersample.Node) ([]string, error) {
-			r := reloader{from: from, started: config.settings, node: node, level: level, log: log}
+			r := reloader{from: from, started: config.settings, node: node, level: level, log: log, reading: readings}
 			return r.reload()
 		}
 		options.Attend = func(ctx context.Context, node *peersample.Node) {

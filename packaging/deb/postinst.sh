@@ -23,3 +23,8 @@ elif [ -d /run/systemd/system ]; then
 	# This also starts an enabled service that a removal has stopped. A disabled one stays stopped.
 	deb-systemd-invoke restart peersample.service || echo "peersample did not restart: see journalctl -u peersample" >&2
 fi
+
+# A removal stops the timer too. This starts it only if it is enabled, and whatever has become of the service.
+if [ -n "${2:-}" ] && [ -d /run/systemd/system ]; then
+	deb-systemd-invoke start peersample-update.timer || echo "peersample-update.timer did not start: see journalctl -u peersample-update.timer" >&2
+fi

@@ -202,6 +202,7 @@ func TestADamagedSavedFileLeavesTheLocalOne(t *testing.T) {
 		harness.CloseNode(t, n.Node)
 
 		harness.WantNoError(t, os.WriteFile(path, saved[:len(saved)/2], 0o600))
+		harness.WantNoError(t, os.WriteFile(path+".copy", saved[:len(saved)/2], 0o600))
 		n = m.Start(harness.Address(0), config)
 		synctest.Wait()
 		wantInForce(t, n, 1, peersample.FileLocal, 10, 1)

@@ -103,7 +103,7 @@ func decodeVote(vote *peersample.Vote, m *pb.Vote) error {
 		// Replies are parts of one buffer, and an append to one must not overwrite the next.
 		vote.Reply = slices.Clip(reply.Reply)
 	} else {
-		vote.Err = namedError(m.GetError(), peersample.ErrNoReply, peersample.ErrDeclined, peersample.ErrBadReply)
+		vote.Err = namedError(m.GetError(), peersample.ErrNoReply, peersample.ErrDeclined, peersample.ErrBadReply, peersample.ErrNotAwaited)
 	}
 	return decodePeer(&vote.Peer, m.GetPeer())
 }

@@ -14,6 +14,8 @@ const ConfirmTime = 4 * time.Second
 // ErrNotSaved is wrapped by the error for a change that was not made, since the disk did not take it.
 var ErrNotSaved = errors.New("nothing has changed, since the node cannot save its state")
 
+var errUndoUnsynced = errors.New("but a power cut before the disk recovers may yet bring the change")
+
 // ConfirmFiles saves the files that plan returns, and then calls apply. After an error
 // from either, or from the disk, the files on the disk are as they were.
 func (sv *Saver) ConfirmFiles(ctx context.Context, plan func() (NetworkFiles, error), apply func() error) error {
@@ -24,7 +26,7 @@ func (sv *Saver) ConfirmFiles(ctx context.Context, plan func() (NetworkFiles, er
 	}, func() error {
 		err := apply()
 		if err == nil {
-			sv.files = files
+			sv.files, sv.twice = files, false
 		}
 		return err
 	})
@@ -93,19 +95,31 @@ func (sv *Saver) confirm(ctx context.Context, s slot, plan func() (*change, erro
 	if err != nil {
 		return notSaved(err)
 	}
-	if err = cmp.Or(wait(ctx, syncDir()), context.Cause(ctx)); err != nil {
+	var unsynced error
+	if ctx.Err() == nil {
+		unsynced = wait(ctx, syncDir())
+	}
+	if err = cmp.Or(unsynced, context.Cause(ctx)); err != nil {
 		err = notSaved(err)
 	} else if err = apply(); err == nil {
 		return nil
 	}
 	if stuck := d.rename(back, path); stuck != nil {
 		if s == sv.network {
-			sv.files = NetworkFiles{} // unknown, so the next save writes them
+			sv.twice = false // so the next save writes them
 		}
 		sv.SaveSoon()
 		return fmt.Errorf("%w; a restart may yet bring the change, since it cannot be taken off the disk: %w", err, stuck)
 	}
-	syncDir()
+	// The way back is safe from a power cut only once it is synced too. A disk that has just failed at that is not waited for.
+	if undone := syncDir(); unsynced == nil {
+		patience, cancel := context.WithTimeoutCause(context.WithoutCancel(ctx), ConfirmTime, errSlow)
+		defer cancel()
+		unsynced = wait(patience, undone)
+	}
+	if unsynced != nil {
+		return fmt.Errorf("%w; %w", err, errUndoUnsynced)
+	}
 	return err
 }
 

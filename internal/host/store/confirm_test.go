@@ -82,7 +82,7 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 					t.Errorf("after %v: %v", time.Since(began), err)
 				}
 				for _, when := range []string{"at once", "once the disk is done"} {
-					if saved := string(sv.store.LoadNetworkFiles().Signed[0]); saved != c.want || inForce.Load() != c.want {
+					if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); saved != c.want || inForce.Load() != c.want {
 						t.Errorf("%s the disk has the %s file, and the node the %s", when, saved, inForce.Load())
 					}
 					time.Sleep(time.Hour)
@@ -111,7 +111,7 @@ func TestTheVerdictWaitsForARenameThatCannotBeCalledOff(t *testing.T) {
 		sv := saverOn(t, stallingDisk{}, &inForce)
 		err := sv.ConfirmFiles(t.Context(), func() (NetworkFiles, error) { return filesOf("new"), nil }, func() error { return nil })
 		for range 10 {
-			if saved := string(sv.store.LoadNetworkFiles().Signed[0]); !errors.Is(err, ErrNotSaved) || saved != "old" {
+			if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); !errors.Is(err, ErrNotSaved) || saved != "old" {
 				t.Errorf("the disk has the %s file, after the verdict %v", saved, err)
 			}
 			time.Sleep(20 * time.Second)

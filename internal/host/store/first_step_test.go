@@ -31,7 +31,7 @@ func TestAWordWithoutHostsLetsNoLaterRunSaveHalfACrawl(t *testing.T) {
 			return State{Memory: Memory{Network: "test", Usual: reach.Usual{Accepted: true}, Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}}
 		})
 		check(t, err)
-		if m, _ := sv.Recall("test"); len(m.Hosts) > 0 || m.Usual.Accepted != (run > 0) {
+		if m, _, _ := sv.Recall("test"); len(m.Hosts) > 0 || m.Usual.Accepted != (run > 0) {
 			t.Errorf("run %d recalls %+v", run, m)
 		}
 		sv.Save(t.Context())

@@ -36,7 +36,7 @@ func decodeKey(file []byte) (key [32]byte, err error) {
 }
 
 func (s *Store) readKey(name string) ([32]byte, error) {
-	file, err := s.disk.read(s.path(name), maxKeyFile)
+	file, err := s.read(name, maxKeyFile)
 	if err != nil {
 		return [32]byte{}, err
 	}

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -13,15 +13,16 @@ import (
 //
 //	serial(4) digest(16), then [length(2) signed file] to the end
 const (
-	networkName   = "network"
-	networkMagic  = "PSMPLNET"
-	networkFormat = 1
+	networkName     = "network"
+	networkCopyName = "network.copy"
+	networkMagic    = "PSMPLNET"
+	networkFormat   = 1
 
 	serialSize  = 4
 	editionSize = serialSize + len(wire.Edition{}.Digest)
 	lengthSize  = 2
-	// maxNetworkSize holds the longest chain, and a local file.
-	maxNetworkSize = frameSize + editionSize + (wire.MaxChain+1)*(lengthSize+wire.MaxFile)
+	// maxNetworkSize holds the longest chain, with ample room for a local file and for rivals.
+	maxNetworkSize = frameSize + editionSize + 2*wire.MaxChain*(lengthSize+wire.MaxFile)
 )
 
 // NetworkFiles are the signed files that a node holds. They are all in one file
@@ -48,24 +49,47 @@ func networkParts(files NetworkFiles) [][]byte {
 	return [][]byte{endFrame(b)}
 }
 
-// LoadNetworkFiles returns the saved files, or none. Peers have them too, so trouble costs only a warning.
-func (s *Store) LoadNetworkFiles() NetworkFiles {
-	file, err := s.disk.read(s.path(networkName), int64(maxNetworkSize))
-	var files NetworkFiles
-	if err == nil {
-		files, err = decodeNetworkFiles(file)
+// LoadNetworkFiles returns the saved files, or none. They say which keys have been replaced, so a file
+// that may be intact but can't be read is an error. A damaged one is kept, and its copy stands in.
+func (s *Store) LoadNetworkFiles() (NetworkFiles, error) {
+	files, damaged, err := s.readNetworkFiles()
+	if damaged != nil && err == nil {
+		// It is copied and not moved, since a start that found no file would not look for the spare.
+		_ = s.replace(networkName+damagedSuffix, damaged) // only evidence
+		s.log.Warn("cannot read the saved network file, which is damaged; starting from its copy, or else the local one", "file", s.path(networkName), "recovered", len(files.Signed))
 	}
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		s.log.Warn("cannot read the saved network file; starting from the local one", "file", s.path(networkName), "error", err)
+	return files, err
+}
+
+// readNetworkFiles also returns the contents of the first file, if that is damaged.
+func (s *Store) readNetworkFiles() (files NetworkFiles, damaged []byte, _ error) {
+	for _, name := range []string{networkName, networkCopyName} {
+		file, err := s.read(name, int64(maxNetworkSize))
+		if err == nil {
+			files, err = decodeNetworkFiles(file)
+		}
+		switch {
+		case err == nil, errors.Is(err, os.ErrNotExist):
+			return files, damaged, nil
+		case !errors.Is(err, errDamaged):
+			return files, damaged, s.unread(name, err)
+		case name == networkName:
+			damaged = append([]byte{}, file...)
+		}
 	}
-	return files
+	return files, damaged, nil
 }
 
 // KeptFiles returns the signed files saved in dir, or none. It changes nothing there.
 func KeptFiles(dir string) [][]byte {
-	file, _ := systemDisk{}.read(filepath.Join(dir, networkName), int64(maxNetworkSize)) // a missing file decodes as a damaged one
-	files, _ := decodeNetworkFiles(file)
+	files, _, _ := (&Store{dir: dir, disk: systemDisk{}}).readNetworkFiles() // whoever checks settings need not own the directory
 	return files.Signed
+}
+
+// holds reports whether a file is known to have just these contents.
+func (s *Store) holds(name string, files NetworkFiles) bool {
+	file, err := s.read(name, int64(maxNetworkSize))
+	return err == nil && bytes.Equal(file, networkParts(files)[0])
 }
 
 func decodeNetworkFiles(file []byte) (NetworkFiles, error) {

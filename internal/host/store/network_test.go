@@ -24,7 +24,7 @@ func TestNetworkFilesAreOldOrNewAfterACrashAtEveryStep(t *testing.T) {
 		d := newFrailDisk(savedFiles(t, sampleFiles), steps)
 		saved = storeOn(d).SaveNetworkFiles(newer) == nil
 		for _, left := range d.outcomes() {
-			got := storeOn(newFrailDisk(left, -1)).LoadNetworkFiles()
+			got := must(storeOn(newFrailDisk(left, -1)).LoadNetworkFiles())
 			if !reflect.DeepEqual(got, newer) && (saved || !reflect.DeepEqual(got, sampleFiles)) {
 				t.Fatalf("after %d steps (saved: %v) the files are %+v", steps, saved, got)
 			}

@@ -52,8 +52,9 @@ type Saver struct {
 	store *Store
 	// Each file is written by one save at a time, which may never end. So neither waits for the other.
 	memory, network slot
-	// files is what the disk has. It belongs to whoever holds network.
+	// files is what the disk has. Twice says that both copies have it. They belong to whoever holds network.
 	files NetworkFiles
+	twice bool
 	// closed is set by Close.
 	closed atomic.Bool
 }
@@ -74,17 +75,20 @@ func NewSaver(dir string, log *slog.Logger, collect func(withMemory bool) State)
 }
 
 // Recall returns what the last run saved, with zeros for what is missing. Call it before any save.
-func (sv *Saver) Recall(network string) (Memory, NetworkFiles) {
+// After an error, which says that a file could not be read, the caller must close the Saver.
+func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 	if sv.store == nil {
-		return Memory{}, NetworkFiles{}
+		return Memory{}, NetworkFiles{}, nil
 	}
-	sv.files = sv.store.LoadNetworkFiles()
-	memory, ok := sv.store.LoadMemory(network)
-	if !ok {
-		return Memory{}, sv.files
+	files, err := sv.store.LoadNetworkFiles()
+	if err != nil {
+		return Memory{}, files, err
 	}
+	sv.files = files
+	sv.twice = sv.store.holds(networkName, files) && sv.store.holds(networkCopyName, files)
+	memory, err := sv.store.recallMemory(network)
 	sv.worthy.Store(len(memory.Hosts) > 0)
-	return memory, sv.files
+	return memory, files, err
 }
 
 // Watch is called at each step of the node, with the size that it has lastingly seen.
@@ -151,13 +155,15 @@ func (sv *Saver) memoryToSave() (m Memory, worth bool) {
 
 func (sv *Saver) writeFiles() error {
 	files := sv.collect(false).Files
-	if files == nil || reflect.DeepEqual(*files, sv.files) || sv.closed.Load() {
+	if files == nil || sv.twice && reflect.DeepEqual(*files, sv.files) || sv.closed.Load() {
 		return nil
 	}
 	err := sv.store.SaveNetworkFiles(*files)
 	if err == nil {
 		sv.files = *files
+		err = sv.store.replace(networkCopyName, networkParts(*files)...)
 	}
+	sv.twice = err == nil
 	return err
 }
 

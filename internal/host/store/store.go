@@ -4,10 +4,11 @@
 //	key, key.copy   the secret key, twice, so that it survives one damaged file
 //	memory          the remembered hosts and the usual size
 //	network         the signed network files
+//	network.copy    the same, a moment later, for when that is damaged
 //	NAME.damaged    a file that failed its checks, kept for inspection
 //
-// The key cannot be remade, so trouble with it stops the node. The memory only
-// saves time, so trouble with it never does. A file is written beside its final
+// The key cannot be remade, so trouble with it stops the node. So does any other
+// file that may be intact but cannot be read, since the node would write over it. A file is written beside its final
 // name, synced and renamed, and then the directory is synced.
 package store
 
@@ -89,7 +90,27 @@ func (s *Store) replace(name string, parts ...[]byte) error {
 
 // setAside moves a damaged file out of the way, over any earlier one.
 func (s *Store) setAside(name string) error {
-	return s.disk.rename(s.path(name), s.path(name+".damaged"))
+	return s.disk.rename(s.path(name), s.path(name+damagedSuffix))
+}
+
+const damagedSuffix = ".damaged"
+
+// readTries is how often a file is read before its error counts, so that a passing fault stops no start.
+const readTries = 5
+
+// read returns at most limit bytes of a file.
+func (s *Store) read(name string, limit int64) (file []byte, err error) {
+	for range readTries {
+		if file, err = s.disk.read(s.path(name), limit); err == nil || errors.Is(err, os.ErrNotExist) {
+			break
+		}
+	}
+	return file, err
+}
+
+// unread is the error for a file that must not be taken for absent.
+func (s *Store) unread(name string, cause error) error {
+	return explain(s.dir, fmt.Errorf("the file %q may be intact, but cannot be read; mend that, or move it away to start without it: %w", name, cause))
 }
 
 // disk is the steps that a crash can come between. Tests cut the power there.

@@ -103,8 +103,8 @@ func (e *Enforcer) Change(edit func(local *policy.Local, inForce *netfile.File))
 	e.update(Disk)
 }
 
-// Install replaces the local file and floor. After an error nothing has changed.
-func (e *Enforcer) Install(file *netfile.File, floor int) (err error) {
+// Install replaces the local file and floor, and edits the other local settings. After an error nothing has changed.
+func (e *Enforcer) Install(file *netfile.File, floor int, edit func(*policy.Local)) (err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if file.Counted != 0 && file.Counted != e.local.File.Counted && file.Counted != e.local.Rules.Family {
@@ -120,6 +120,7 @@ func (e *Enforcer) Install(file *netfile.File, floor int) (err error) {
 		c.SetChain(now, e.Chain)
 	})
 	if err == nil {
+		edit(&e.local)
 		e.update(Disk)
 	}
 	return err

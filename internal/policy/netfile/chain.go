@@ -133,7 +133,7 @@ func (c *Chain) Take(text []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := c.admit(f, false); err != nil {
+	if err := cmp.Or(f.ambiguous, c.admit(f, false)); err != nil {
 		return err
 	}
 	c.push(f)
@@ -167,7 +167,7 @@ func (c *Chain) CheckPublish(f *File) error {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
 		return c.files[max(last-1, 0)].Approve(f)
 	}
-	return cmp.Or(f.checkOrder(c.files[last]), c.admit(f, false))
+	return cmp.Or(f.ambiguous, f.checkOrder(c.files[last]), c.admit(f, false))
 }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,

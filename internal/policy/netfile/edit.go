@@ -51,8 +51,8 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
 	if f.Serial >= highestLeap {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network
-	} else if f.PublishersAt != 0 {
-		values["publishers-at"] = f.Serial + 1 // those nodes demand it once a file has had it
+	} else {
+		values["publishers-at"] = f.Serial + 1 // without it, those nodes may take the change for an old draft
 	}
 	return values
 }
@@ -64,40 +64,74 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	body = sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil)
+	body = dropRepeats(sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil))
 	if f, err := Parse(body); err == nil { // the values may yet mend a fault
 		values = f.forMoved(values)
 	}
+	return setKeys(body, values)
+}
+
+// setKeys reads its result as a node would, and refuses one that does not say what was asked.
+func setKeys(body []byte, values map[string]any) ([]byte, error) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
-		if body, err = setKey(body, key, values[key]); err != nil {
+		line, err := toml.Marshal(map[string]any{key: values[key]})
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", key, err)
 		}
+		at := entry{start: len(body), end: len(body)}
+		for _, e := range entriesIn(body) {
+			if e.key == key {
+				at = e
+			}
+		}
+		body = at.replace(body, line)
 	}
-	_, err = Parse(body)
-	return body, err
+	f, err := Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	return body, f.checkSays(values)
 }
 
-func setKey(body []byte, key string, value any) ([]byte, error) {
-	line, marshalErr := toml.Marshal(map[string]any{key: value})
-	start, end, findErr := findKey(body, key)
-	switch {
-	case start == end:
-	case value != nil:
-		line = bytes.TrimSuffix(line, []byte("\n"))
-	case body[end] == '\n':
-		end++
-	}
-	return slices.Concat(body[:start], line, body[end:]), errors.Join(marshalErr, findErr)
+// entry is where a key and its value stand in a text.
+type entry struct {
+	key        string
+	start, end int
 }
 
-// findKey returns where a key and its value stand, or else the end of the text.
-func findKey(body []byte, key string) (start, end int, err error) {
+// entriesIn stops at a fault of syntax, which it leaves to Parse.
+func entriesIn(body []byte) (entries []entry) {
 	var parser unstable.Parser
 	for parser.Reset(body); parser.NextExpression(); {
-		e := parser.Expression()
-		if name := e.Key(); e.Kind == unstable.KeyValue && name.Next() && strings.EqualFold(string(name.Node().Data), key) {
-			return int(e.Raw.Offset), int(e.Raw.Offset + e.Raw.Length), nil
+		if e := parser.Expression(); e.Kind == unstable.KeyValue {
+			name := e.Key()
+			name.Next()
+			entries = append(entries, entry{strings.ToLower(string(name.Node().Data)), int(e.Raw.Offset), int(e.Raw.Offset + e.Raw.Length)})
 		}
 	}
-	return len(body), len(body), parser.Error()
+	return entries
+}
+
+// replace puts a line in the entry's place. An empty one removes it.
+func (e entry) replace(body, line []byte) []byte {
+	switch {
+	case e.start == e.end:
+	case len(line) > 0:
+		line = bytes.TrimSuffix(line, []byte("\n"))
+	case body[e.end] == '\n':
+		e.end++
+	}
+	return slices.Concat(body[:e.start], line, body[e.end:])
+}
+
+// dropRepeats keeps the last entry of each key, by which nodes go that have stored such a file.
+func dropRepeats(body []byte) []byte {
+	seen := map[string]bool{}
+	for _, e := range slices.Backward(entriesIn(body)) {
+		if seen[e.key] {
+			body = e.replace(body, nil)
+		}
+		seen[e.key] = true
+	}
+	return body
 }

@@ -90,6 +90,8 @@ type File struct {
 	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
 	sealed bool
+	// ambiguous is the error for a text that gives a key twice. Only a file that a node has stored may do that.
+	ambiguous error
 }
 
 // unsignedDigest ranks a file that is not signed below every signed file of its serial.
@@ -121,11 +123,14 @@ func parse(body, signed []byte) (*File, error) {
 	}
 	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
 	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"))
+	_, f.ambiguous = KeysIn(body)
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
 		f.Text, f.Edition.Digest, f.proof = string(signed), digestOf(body), proofIn(signed)
 		f.sealed = bytes.Equal(body, seal(bytes.TrimPrefix(body, []byte(Heading))))
 		faults = append(faults, f.checkComplete())
+	} else if f.ambiguous != nil {
+		faults = append(faults, f.ambiguous)
 	} else if len(f.Publishers) > 1 && f.MinSignatures == 0 {
 		faults = append(faults, fmt.Errorf("%w: it names %d publishers and no min-signatures; if it is whole, say how many must sign", ErrCutShort, len(f.Publishers)))
 	}

@@ -152,6 +152,9 @@ func Sign(text []byte, secret string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if f.ambiguous != nil {
+		return nil, f.ambiguous
+	}
 	n := &note.Note{Text: string(seal(tidy(body)))}
 	if signed != nil {
 		n, _ = openNote(signed) // as Split has done

@@ -96,6 +96,9 @@ func (f *File) CheckInstall(kept [][]byte) error {
 	if f.Signed != nil && f.IsDraft() {
 		return errDraft
 	}
+	if f.ambiguous != nil {
+		return f.ambiguous
+	}
 	if f.Signed == nil || f.sealed || f.Signatures() > 0 {
 		return nil
 	}

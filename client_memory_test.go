@@ -1,0 +1,24 @@
+package peersample
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"weak"
+)
+
+func TestAClientKeepsNothingOfAStreamThatHasEnded(t *testing.T) {
+	type key struct{}
+	var streams succession
+	buffer := new([1 << 16]byte)
+	kept := weak.Make(buffer)
+	ctx, end := context.WithCancel(context.WithValue(t.Context(), key{}, buffer))
+	user := streams.take(ctx)
+	end()
+	if runtime.GC(); kept.Value() != nil {
+		t.Error("what the stream's context refers to is still in memory")
+	}
+	if streams.take(t.Context()) != user {
+		t.Error("the next stream does not carry on from it")
+	}
+}

@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"github.com/gofrs/flock"
+)
+
+// These write the files that are kept outside a state directory, such as publishers' keys. A kill or a
+// power cut leaves a file as it was or whole, and a change that has returned outlasts both.
+
+// Create makes a file. It replaces none but an empty one, as a killed command of an earlier release can leave.
+func Create(path string, data []byte, mode fs.FileMode) error {
+	return inFolder(path, func() error {
+		switch info, err := os.Lstat(path); {
+		case errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return err
+		case info.Size() > 0 || !info.Mode().IsRegular():
+			return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
+		}
+		return writeWhole(path, data, mode)
+	})
+}
+
+// Update gives a file new contents, unless allow objects. No other process changes the file between the two.
+func Update(path string, data []byte, mode fs.FileMode, allow func() error) error {
+	return inFolder(path, func() error {
+		if err := allow(); err != nil {
+			return err
+		}
+		return writeWhole(path, data, mode)
+	})
+}
+
+// Remove deletes a file.
+func Remove(path string) error { return inFolder(path, func() error { return os.Remove(path) }) }
+
+// inFolder locks a file's folder for a change, and then syncs it.
+func inFolder(path string, change func() error) error {
+	folder := filepath.Dir(path)
+	lock := flock.New(folder, flock.SetFlag(os.O_RDONLY))
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	err := change()
+	if err == nil {
+		err = syncDir(folder)
+	}
+	return errors.Join(err, lock.Unlock())
+}
+
+// writeWhole needs the folder's lock. That makes one temporary name enough, so kills leave no pile of secrets.
+func writeWhole(path string, data []byte, mode fs.FileMode) error {
+	temporary := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+".partial")
+	err := systemDisk{}.write(temporary, data)
+	if err == nil {
+		_ = os.Chmod(temporary, mode) // it only widens the mode, and a memory stick may have none
+		err = os.Rename(temporary, path)
+	}
+	if err != nil {
+		_ = os.Remove(temporary) // it may not have been made
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package netfile
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+)
+
+// KeysIn returns the keys of some TOML, in lower case. It refuses one that comes twice in
+// different letter case, since case is ignored and one of the two would be lost.
+func KeysIn(body []byte) (map[string]bool, error) {
+	var values map[string]any
+	if err := toml.Unmarshal(body, &values); err != nil {
+		return nil, err
+	}
+	seen := map[string]bool{}
+	for key := range values {
+		key = strings.ToLower(key)
+		if seen[key] {
+			return nil, fmt.Errorf("the key %q is given twice", key)
+		}
+		seen[key] = true
+	}
+	return seen, nil
+}
+
+// values returns every setting by its key, with nil for those that are not given.
+func (s *Settings) values() map[string]any {
+	values := map[string]any{}
+	for field, value := range reflect.ValueOf(*s).Fields() {
+		values[field.Tag.Get("toml")] = given(value.Interface())
+	}
+	return values
+}
+
+// given returns nil for a value that means the same as none.
+func given(value any) any {
+	if v := reflect.ValueOf(value); value == nil || v.IsZero() || v.Kind() == reflect.Slice && v.Len() == 0 {
+		return nil
+	}
+	return value
+}
+
+// Marshal returns a file, not signed, that gives the settings.
+func (s *Settings) Marshal() ([]byte, error) { return toml.Marshal(s.values()) }
+
+// sameValue ignores the difference between the types of number.
+func sameValue(a, b any) bool { return fmt.Sprint(given(a)) == fmt.Sprint(given(b)) }
+
+// checkSays returns an error unless the settings have all these values.
+func (s *Settings) checkSays(values map[string]any) error {
+	has := s.values()
+	for key, asked := range values {
+		if !sameValue(has[key], asked) {
+			return fmt.Errorf("the edited file would give %s as %v, and not as %v", key, has[key], asked)
+		}
+	}
+	return nil
+}

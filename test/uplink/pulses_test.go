@@ -144,3 +144,16 @@ func TestSteadyQueriesThatLackCookiesFillAThinLink(t *testing.T) {
 		knownbug.Shows(t, "unproven-flood-fills-uplink", share < 0.9, "the others get %.0f%% of its votes", 100*share)
 	})
 }
+
+// The Retries alone are more than the old limit, and no trial can time a link without replies.
+func TestALinkThatGainsRoomIsUsedThoughQueriesLackCookies(t *testing.T) {
+	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+		link := &modem{bitsPerSecond: 0.65e6, queue: time.Second}
+		behind(p, link)
+		time.Sleep(20 * time.Second)
+		p.Locked(func() { link.bitsPerSecond = 1e9 })
+		askUnprovenInPulses(p, prefix.V4(99<<24|1, 1), 20, 10*time.Millisecond)
+		time.Sleep(30 * time.Second)
+		wantVotes(p, 10*time.Second)
+	})
+}

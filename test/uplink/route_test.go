@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -32,6 +31,8 @@ func TestALinkIsNoLongerTriedAMinuteAfterItsRouteHasGrown(t *testing.T) {
 		p.Locked(func() { p.Distance = 140 * time.Millisecond })
 		time.Sleep(time.Minute)
 		after := pingsInAMinute()
-		knownbug.Shows(t, "longer-route-ignores-repeats", after > 2*before, "it sends %d pings a minute, and sent %d before", after, before)
+		if after > 2*before {
+			t.Errorf("it sends %d pings a minute, and sent %d before", after, before)
+		}
 	})
 }

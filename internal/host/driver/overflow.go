@@ -9,6 +9,10 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
+// mostAwaitedVotes bounds the queues for the peers of open polls, each of which takes a file descriptor.
+// It is enough for 20 rounds of 20 a second, however many of their peers stay silent for the default timeout.
+const mostAwaitedVotes = 320
+
 // queues is a transport that can tell when it overflows, and keep some peers'
 // packets apart. The Linux socket is one.
 type queues interface {
@@ -19,7 +23,7 @@ type queues interface {
 }
 
 // overflow keeps a flood that fills the socket from displacing the replies that
-// the node waits for (see core.Core.Awaited), and the requests that test whether it lives.
+// the node waits for (see Awaited in core and in poll), and the requests that test whether it lives.
 type overflow struct {
 	// queues is nil for a transport that has none.
 	queues queues
@@ -56,6 +60,9 @@ func (l *loop) expectReplies() {
 	s := &l.overflow
 	l.mu.Lock()
 	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
+	if s.strained && l.polls != nil {
+		s.hosts = l.polls.Awaited(s.hosts, mostAwaitedVotes)
+	}
 	l.mu.Unlock()
 	if !s.strained {
 		if err := s.queues.Merge(); err != nil {

@@ -45,5 +45,7 @@ func TestInAFloodThePeersOfOpenPollsHaveQueuesOfTheirOwn(t *testing.T) {
 	}
 	s.step(0)
 	lacking := !slices.Contains(socket.expected, stageHost(1).AddrPort())
-	knownbug.Shows(t, "flood-displaces-votes", lacking, "there are queues for %v", socket.expected)
+	if lacking {
+		t.Errorf("there are queues for %v", socket.expected)
+	}
 }

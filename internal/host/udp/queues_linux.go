@@ -17,6 +17,8 @@ const (
 	queueBytes = 208 << 10
 	// queueTries bounds the reads of a queue that end in an error.
 	queueTries = 4
+	// mostReprieves is how often a queue that is no longer wanted is kept for what waits in it.
+	mostReprieves = 2
 )
 
 // peerQueues are sockets on the same port, each connected to one peer. The kernel hands
@@ -26,6 +28,8 @@ type peerQueues struct {
 	peers []netip.AddrPort
 	// sockets has the socket of each peer. Its Revents is set from Inspect until it is read to its end.
 	sockets []unix.PollFd
+	// reprieves counts, for each, the calls of Expect since the last that named it.
+	reprieves []int
 	// last is the queue that was read last.
 	last int
 	// missing is scratch space for Expect.
@@ -34,7 +38,7 @@ type peerQueues struct {
 
 // Expect gives each of these peers a queue of its own, so that its packets are
 // kept when all others overflow, and closes the queues of the last call that are
-// not named again. Each costs a file descriptor. Packets in them are read only after Inspect.
+// not named again, once they have been read. Each costs a file descriptor. Packets in them are sure to be read only after Inspect.
 func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 	l := &s.queues
 	if l.missing == nil {
@@ -45,8 +49,14 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 		l.missing[peer] = true
 	}
 	kept := 0
+	l.findReady()
 	for i, peer := range l.peers {
-		if peer.IsValid() && !l.missing[peer] {
+		switch {
+		case !peer.IsValid() || l.missing[peer]:
+			l.reprieves[kept] = 0
+		case l.sockets[i].Revents != 0 && l.reprieves[i] < mostReprieves:
+			l.reprieves[kept] = l.reprieves[i] + 1
+		default:
 			err = cmp.Or(err, unix.Close(int(l.sockets[i].Fd)))
 			continue
 		}
@@ -54,7 +64,7 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 		l.peers[kept], l.sockets[kept] = peer, l.sockets[i]
 		kept++
 	}
-	l.peers, l.sockets = l.peers[:kept], l.sockets[:kept]
+	l.peers, l.sockets, l.reprieves = l.peers[:kept], l.sockets[:kept], l.reprieves[:kept]
 	for peer := range l.missing {
 		err = cmp.Or(s.openQueue(peer), err)
 	}
@@ -91,6 +101,7 @@ func (s *Socket) sharePort(buffer int) (int, error) {
 
 func (l *peerQueues) add(peer netip.AddrPort, fd int) {
 	l.peers, l.sockets = append(l.peers, peer), append(l.sockets, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	l.reprieves = append(l.reprieves, 0)
 }
 
 func (l *peerQueues) findReady() {

@@ -287,3 +287,23 @@ func TestShortReadingOfTheKernelIsNoOverflow(t *testing.T) {
 		t.Errorf("whole readings gave %v after a drop, and then %v", first, second)
 	}
 }
+
+func TestAQueueIsReadBeforeItIsClosedButNoPeerKeepsItOpen(t *testing.T) {
+	s, at := cramped(t, "127.0.0.1:0", "127.0.0.1")
+	peer := listen(t, "127.0.0.1:0")
+	expect(t, s, peer.LocalAddr())
+	for range mostReprieves + 1 {
+		send(t, peer, at, 1, 51)
+		if expect(t, s); len(s.queues.peers) > 0 && drain(t, s, at)[peer.LocalAddr()] != 1 {
+			t.Error("a queue is kept, and not read")
+		}
+	}
+	if len(s.queues.peers) > 0 {
+		t.Error("the peer keeps its queue")
+	}
+	expect(t, s, peer.LocalAddr())
+	send(t, peer, at, 1, 51)
+	if expect(t, s); drain(t, s, at)[peer.LocalAddr()] != 1 {
+		t.Error("a packet that came during the step is lost")
+	}
+}

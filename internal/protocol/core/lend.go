@@ -33,7 +33,7 @@ func (c *Core) Discount(client *Client, samples int) {
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	c.polls = poll.New(poll.Config{
 		Network: c.x.Network, Sealer: c.x.LendSealer(), Scheme: c.x.Scheme, Signer: c.x.Signer, Random: c.x.Random, Sampler: c, Outbox: out,
-		Witnesses: c.pickWinners,
+		Witnesses: (&witnesses{core: c}).pick,
 		Sent:      func() (packets, bytes uint64) { return c.x.Counters.Sent, c.x.Counters.SentBytes },
 		Ping: func(now Instant, to prefix.Host, patience time.Duration, answered func(time.Duration)) {
 			c.x.Begin(now, out)
@@ -52,17 +52,32 @@ func (c *Core) pingWinner(to prefix.Host, patience time.Duration, answered func(
 	}})
 }
 
-// keptWinners are the draws of six seconds. A peer that answers late or in bunches can't be many more of so many.
+// keptWinners are the draws of six seconds, at the usual rate.
 const keptWinners = 128
 
-// pickWinners returns so many winners of the latest draws, at random, or none if there are fewer.
-func (c *Core) pickWinners(count int) []prefix.Host {
-	if c.winners.Len() < count {
-		return nil
+// witnesses picks the peers by which polls judge the node's link and the network's pace. They come from the seats, of
+// which a peer gets no more by timing its answers. Attackers who answer in bunches can be most of the latest winners.
+type witnesses struct {
+	core *Core
+	// fair is the last pick that was made while the node served.
+	fair []prefix.Host
+}
+
+// pick returns so many, or none. The seats of a node that refuses may be few or unfair, so it keeps to its last fair pick.
+func (w *witnesses) pick(count int) []prefix.Host {
+	if !w.core.serving && len(w.fair) == count {
+		return w.fair
 	}
 	picked := make([]prefix.Host, count)
-	for i, nth := range c.x.Random.Perm(c.winners.Len())[:count] {
-		picked[i] = c.winners.Latest(nth)
+	for i := range picked {
+		holder, seated := w.core.view.RandomHolder()
+		if !seated {
+			return nil
+		}
+		picked[i] = holder.Host
+	}
+	if w.core.serving {
+		w.fair = picked
 	}
 	return picked
 }
@@ -105,7 +120,7 @@ func (c *Core) NetworkVotes() bool { return c.self.Standing().NetworkVotes }
 // that becomes the opposite, or never if that is zero.
 func (c *Core) SetStandby(standby bool, until Instant) { c.self.SetStandby(standby, until) }
 
-// lendDraw tells of a draw's winner. Attackers can't be most of those, so they show how the network and the node's link fare.
+// lendDraw tells of a draw's winner.
 func (c *Core) lendDraw(r *exchange.Reply) {
 	// At a launch most applications wait for their nodes to serve, so a proof's draws say nothing of the samples.
 	if c.serving {

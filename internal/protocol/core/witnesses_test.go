@@ -3,7 +3,6 @@ package core
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -30,5 +29,7 @@ func TestAPeerWhoseAnswersComeTogetherIsNotMostOfTheWitnesses(t *testing.T) {
 			hostile++
 		}
 	}
-	knownbug.Shows(t, "witnesses-mute-voter", hostile > poll.Witnesses/2, "%d witnesses are the attacker", hostile)
+	if hostile > poll.Witnesses/2 {
+		t.Errorf("%d witnesses are the attacker", hostile)
+	}
 }

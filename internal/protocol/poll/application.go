@@ -62,6 +62,7 @@ func (c *Core) makeRoom(now time.Duration, of claim, group prefix.Key) bool {
 	}
 	for worst := excess; worst >= max(of, extra); worst-- {
 		if l := &a.inbox.lanes[worst]; l.size > 0 {
+			l.behindUntil = now + behindTime
 			c.shedWaiting(now, l, group)
 			return true
 		}
@@ -74,7 +75,7 @@ func (c *Core) shedWaiting(now time.Duration, l *lane, group prefix.Key) {
 	c.application.inbox.forget(q)
 	sighting, _ := c.repeats.note(q.from, q.packet.Nonce)
 	sighting.served, sighting.dropped = false, true
-	c.shedForApplication(now, l)
+	c.shed(now, c.slowPart(now))
 }
 
 func (c *Core) shedForApplication(now time.Duration, l *lane) {

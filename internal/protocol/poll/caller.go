@@ -170,6 +170,19 @@ func (c *Core) Cancel(now time.Duration, p *Poll) {
 	}
 }
 
+// Awaited appends the peers whose votes must get past a full socket: up to so many distinct ones, from the oldest polls first.
+func (c *Core) Awaited(hosts []prefix.Host, most int) []prefix.Host {
+	named := map[prefix.Host]bool{}
+	for _, p := range c.open {
+		for i := range p.Ballots {
+			if b := &p.Ballots[i]; !b.settled && len(named) < most && !named[b.peer.Host] {
+				hosts, named[b.peer.Host] = append(hosts, b.peer.Host), true
+			}
+		}
+	}
+	return hosts
+}
+
 func (c *Core) ask(b *Ballot) { c.send(prefix.Host{}, b.peer.Host, new(b.query())) }
 
 // onResponse handles a vote or a Retry. One that fits no open ballot changes nothing. When it is

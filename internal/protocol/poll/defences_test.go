@@ -87,7 +87,9 @@ func TestAnApplicationThatPausesOftenGetsOverAStall(t *testing.T) {
 	o.after(span-10*time.Second, func() { early = o.node.Counters.ShedQueries })
 	o.finish()
 	shed := o.node.Counters.ShedQueries - early
-	knownbug.Shows(t, "stall-sheds-for-good", shed > 0, "%d queries are shed over a minute later", shed)
+	if shed > 0 {
+		t.Errorf("%d queries are shed over a minute later", shed)
+	}
 }
 
 func TestBurstsUnderTheOpenRateAreAnswered(t *testing.T) {
@@ -100,7 +102,9 @@ func TestBurstsUnderTheOpenRateAreAnswered(t *testing.T) {
 	})
 	o.finish()
 	shed := o.node.Counters.ShedQueries
-	knownbug.Shows(t, "bursts-under-the-rate-shed", shed > 0, "%d queries are shed", shed)
+	if shed > 0 {
+		t.Errorf("%d queries are shed", shed)
+	}
 }
 
 func TestALateReplyIsNotTakenForALostOne(t *testing.T) {

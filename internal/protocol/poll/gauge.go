@@ -8,6 +8,8 @@ import "time"
 const (
 	// margin is how far readings stray from the usual, which is the quickest. That rises by usualDrift with each, since routes change.
 	margin, usualDrift = 200 * time.Millisecond, time.Millisecond
+	// It rises by routeDrift with a trial that finds no queue of the node's own.
+	routeDrift = margin / 4
 	// With longestUsual, a round trip that leaves no vote in time is always high. Callers may have filled the queue before the first reading.
 	longestUsual = 700*time.Millisecond - margin
 
@@ -53,12 +55,12 @@ func (g *gauge) finish(read time.Duration) (high bool) {
 	if g.open, g.high = nil, v.answers < Witnesses/2; g.high {
 		g.highAt = read
 	}
-	g.learn(v)
+	g.learn(v, usualDrift)
 	return g.high
 }
 
-func (g *gauge) learn(v *volley) {
+func (g *gauge) learn(v *volley, drift time.Duration) {
 	if took := v.median(); took != Never {
-		g.usual, g.latest = min(took, g.usual+usualDrift, longestUsual), took
+		g.usual, g.latest = min(took, g.usual+drift, longestUsual), took
 	}
 }

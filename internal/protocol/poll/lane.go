@@ -16,8 +16,8 @@ const (
 	briefWait = 150 * time.Millisecond
 	// A lane is behind when it has not shrunk in stubbornSpans of spanTime in a row. One may have had a pause in it.
 	spanTime, stubbornSpans = 250 * time.Millisecond, 2
-	// behindTime is how long it still counts as behind after that last cost a query. Callers
-	// that ask beyond their quotas fill the first lane once in each of the quotas' periods.
+	// behindTime is how long it still counts as behind after it was last found so, or full. Shedding old queries does not renew that,
+	// or any pause would keep it so. Callers that ask beyond their quotas fill the first lane once in each of the quotas' periods.
 	behindTime = limit.QuotaPeriod
 )
 

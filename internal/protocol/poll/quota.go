@@ -34,12 +34,16 @@ const (
 type quota struct {
 	pace         pace
 	open, budget limit.Bucket
+	// offered is charged for every query, served or not. More than openRate have come until a period before floodUntil.
+	offered    limit.Bucket
+	floodUntil time.Duration
 	// counts takes memory only during an overload.
 	counts limit.Quotas[uint32]
 }
 
 func newQuota(now time.Duration, hash keyed.Hash) quota {
-	return quota{pace: newPace(now), open: limit.NewBucket(now, openRate, openRate), budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas[uint32](quotaBits, hash)}
+	open := limit.NewBucket(now, openRate, openRate)
+	return quota{pace: newPace(now), open: open, offered: open, floodUntil: now, budget: limit.NewBucket(now, budgetRate, budgetRate), counts: limit.NewQuotas[uint32](quotaBits, hash)}
 }
 
 // claim is what the quotas grant a query.
@@ -59,6 +63,9 @@ const (
 // and swamped that the application has none even for the sure queries.
 func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, kind wire.Kind, contended, swamped bool) claim {
 	q.counts.Release(now)
+	if !q.offered.Take(now) {
+		q.floodUntil = now + limit.QuotaPeriod
+	}
 	if !contended && q.open.HalfFull(now) {
 		q.open.Spend(now)
 		return sure
@@ -71,7 +78,7 @@ func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, kin
 	}
 	switch {
 	case !q.counts.Charge(now, address[0], address[1], allowance):
-		if q.withinShare(now, group, ofOpen, q.open.Left(now)) && q.open.Take(now) {
+		if (q.withinShare(now, group, ofOpen, q.open.Left(now)) || now >= q.floodUntil) && q.open.Take(now) {
 			return excess
 		}
 	case q.withinSure(now, group, kind, ofGroup):

@@ -83,8 +83,17 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 		u.trim()
 	}
 	left := u.rate * (now - u.counted).Seconds()
-	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left, 0), now
+	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
+}
+
+// uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. Anyone can draw those. If they
+// could take it all while readings find no queue, no reply would be left to show that the link has gained room.
+func (u *uplink) uncheckedShare(now time.Duration) float64 {
+	if now-u.gauge.highAt < longestRetrial {
+		return 1
+	}
+	return 0.5
 }
 
 func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds()) }
@@ -100,8 +109,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 		u.shortAt = now
 	}
 	if limited && echo {
-		u.limitedUntil = now + limitTime // echoes alone can tip over a link that is nearly full
-		return false
+		return false // echoes alone can tip over a link that is nearly full
 	}
 	// The trial begins at once, so that queries which come in pulses make its burst.
 	u.fullAt = now
@@ -226,7 +234,11 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	if drained {
 		u.drainedAt = now
 	}
-	u.gauge.learn(t.ahead)
+	if u.filled(now) {
+		u.gauge.learn(t.ahead, usualDrift)
+	} else {
+		u.gauge.learn(t.ahead, routeDrift)
+	}
 	delay := u.gauge.latest - u.gauge.usual
 	u.standing = drained && delay > margin/2
 	if drained && delay > t.blur+margin {

@@ -44,7 +44,8 @@ type Options struct {
 
 // New is pubsub.NewGossipSub for a host that keeps connected to the neighbours from source, until ctx ends.
 // The source is a node or a daemon's client, which must publish h: see poller.Service.
-// While that refuses or is away, the last neighbours stay.
+// A daemon is offered to others' samples each time that it starts, which undoes --not-serving.
+// While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
 func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, options Options, more ...pubsub.Option) (*pubsub.PubSub, error) {
@@ -56,9 +57,14 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	if !ok {
 		return nil, fmt.Errorf("the host's network is a %T: make the host with libp2p.New", h.Network())
 	}
-	l := &links{swarm: swarm, manager: h.ConnManager(), proven: map[peer.ID]int{}}
-	ps, err := pubsub.NewGossipSub(ctx, h, append(slices.Concat(more, withOwnFanout(l.has)),
-		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, l.has), withOwnChoice(l.has))...)
+	seen, err := newSessionHost(ctx, h)
+	if err != nil {
+		return nil, err
+	}
+	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
+	trace, isNeighbour := tracer{l.sessions, map[string]bool{}}, l.sessions.isNeighbour
+	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Clone(more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
+		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
 	if err != nil {
 		return nil, err
 	}
@@ -97,6 +103,7 @@ func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresho
 	thresholds.GossipThreshold -= handicap
 	thresholds.PublishThreshold -= handicap
 	thresholds.GraylistThreshold -= handicap
+	thresholds.AcceptPXThreshold = handicap // which no score reaches, so no peer chooses whom the host dials
 	return pubsub.WithPeerScore(&params, &thresholds)
 }
 

@@ -11,6 +11,7 @@ import (
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/marcopolo/simnet"
 
 	"github.com/tessellate/peersample"
 )
@@ -18,10 +19,11 @@ import (
 // gossiper is a member whose neighbours the test names.
 type gossiper struct {
 	member
-	t      *testing.T
-	source script
-	topic  *pubsub.Topic
-	blocks *pubsub.Subscription
+	t        *testing.T
+	source   script
+	internet *simnet.Simnet
+	topic    *pubsub.Topic
+	blocks   *pubsub.Subscription
 }
 
 // withThree runs a test in virtual time. Only the first host has the options, and it rejects blocks of over 8 bytes.
@@ -29,7 +31,7 @@ func withThree(t *testing.T, options Options, test func(t *testing.T, a, b, c *g
 	inBubble(t, func(t *testing.T) {
 		internet := newInternet(t)
 		start := func(prefix int, options Options) *gossiper {
-			g := &gossiper{member: member{Host: newHost(t, internet, prefix, 0), mesh: map[peer.ID]bool{}}, t: t, source: make(script)}
+			g := &gossiper{member: member{Host: newHost(t, internet, prefix, 0), mesh: map[peer.ID]bool{}}, t: t, internet: internet, source: make(script)}
 			options.Logger = quiet
 			valid := func(_ context.Context, _ peer.ID, m *pubsub.Message) bool { return prefix > 0 || len(m.Data) <= 8 }
 			ps, err := New(t.Context(), g.Host, g.source, options, pubsub.WithEventTracer(g), pubsub.WithDefaultValidator(valid))

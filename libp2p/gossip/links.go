@@ -6,12 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/libp2p/internal/dial"
@@ -22,34 +20,30 @@ const retryEvery = 2 * time.Second
 
 // links keeps a host connected to its neighbours.
 type links struct {
-	swarm   dial.Swarm
-	manager connmgr.ConnManager
-
-	mu sync.Mutex
-	// proven counts the neighbours at whose address each ID has answered. Any node can publish any ID.
-	proven map[peer.ID]int
+	swarm    dial.Swarm
+	manager  connmgr.ConnManager
+	sessions *sessions
+	own      *ownNode
 }
 
-func (l *links) has(id peer.ID) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.proven[id] > 0
-}
-
-func (l *links) count(id peer.ID, change int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.proven[id] += change; l.proven[id] == 0 {
-		delete(l.proven, id)
-	}
+// neighbour is a node, and the host that it publishes.
+type neighbour struct {
+	dial.Target
+	node peersample.ID
 }
 
 // follow holds a link to each of the source's neighbours, until ctx ends.
 func (l *links) follow(ctx context.Context, source peersample.NeighbourSource, request peersample.NeighboursRequest, log *slog.Logger) {
-	var held map[dial.Target]context.CancelFunc
+	var held map[neighbour]context.CancelFunc
 	var trouble error
 	for ok := true; ok; ok = !errors.Is(trouble, peersample.ErrClosed) && pause(ctx) {
+		met := false // a daemon that restarts ends the stream
 		for hood, err := range source.Neighbours(ctx, request) {
+			if err == nil && !met {
+				if met = l.own.meet(ctx) == nil; !met {
+					break
+				}
+			}
 			err = cmp.Or(err, hood.Refusal)
 			if err != nil && trouble == nil && len(held) > 0 && ctx.Err() == nil {
 				log.Warn("gossip keeps its last neighbours, and attackers' share of them has no bound", "error", err)
@@ -62,13 +56,14 @@ func (l *links) follow(ctx context.Context, source peersample.NeighbourSource, r
 	}
 }
 
-func (l *links) replace(ctx context.Context, old map[dial.Target]context.CancelFunc, peers []peersample.Peer) map[dial.Target]context.CancelFunc {
-	held := map[dial.Target]context.CancelFunc{}
+func (l *links) replace(ctx context.Context, old map[neighbour]context.CancelFunc, peers []peersample.Peer) map[neighbour]context.CancelFunc {
+	held := map[neighbour]context.CancelFunc{}
 	for i := range peers {
-		target, err := dial.TargetOf(&peers[i])
+		published, err := dial.TargetOf(&peers[i])
 		if err != nil {
 			continue
 		}
+		target := neighbour{published, peers[i].ID}
 		if held[target] = old[target]; held[target] == nil {
 			var term context.Context
 			term, held[target] = context.WithCancel(ctx)
@@ -89,35 +84,37 @@ func (l *links) replace(ctx context.Context, old map[dial.Target]context.CancelF
 }
 
 // hold keeps a connection to a target until ctx ends. It returns the last that it has opened, if any.
-func (l *links) hold(ctx context.Context, target dial.Target) (opened network.Conn) {
-	connect := func() bool {
-		verified, dialled, err := dial.Connect(ctx, l.swarm, target)
-		dial.CloseSide(verified) // gossipsub uses only the swarm's connections
-		opened = cmp.Or(dialled, opened)
-		return err == nil
-	}
-	for !connect() {
-		if !pause(ctx) {
-			return opened
-		}
-	}
-	tag := fmt.Sprintf("peersample-neighbour-%p", &target) // several links may lead to one ID
-	l.manager.Protect(target.ID, tag)
-	defer l.manager.Unprotect(target.ID, tag)
-	l.count(target.ID, 1)
-	defer l.count(target.ID, -1)
-	for pause(ctx) {
-		if l.swarm.Connectedness(target.ID) != network.Connected {
-			connect()
+func (l *links) hold(ctx context.Context, target neighbour) (opened network.Conn) {
+	for ok := true; ok; ok = pause(ctx) {
+		verified, dialled, err := dial.Connect(ctx, l.swarm, target.Target)
+		if opened = cmp.Or(dialled, opened); err == nil {
+			l.use(ctx, verified, target.node)
 		}
 	}
 	return opened
 }
 
-// pause waits for retryEvery, and reports whether ctx has lasted.
-func pause(ctx context.Context) bool {
+// use keeps a session on a connection to a neighbour's verified address, for as long as both last.
+func (l *links) use(ctx context.Context, conn network.Conn, node peersample.ID) {
+	defer dial.CloseSide(conn)
+	if !belongsTo(ctx, conn, node) {
+		return
+	}
+	id, tag := conn.RemotePeer(), fmt.Sprintf("peersample-neighbour-%p", &conn) // several links may lead to one ID
+	l.manager.Protect(id, tag)
+	defer l.manager.Unprotect(id, tag)
+	defer l.sessions.trust(conn)()
+	for ok := true; ok && !conn.IsClosed() && dial.Forbidden(l.swarm, id) == nil; ok = wait(ctx, retryEvery/4) {
+		l.sessions.call(conn)
+	}
+}
+
+func pause(ctx context.Context) bool { return wait(ctx, retryEvery) }
+
+// wait reports whether ctx has lasted so long.
+func wait(ctx context.Context, long time.Duration) bool {
 	select {
-	case <-time.After(retryEvery):
+	case <-time.After(long):
 		return true
 	case <-ctx.Done():
 		return false

@@ -33,6 +33,9 @@ func (s script) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) 
 	}
 }
 
+// ID is the one that hoodOf gives to every honest node.
+func (script) ID() peersample.ID { return peersample.ID{} }
+
 // hoodOf is what a node would say of neighbours that publish these hosts.
 func hoodOf(t *testing.T, hosts ...host.Host) (hood peersample.Neighbourhood) {
 	for _, h := range hosts {

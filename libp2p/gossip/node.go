@@ -1,0 +1,110 @@
+package gossip
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
+)
+
+// nodeProtocol has a host send the 32 bytes of its own node's ID.
+const nodeProtocol protocol.ID = "/peersample/node/1"
+
+// daemon is the part of a client that ownNode needs.
+type daemon interface {
+	Status(context.Context) (*pb.StatusResponse, error)
+	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
+}
+
+type embedded interface{ ID() peersample.ID }
+
+var (
+	_ daemon   = (*client.Client)(nil)
+	_ embedded = (*peersample.Node)(nil)
+)
+
+// ownNode is the node that publishes the host.
+type ownNode struct {
+	host peer.ID
+	id   atomic.Pointer[peersample.ID]
+	// daemon is nil for any other source.
+	daemon daemon
+	// seen is when the daemon was last met. Only one that has started since is offered anew, so that a Leave stands.
+	seen time.Time
+}
+
+// ownNodeOf has h name its node to anyone who asks, if the source can tell.
+func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
+	n := &ownNode{host: h.ID()}
+	switch source := source.(type) {
+	case daemon:
+		n.daemon = source
+	case embedded:
+		n.id.Store(new(source.ID()))
+	default:
+		return n
+	}
+	h.SetStreamHandler(nodeProtocol, func(s network.Stream) {
+		if id := n.id.Load(); id != nil {
+			_ = s.SetDeadline(time.Now().Add(openTime))
+			_, _ = s.Write(id[:]) // a caller that gets less asks again
+		}
+		_ = s.Close()
+	})
+	return n
+}
+
+// meet learns a daemon's ID, and puts it into others' samples. With poller.DaemonFlags it
+// starts outside them, where it counts as lost, and enough of those halt a network.
+func (n *ownNode) meet(ctx context.Context) error {
+	if n.daemon == nil {
+		return nil
+	}
+	status, err := n.daemon.Status(ctx)
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	id, err := peersample.ParseID(status.GetId())
+	if err != nil {
+		return err
+	}
+	n.id.Store(&id)
+	if status.GetServiceKey() == hex.EncodeToString([]byte(n.host)) && status.GetUptime().AsDuration() < now.Sub(n.seen) {
+		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
+			return err
+		}
+	}
+	n.seen = now
+	return nil
+}
+
+// belongsTo reports whether a connection's host owns to a node, or has no node that it could name.
+// Any node can publish any host and relay to it, but can't change what the host says.
+func belongsTo(ctx context.Context, conn network.Conn, node peersample.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, openTime)
+	defer cancel()
+	s, err := conn.NewStream(ctx)
+	if err != nil {
+		return false
+	}
+	resetAtEnd(ctx, s)
+	if err := multistream.SelectProtoOrFail(nodeProtocol, s); err != nil {
+		return errors.Is(err, multistream.ErrNotSupported[protocol.ID]{})
+	}
+	var named peersample.ID
+	_, err = io.ReadFull(s, named[:])
+	return err == nil && named == node
+}

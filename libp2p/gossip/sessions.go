@@ -1,0 +1,204 @@
+package gossip
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	"github.com/multiformats/go-multistream"
+)
+
+// openTime is how long a session may take to get its outgoing stream.
+const openTime = 10 * time.Second
+
+// sessions decides with whom gossipsub talks, and on which connection. The swarm's own choice might
+// pass through a liar who relays. So gossip goes to a neighbour on the connection to its verified
+// address, to a caller on the connection that it chose, and to nobody else.
+type sessions struct {
+	ctx context.Context
+	// prompt asks gossipsub to open a stream to a peer, unless it has one.
+	prompt func(peer.ID)
+
+	mu   sync.Mutex
+	open map[peer.ID]*session
+	// verified has a connection for each neighbour at whose address an ID has answered. Any node can publish any ID.
+	verified map[peer.ID][]network.Conn
+}
+
+// session is gossipsub's two streams with one peer, which begin and end together. Gossipsub forgets
+// a peer's topics when either ends, and the peer tells them only at the start of a stream.
+type session struct {
+	context.Context
+	end context.CancelFunc
+	// conn carries the outgoing stream.
+	conn network.Conn
+	// ready ends once gossipsub uses that stream, and so is done with the last session.
+	ready    context.Context
+	setReady context.CancelFunc
+	// These are under the lock of sessions.
+	hasIn, hasOut bool
+	// asked is when the peer last began a session. It may do so once in retryEvery, or two
+	// hosts that were a session apart would end each other's sessions for ever.
+	asked time.Time
+}
+
+func (s *sessions) isNeighbour(id peer.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.verified[id]) > 0
+}
+
+// trust makes a connection's peer a neighbour, until undo is called.
+func (s *sessions) trust(conn network.Conn) (undo func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := conn.RemotePeer()
+	s.verified[id] = append(s.verified[id], conn)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		i := slices.Index(s.verified[id], conn)
+		if s.verified[id] = slices.Delete(s.verified[id], i, i+1); len(s.verified[id]) == 0 {
+			delete(s.verified, id)
+		}
+	}
+}
+
+// call begins a session on a trusted connection, unless its peer has one on such a connection.
+func (s *sessions) call(conn network.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	id := conn.RemotePeer()
+	if last := s.live(id); last == nil || !slices.Contains(s.verified[id], last.conn) {
+		s.begin(conn)
+	}
+}
+
+// live returns a peer's session, or nil. The caller holds mu.
+func (s *sessions) live(id peer.ID) *session {
+	if last := s.open[id]; last != nil && last.Err() == nil {
+		return last
+	}
+	return nil
+}
+
+func (s *sessions) with(id peer.ID) *session {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.live(id)
+}
+
+// begin replaces a peer's session. The caller holds mu.
+func (s *sessions) begin(conn network.Conn) *session {
+	id, next := conn.RemotePeer(), &session{conn: conn}
+	if last := s.open[id]; last != nil {
+		last.end()
+		next.asked = last.asked
+	}
+	next.Context, next.end = context.WithCancel(s.ctx)
+	next.ready, next.setReady = context.WithCancel(next)
+	s.open[id] = next
+	go func() {
+		limit := time.AfterFunc(openTime, next.end)
+		for next.ready.Err() == nil { // gossipsub ignores a prompt until it has seen the last stream end
+			s.prompt(id)
+			wait(next.ready, heartbeat)
+		}
+		limit.Stop()
+		<-next.Done()
+		pause(s.ctx) // while asked matters
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.open[id] == next {
+			delete(s.open, id)
+		}
+	}()
+	return next
+}
+
+// accept gives a peer's stream to gossipsub's handler, as one of a session's two.
+func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
+	id := in.Conn().RemotePeer()
+	s.mu.Lock()
+	current := s.live(id)
+	if current == nil || current.hasIn {
+		if last := s.open[id]; last != nil && time.Since(last.asked) < retryEvery {
+			s.mu.Unlock()
+			_ = in.Reset()
+			return
+		}
+		conn := in.Conn()
+		if i := slices.IndexFunc(s.verified[id], func(c network.Conn) bool { return !c.IsClosed() }); i >= 0 {
+			conn = s.verified[id][i]
+		}
+		current = s.begin(conn)
+		current.asked = time.Now()
+	}
+	current.hasIn = true
+	s.mu.Unlock()
+
+	defer current.end()
+	resetAtEnd(current, in)
+	if <-current.ready.Done(); current.Err() == nil {
+		handle(in)
+	}
+}
+
+// newStream opens a session's outgoing stream.
+func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Stream, error) {
+	current := s.with(id)
+	if current == nil {
+		return nil, errors.New("the peer is neither a neighbour nor a caller")
+	}
+	out, err := current.negotiate(protocols)
+	if err != nil {
+		current.end()
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	current.hasOut = true
+	return outgoing{out, current}, nil
+}
+
+// inUse notes that gossipsub has taken a peer's outgoing stream.
+func (s *sessions) inUse(id peer.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if current := s.live(id); current != nil && current.hasOut {
+		current.setReady()
+	}
+}
+
+func (s *session) negotiate(protocols []protocol.ID) (network.Stream, error) {
+	out, err := s.conn.NewStream(s)
+	if err != nil {
+		return nil, err
+	}
+	resetAtEnd(s, out)
+	agreed, err := multistream.SelectOneOf(protocols, out)
+	if err != nil {
+		return nil, err
+	}
+	return out, out.SetProtocol(agreed)
+}
+
+func resetAtEnd(ctx context.Context, stream network.Stream) {
+	context.AfterFunc(ctx, func() { _ = stream.Reset() })
+}
+
+// outgoing ends its session when gossipsub resets it, as that does once the stream has failed.
+type outgoing struct {
+	network.Stream
+	session *session
+}
+
+func (o outgoing) Reset() error {
+	o.session.end()
+	return o.Stream.Reset()
+}

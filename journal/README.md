@@ -89,6 +89,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [neighbours.md](neighbours.md) | Lasting neighbours that stay fair, since holding a slot counts for nothing |
 | [gossipsub.md](gossipsub.md) | A one-way mesh of neighbours, and why scores, quotas and direct peers lost |
+| [gossip-sessions.md](gossip-sessions.md) | Which connection gossip travels on, and why its two streams end together |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |
@@ -154,5 +155,3 @@ These are in `superseded/`. They describe mechanisms that are gone, and what was
 | [asmap.md](superseded/asmap.md) | Counting an AS once | [as-cap.md](as-cap.md) |
 | [backoff.md](superseded/backoff.md) | What a node does when its host is full | [one-proof.md](one-proof.md) |
 | [paced-views.md](superseded/paced-views.md) | Drawing a new view at a pace | [one-proof.md](one-proof.md) |
-
-Unfinished: [gossip-sessions.md](gossip-sessions.md).

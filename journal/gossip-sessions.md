@@ -1,5 +1,17 @@
-# Gossip on verified connections: an unfinished attempt
+# Gossip in sessions
 
-Gossipsub lets the swarm choose a connection, which a liar may relay, and forgets a peer's topics when either stream ends. Commit cd6c0f66 gives it a host that knows only sessions: two streams that end together, on a verified connection. It also drops floodsub, and offers a daemon at each start.
+Gossipsub lets the swarm choose a connection, which [a liar may relay](bugs/gossip-mesh-relayed.md), and it [forgets a peer's topics](bugs/gossip-deaf-after-restart.md) when one of two streams ends. The package had checked each neighbour's address and then left both matters to the libraries.
 
-The earlier tests pass with it, as do three new ones. Its two tests with a relay fail, since the simulated relay carries no handshake. The testers' scripts were not run on it. So it is in the history only. By reading, a liar who is a neighbour can still relay what is sent to a caller.
+Gossipsub now gets a host that knows only sessions: two streams that end together, of which the outgoing one is on a connection that this package chose. The rule is the poller's. What goes to a peer travels on a connection to its verified address. A host also [names its node](bugs/neighbour-relays-a-caller.md), which settles whose connection is right when an ID is both a neighbour and a caller.
+
+## Sessions out of step
+
+The first design (cd6c0f66) passed all four of the testers' scripts, and had a fault that none shows. If one end replaces its session within a round trip, each end takes the other's answer for a new start, for ever. A seeded test of broken streams found that in its second history.
+
+| Design | Result |
+|---|---|
+| Answer every new stream at once | Sessions last one round trip, without end |
+| Wait 2 s between outgoing streams | The same, every 2 s: nobody reads the incoming stream meanwhile, so its end goes unseen |
+| Refuse a peer's second start within 2 s | A refusal opens no stream, so the chain ends. Kept |
+
+The simulated relay at first carried nothing, because the simulator routes by the bytes of an address, and the test gave it 4 for 16.

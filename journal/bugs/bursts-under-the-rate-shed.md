@@ -1,9 +1,9 @@
-# Bursts at under 1,000 queries a second are shed
+# Bursts at under 1,000 queries a second were shed
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-A tenth were, of 450 twice a second. A prefix's share goes by what its own burst has left in the bucket.
+A tenth were, of 450 twice a second. A prefix's share of the open rate went by what its own burst had left in the bucket.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It applies that share only while over 1,000 a second come. With it, the case passed on real daemons.
+That share now applies only for 4 s after more than 1,000 a second have come, served or not. A real daemon answers all 21,600. The cost is that a flood's first second is not shared out evenly.
 
-`TestBurstsUnderTheOpenRateAreAnswered` shows the cause.
+`TestBurstsUnderTheOpenRateAreAnswered` failed without the fix.

@@ -1,9 +1,13 @@
-# A flood can displace awaited votes
+# A flood displaced awaited votes
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-Pulses of junk cost polls of 250 ms 5% of their votes. Only the peers of the sampler's requests get queues of their own.
+Pulses of junk from one address cost polls of 250 ms 5% of their votes. Only the peers of the sampler's requests got queues of their own.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It gives queues to the peers of open polls too. It was not tried on real daemons.
+The peers of open polls now get those that the sampler leaves of its 512, the oldest polls first. On real daemons 917 overflows cost none of 4,800 votes, and no repeat. A node that awaits over 512 peers at once still shares the common queue among the rest.
 
-`TestInAFloodThePeersOfOpenPollsHaveQueuesOfTheirOwn` shows the cause.
+The tester also saw by reading that a queue was closed unread, with whatever had come during that step. One that holds a packet now outlasts up to two more calls. The bound keeps a peer from holding its queue open by writing to it.
+
+The cost, only during a flood: a socket is opened and closed for each peer that is asked.
+
+`TestInAFloodThePeersOfOpenPollsHaveQueuesOfTheirOwn` failed without the fix. `TestAQueueIsReadBeforeItIsClosedButNoPeerKeepsItOpen` covers the closing.

@@ -1,9 +1,9 @@
-# For minutes after its route grows, a node ignores repeats
+# For minutes after its route grew, a node ignored repeats
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-A fifth or more of its lost replies cost their votes. The usual round trip rises by only 1 ms with each reading.
+After its round trip went from 20 to 300 ms, a fifth or more of a node's lost replies cost their votes. The usual round trip rose by only 1 ms with each reading, so readings stayed high, and repeats seemed to have crossed their replies.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It lets it rise by 50 ms with each trial that finds no queue of the node's own. With it, the case passed on real daemons.
+It now rises by 50 ms with each trial that finds no queue of the node's own. On a real daemon, 70 s after the change, 319 lost replies cost no vote. The cost: another program's lasting queue becomes usual sooner. One quick reading undoes that.
 
-`TestALinkIsNoLongerTriedAMinuteAfterItsRouteHasGrown` shows the cause.
+`TestALinkIsNoLongerTriedAMinuteAfterItsRouteHasGrown` failed without the fix.

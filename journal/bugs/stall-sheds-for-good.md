@@ -1,9 +1,9 @@
-# After one stall, an application that often pauses loses queries for good
+# After one stall, an application that often paused lost queries for good
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-It gave 90% of its votes from then on. Each query that is shed for its age renews the mark that has it shed.
+An application that was busy for 0.4 s in each second gave 90% of its votes after one stall of 3.5 s. A lane that is behind sheds what has waited 150 ms, and each such query renewed the mark that had it shed.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It leaves that renewal out. With it, the case passed on real daemons.
+Only a lane that is full, or that does not shrink while the application works, now renews the mark. The same daemon gives every vote from 15 s after the stall. No cost was found.
 
-`TestAnApplicationThatPausesOftenGetsOverAStall` shows the cause.
+`TestAnApplicationThatPausesOftenGetsOverAStall` failed without the fix.

@@ -1,9 +1,11 @@
-# Attackers in a tenth can mute a voter that draws fast
+# Attackers in a tenth could mute a voter that draws fast
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of losses, after a review had shown the cause.
 
-Honest callers got about 1% of its votes for a minute. Witnesses are the last 128 winners by arrival, and attackers answer in bunches.
+Honest callers got about 1% of the votes of a node with 320 draws a second, for a minute, though its link had no limit. Witnesses were picked from the last 128 winners by arrival. Attackers held their answers and released them just before a pick, so they were 8 to 12 of the twelve, and timed the link as they liked.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It picks witnesses from the seats. With it, the case passed on real daemons.
+Witnesses now come from random seats, of which no timing gets a peer more. A node that refuses keeps to its last pick from when it served, since its seats may then be few or unfair. On real daemons attackers got 10% of the pings, and honest callers every vote.
 
-`TestAPeerWhoseAnswersComeTogetherIsNotMostOfTheWitnesses` shows the cause.
+The cost: a witness may have been verified half a minute ago, so after a loss some are dead, and a trial tells nothing until seven answer.
+
+`TestAPeerWhoseAnswersComeTogetherIsNotMostOfTheWitnesses` failed without the fix.

@@ -5,13 +5,10 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
-
-// mostAwaitedVotes bounds the queues for the peers of open polls, each of which takes a file descriptor.
-// It is enough for 20 rounds of 20 a second, however many of their peers stay silent for the default timeout.
-const mostAwaitedVotes = 320
 
 // queues is a transport that can tell when it overflows, and keep some peers'
 // packets apart. The Linux socket is one.
@@ -61,7 +58,7 @@ func (l *loop) expectReplies() {
 	l.mu.Lock()
 	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
 	if s.strained && l.polls != nil {
-		s.hosts = l.polls.Awaited(s.hosts, mostAwaitedVotes)
+		s.hosts = l.polls.Awaited(s.hosts, exchange.MaxAwaited-len(s.hosts))
 	}
 	l.mu.Unlock()
 	if !s.strained {

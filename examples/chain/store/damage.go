@@ -99,15 +99,18 @@ func check(tx *bolt.Tx, size int64) error {
 	return nil
 }
 
-// checkSum compares the entries with the sum that a commit has left. An earlier release keeps no sum,
-// and leaves that of an older commit.
+// checkSum compares the entries with the sum that a commit has left.
 func checkSum(tx *bolt.Tx, commit int) error {
-	own := tx.Bucket(ownBucket)
-	if own == nil {
-		return nil
+	if kept := sumOf(tx, commit); kept != nil && !bytes.Equal(kept, sum(tx, commit)) {
+		return errors.New("its key, its votes or one of its heights has changed")
 	}
-	if kept := own.Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(commit))) && !bytes.Equal(kept, sum(tx, commit)) {
-		return errors.New("its key, its votes or its final height has changed")
+	return nil
+}
+
+// sumOf returns the sum that a commit has left, or nil. An earlier release keeps none, and leaves that of an older commit.
+func sumOf(tx *bolt.Tx, commit int) []byte {
+	if own := tx.Bucket(ownBucket); own != nil && bytes.HasPrefix(own.Get(sumEntry), encode(uint64(commit))) {
+		return own.Get(sumEntry)
 	}
 	return nil
 }
@@ -116,7 +119,7 @@ func checkSum(tx *bolt.Tx, commit int) error {
 func sum(tx *bolt.Tx, commit int) []byte {
 	own := tx.Bucket(ownBucket)
 	hash := sha256.New()
-	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
+	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry), own.Get(executedEntry)))
 	if stands := tx.Bucket(standsBucket); stands != nil {
 		cursor := stands.Cursor()
 		for chain, stand := cursor.First(); chain != nil; chain, stand = cursor.Next() {

@@ -122,7 +122,7 @@ func (s *Store) load(tx *bolt.Tx) error {
 			return err
 		}
 	}
-	if own.Get(executedEntry) == nil {
+	if sumOf(tx, tx.ID()-1) == nil { // an earlier release executes blocks without noting it
 		if err := own.Put(executedEntry, encode(finalHeight(tx))); err != nil {
 			return err
 		}

@@ -25,7 +25,7 @@ var (
 	seedEntry          = []byte("seed")         // of the validator's key
 	finalEntry         = []byte("final")        // the height of the last final block
 	joinedEntry        = []byte("joined")       // unused, but the sum of an older store covers it
-	sumEntry           = []byte("sum")          // of those three, and of the stands
+	sumEntry           = []byte("sum")          // of the other four, and of the stands
 	executedEntry      = []byte("executed")     // the height up to which the application has had the blocks
 )
 

@@ -110,7 +110,7 @@ func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
 	must(t, s.Close())
 	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
 	must(t, err)
-	entries := [][]byte{slices.Concat(finalEntry, encode(6)), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
+	entries := [][]byte{slices.Concat(finalEntry, encode(6)), slices.Concat(executedEntry, encode(0)), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
 	for height, id := range ids {
 		entries = append(entries, append(encode(uint64(height)), id[:]...))
 	}
@@ -138,7 +138,7 @@ func TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged(t *testing.T) {
 	must(t, s.Save(finality.Change{Block: b}))
 	must(t, s.db.Update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(finalEntry, encode(1)) }))
 	must(t, s.Close())
-	if final := opened(t, dir).Final(); final != b.Ref {
-		t.Errorf("got %v", final)
+	if s = opened(t, dir); s.Final() != b.Ref || s.Executed() != 1 {
+		t.Errorf("got %v, executed up to %d", s.Final(), s.Executed())
 	}
 }

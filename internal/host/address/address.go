@@ -47,7 +47,7 @@ func (p *Proposer) FollowName(ctx context.Context, resolver names.Resolver, name
 		var lastErr error
 		p.Driver.Do(func(c *core.Core, now core.Instant) {
 			lastErr, p.NameErr = p.NameErr, err
-			if err != nil {
+			if len(hosts) == 0 {
 				return
 			}
 			observed := c.Status(now).Observed

@@ -52,7 +52,7 @@ func (p *Proposer) FollowRoutes(ctx context.Context, last prefix.Family) {
 // zero if they cannot be listed.
 func hostFamilies() prefix.Family {
 	addrs, _ := net.InterfaceAddrs()
-	return addressed(addrs) & routed()
+	return routed(addressed(addrs))
 }
 
 // addressed counts private addresses too, since they may get out through a NAT.

@@ -1,7 +1,11 @@
 package address
 
 import (
+	"encoding/binary"
+	"errors"
+	"io"
 	"net/netip"
+	"os"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -9,15 +13,52 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-// routed returns the families in which some route, in any table, leads to the internet.
-func routed() prefix.Family {
-	dump, _ := syscall.NetlinkRIB(unix.RTM_GETROUTE, unix.AF_UNSPEC) // a failure gives no routes
-	return routedIn(dump)
+// routed returns those of some families in which a route, in any table, leads to the internet.
+func routed(among prefix.Family) (found prefix.Family) {
+	for family, number := range map[prefix.Family]byte{prefix.IPv4: unix.AF_INET, prefix.IPv6: unix.AF_INET6} {
+		if among&family == 0 {
+			continue
+		}
+		if dump, err := dumpRoutes(number); err == nil { // a failure gives no routes
+			found |= routedIn(dump, family)
+			dump.Close()
+		}
+	}
+	return found
 }
 
-func routedIn(dump []byte) (found prefix.Family) {
-	messages, _ := syscall.ParseNetlinkMessage(dump)
+// dumpRoutes asks for a family's routes. Each read gives some whole messages.
+func dumpRoutes(family byte) (io.ReadCloser, error) {
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC, unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, err
+	}
+	socket := os.NewFile(uintptr(fd), "netlink")
+	request := struct {
+		unix.NlMsghdr
+		Route unix.RtMsg
+	}{unix.NlMsghdr{Len: unix.SizeofNlMsghdr + unix.SizeofRtMsg, Type: unix.RTM_GETROUTE, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP}, unix.RtMsg{Family: family}}
+	if err := binary.Write(socket, binary.NativeEndian, request); err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return socket, nil
+}
+
+// routedIn reads a dump only until it has found the wanted families: a router has a million routes.
+func routedIn(dump io.Reader, wanted prefix.Family) (found prefix.Family) {
+	part := make([]byte, 32<<10) // the most that the kernel sends at once
+	for ended := false; !ended && found != wanted; {
+		n, err := dump.Read(part)
+		more, last := routedInPart(part[:n])
+		found, ended = found|more&wanted, last || err != nil
+	}
+	return found
+}
+
+func routedInPart(part []byte) (found prefix.Family, last bool) {
+	messages, _ := syscall.ParseNetlinkMessage(part)
 	for _, m := range messages {
+		last = m.Header.Type == unix.NLMSG_DONE || m.Header.Type == unix.NLMSG_ERROR
 		if m.Header.Type != unix.RTM_NEWROUTE || len(m.Data) < unix.SizeofRtMsg {
 			continue
 		}
@@ -43,7 +84,7 @@ func routedIn(dump []byte) (found prefix.Family) {
 		}
 		found |= leadsOut(to, bits, gateway)
 	}
-	return found
+	return found, last
 }
 
 // leadsOut returns a route's family, unless the route only covers the host's own

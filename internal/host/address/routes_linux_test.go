@@ -1,7 +1,9 @@
 package address
 
 import (
+	"bytes"
 	"encoding/binary"
+	"io"
 	"net"
 	"net/netip"
 	"slices"
@@ -43,7 +45,7 @@ func TestFamilyWithAnAddressButNoRouteIsNotUsed(t *testing.T) {
 		{route("2000::/3", unicast, false), prefix.IPv6},
 		{slices.Concat(route("::/0", unicast, false), route("91.96.0.0/24", unicast, true)), bothFamilies},
 	} {
-		if got := routedIn(slices.Concat(own, c.more)); got != c.want {
+		if got := routedIn(bytes.NewReader(slices.Concat(own, c.more)), bothFamilies); got != c.want {
 			t.Errorf("case %d: families %b, want %b", i, got, c.want)
 		}
 	}
@@ -60,5 +62,13 @@ func TestFamilyWithARouteButNoAddressIsNotUsed(t *testing.T) {
 		if got := addressed(addrs); got != c.want {
 			t.Errorf("%v: families %b, want %b", addrs, got, c.want)
 		}
+	}
+}
+
+func TestAFullRoutingTableIsReadOnlyUpToItsFirstWayOut(t *testing.T) {
+	part := func(to string) *bytes.Reader { return bytes.NewReader(route(to, unix.RTN_UNICAST, true)) }
+	rest := part("91.96.1.0/24")
+	if got := routedIn(io.MultiReader(part("10.0.0.0/8"), part("91.96.0.0/24"), rest), prefix.IPv4); got != prefix.IPv4 || rest.Len() == 0 {
+		t.Errorf("families %b, with %d bytes unread", got, rest.Len())
 	}
 }

@@ -5,4 +5,4 @@ package address
 import "github.com/tessellate/peersample/internal/protocol/prefix"
 
 // routed rules out no family, since only Linux's routes are read.
-func routed() prefix.Family { return bothFamilies }
+func routed(among prefix.Family) prefix.Family { return among }

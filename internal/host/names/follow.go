@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
@@ -35,10 +36,17 @@ type Resolver interface {
 
 // Follow looks a name up again and again until ctx ends, and reports each result:
 // some addresses or an error. It does so within seconds while needed returns true.
+// If only one family fails it reports both, and that family keeps its last addresses.
 func Follow(ctx context.Context, resolver Resolver, t Target, needed func() bool, report func([]prefix.Host, error)) {
+	var last []netip.Addr
+	late := func() { report(nil, errTimeout) }
 	for retry := firstRetry; ; retry = min(slowestRetry, 2*retry) {
 		began := time.Now()
-		addrs, err := lookUp(ctx, resolver, t.Name, func() { report(nil, errTimeout) })
+		addrs, err := lookUp(ctx, resolver, "ip", t.Name, late)
+		if err == nil {
+			addrs, err = complete(ctx, resolver, t.Name, addrs, last, late)
+			last = addrs
+		}
 		if ctx.Err() != nil {
 			return
 		}
@@ -57,16 +65,39 @@ func Follow(ctx context.Context, resolver Resolver, t Target, needed func() bool
 	}
 }
 
+// complete asks again for a family that was in the last answer and is not in this one, since a
+// resolver hides the failure of one of its two questions.
+func complete(ctx context.Context, resolver Resolver, name string, addrs, last []netip.Addr, late func()) ([]netip.Addr, error) {
+	lost := slices.DeleteFunc(slices.Clone(last), func(old netip.Addr) bool {
+		return slices.ContainsFunc(addrs, func(a netip.Addr) bool { return networkOf(a) == networkOf(old) })
+	})
+	if len(lost) == 0 {
+		return addrs, nil
+	}
+	more, err := lookUp(ctx, resolver, networkOf(lost[0]), name, late)
+	if failure, ok := errors.AsType[*net.DNSError](err); ok && !failure.IsNotFound || errors.Is(err, errTimeout) {
+		return slices.Concat(addrs, lost), err
+	}
+	return slices.Concat(addrs, more), nil
+}
+
+func networkOf(a netip.Addr) string {
+	if a.Unmap().Is4() {
+		return "ip4"
+	}
+	return "ip6"
+}
+
 // lookUp waits for the resolver, and calls late if that takes long. So a resolver
 // that ignores its context costs one goroutine a name, however long it hangs.
-func lookUp(ctx context.Context, resolver Resolver, name string, late func()) ([]netip.Addr, error) {
+func lookUp(ctx context.Context, resolver Resolver, network, name string, late func()) ([]netip.Addr, error) {
 	var addrs []netip.Addr
 	ended := make(chan error, 1)
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 		defer cancel()
 		var err error
-		addrs, err = resolver.LookupNetIP(ctx, "ip", name)
+		addrs, err = resolver.LookupNetIP(ctx, network, name)
 		ended <- err
 	}()
 	for overdue := time.After(patience); ; {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"strings"
 	"sync/atomic"
@@ -123,4 +124,41 @@ func FuzzParse(f *testing.F) {
 			t.Fatalf("%q gave %+v", text, got)
 		}
 	})
+}
+
+// halvedResolver has an address in each family, until it has a fault. That hides the first, as in Go's resolver.
+type halvedResolver struct {
+	addrs []netip.Addr
+	fault error
+}
+
+func (r *halvedResolver) LookupNetIP(_ context.Context, network, _ string) ([]netip.Addr, error) {
+	switch {
+	case r.fault == nil:
+		return r.addrs, nil
+	case network == "ip":
+		return r.addrs[1:], nil
+	}
+	return nil, r.fault
+}
+
+func TestAFamilyWhoseLookUpFailsKeepsItsAddressUntilItsRecordIsGone(t *testing.T) {
+	four, six := netip.MustParseAddr("127.0.0.1"), netip.IPv6Loopback()
+	for _, addrs := range [][]netip.Addr{{four, six}, {six, four}} {
+		synctest.Test(t, func(t *testing.T) {
+			gone := &net.DNSError{IsNotFound: true}
+			faults := []error{&net.DNSError{IsTemporary: true}, &net.DNSError{IsTimeout: true}, nil, gone, gone, nil}
+			r := &halvedResolver{addrs: addrs}
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			Follow(ctx, r, Target{Name: "a.test", Port: 1}, func() bool { return true }, func(hosts []prefix.Host, err error) {
+				if isGone := errors.Is(r.fault, gone); (len(hosts) == 1) != isGone || (err != nil) != (r.fault != nil && !isGone) {
+					t.Errorf("under %#v it reports %v and %v", r.fault, hosts, err)
+				}
+				if r.fault, faults = faults[0], faults[1:]; len(faults) == 0 {
+					cancel()
+				}
+			})
+		})
+	}
 }

@@ -63,7 +63,7 @@ func (f *Follower) resolved(s *seed, hosts []prefix.Host, err error) {
 	var lastErr error
 	f.driver.Do(func(c *core.Core, now core.Instant) {
 		lastErr, s.err = s.err, err
-		if err == nil {
+		if len(hosts) > 0 {
 			// A name server may give a few of its addresses at a time, and the next few may be dead.
 			results := c.Status(now).Seeds
 			s.merge(hosts, func(host prefix.Host) bool {

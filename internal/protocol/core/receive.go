@@ -19,7 +19,11 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	switch p.Kind {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
-			c.self.NoteArrival(from, p.Host, local)
+			if p.Nonce == (wire.Nonce{}) {
+				c.self.NoteKnock(from, p.Host, local)
+			} else {
+				c.self.NoteArrival(from, p.Host, local)
+			}
 			c.self.NotePing(from, p.Flags)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
@@ -58,7 +62,7 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
-	flags := c.self.ReplyFlags()
+	flags := c.self.ListFlags()
 	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp
 	}

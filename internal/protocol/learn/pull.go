@@ -50,6 +50,7 @@ func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(
 			return
 		}
 		report(SeedCrawling)
+		l.self.NoteList(r.Flags)
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
 		l.listed(l.familiesOf(hosts))

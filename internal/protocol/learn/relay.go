@@ -39,9 +39,9 @@ type relay struct {
 	roomy, crowded ring
 	crowds         crowds
 	// mentioned holds the mentions that are used up. It runs on clock, which passes faster in a small network.
-	mentioned limit.Recent
-	clock     time.Duration
-	hash      keyed.Hash
+	mentioned    limit.Recent
+	clock, shown time.Duration
+	hash         keyed.Hash
 }
 
 func newRelay(x *exchange.Exchange) relay {
@@ -56,6 +56,11 @@ func newRelay(x *exchange.Exchange) relay {
 
 func (r *relay) passSecond(remembered int) {
 	r.clock += time.Second * fullMemory / time.Duration(min(max(remembered, 1), fullMemory))
+	// A lone node's clock wraps around within days, which does no harm if the set has seen it lately.
+	if r.clock-r.shown > 365*24*time.Hour {
+		r.shown = r.clock
+		r.mentioned.Has(r.clock, 0, 0)
+	}
 }
 
 // mentionOf returns which of its prefix's mentions a caller needs. The addresses of a subnet

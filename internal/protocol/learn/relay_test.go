@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -56,5 +57,21 @@ func TestQuietCallerIsWantedWhereFakesHaveBeenLoud(t *testing.T) {
 	}
 	if few, many := wanted(20), wanted(quiet); few > 2 || many < 70 {
 		t.Errorf("of 100 calls, %d are wanted beside 20 loud subnets, and %d beside %d", few, many, quiet)
+	}
+}
+
+func TestMentionsAreForgottenHoweverLongANodeHasBeenAlone(t *testing.T) {
+	r := newRelay(exchange.New(exchange.Config{Network: "test"}, rand.New(rand.NewPCG(1, 2)), 0))
+	for days := range 28 { // over a year in all
+		for range days * 24 * 3600 {
+			r.passSecond(0)
+		}
+		r.mentioned.Add(r.clock, 1, 2)
+		for range int(relayPeriod.Seconds()) + 1 {
+			r.passSecond(fullMemory)
+		}
+		if r.mentioned.Has(r.clock, 1, 2) {
+			t.Fatalf("after %d days alone, a mention outlasts its period", days)
+		}
 	}
 }

@@ -58,17 +58,17 @@ func byFamily(hosts ...prefix.Host) (placed [families]prefix.Host) {
 	return placed
 }
 
-// isTold reports whether the operator has proposed an address. The node then learns no other behind a NAT.
-func (a *address) isTold() bool { return a.advertised != [families]prefix.Host{} }
+// isTold reports whether the operator has proposed an IPv4 address. The node then learns no other behind a NAT.
+func (a *address) isTold() bool { return !a.advertised[ipv4].IsZero() }
 
-// candidate returns the first outside address that the node stands for, or zero.
+// candidate returns the outside IPv4 address that the node stands for, or zero.
 //
 // A router knows which port it forwards, but not whether a modem or a VPN lies beyond
 // it. So its word on the IP address counts only until the peers have voted.
 func (a *address) candidate() prefix.Host {
 	switch {
 	case a.isTold():
-		return cmp.Or(a.advertised[ipv4], a.advertised[ipv6])
+		return a.advertised[ipv4]
 	case a.voted.IsZero():
 		return a.mapped
 	case a.forwarded && !a.guess().IsZero():
@@ -145,7 +145,7 @@ func (p *Presence) Is(h prefix.Host) bool {
 // it works, or zero while that is still to be learned.
 func (p *Presence) Address() prefix.Host {
 	if !p.isTold() && p.voted.IsZero() {
-		return cmp.Or(p.bound(ipv4), p.bound(ipv6))
+		return cmp.Or(p.advertised[ipv6], p.bound(ipv4), p.bound(ipv6))
 	}
 	return p.candidate()
 }

@@ -69,7 +69,7 @@ func (p *Presence) Canvassing(required float64) bool {
 		}
 	}
 	if 2*float64(len(ballots)) >= min(required, wantedWitnesses) {
-		p.count(ballots, len(ballots))
+		p.count(ballots, 0)
 	}
 	return true
 }
@@ -77,7 +77,7 @@ func (p *Presence) Canvassing(required float64) bool {
 // waitsForVote reports whether peers see the node at an address that no vote has given it, and the holders have long been unable to vote.
 func (p *Presence) waitsForVote() bool {
 	now := p.x.Now()
-	return now-p.fairAt >= canvassAfter && now-p.disputed < ballotTime && !p.isTold() && p.bound(ipv4).IsZero()
+	return now-p.couldVote >= canvassAfter && now-p.disputed < ballotTime && !p.isTold() && p.bound(ipv4).IsZero()
 }
 
 // WantsWitness reports whether to ping a host, so that Greet hears where it sees the node.

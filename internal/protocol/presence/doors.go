@@ -24,10 +24,13 @@ type door struct {
 	entered time.Duration
 	// due is when the address next goes on trial, or longAgo if it waits for a renewal.
 	due time.Duration
-	// knocked says that peers knock, so that silence means something in a small network too.
-	knocked bool
-	// sure says that one has surely come by this address. Otherwise the node announces it, but does not call it reachable.
-	sure bool
+	// knocked and surely are when a knock and a real stranger last came by this very address,
+	// or longAgo. A visit of before the last failed trial does not count.
+	knocked, surely time.Duration
+}
+
+func shutDoor(due time.Duration) door {
+	return door{entered: longAgo, due: due, knocked: longAgo, surely: longAgo}
 }
 
 // local is an address of the host itself at which peers see the node, with no NAT between.
@@ -46,7 +49,7 @@ type doors struct {
 }
 
 func newDoors() doors {
-	shut := [families]door{{entered: longAgo, due: longAgo}, {entered: longAgo, due: longAgo}}
+	shut := [families]door{shutDoor(longAgo), shutDoor(longAgo)}
 	return doors{ownPort: shut, otherPort: shut}
 }
 
@@ -98,7 +101,7 @@ func (p *Presence) noteLocal(h prefix.Host) {
 		if p.answered {
 			due = now
 		}
-		p.locals = append(p.locals, local{sighting{h, now}, door{entered: longAgo, due: due}})
+		p.locals = append(p.locals, local{sighting{h, now}, shutDoor(due)})
 	}
 }
 
@@ -108,11 +111,17 @@ func (p *Presence) forgetLocals() {
 }
 
 // NoteArrival notes a ping or a challenge, before the node replies. It names a target, and arrived at a local address.
-func (p *Presence) NoteArrival(from, target, local prefix.Host) {
+func (p *Presence) NoteArrival(from, target, local prefix.Host) { p.arrive(from, target, local, false) }
+
+// NoteKnock is NoteArrival for a ping without a nonce.
+func (p *Presence) NoteKnock(from, target, local prefix.Host) { p.arrive(from, target, local, true) }
+
+func (p *Presence) arrive(from, target, local prefix.Host, saysKnock bool) {
 	if target == local && p.x.Rules.Admits(local) && p.x.Rules.Counts(local) {
 		p.noteLocal(local)
 	}
-	stranger, knock := p.classify(from)
+	stranger, otherPort := p.classify(from)
+	knock := otherPort && saysKnock
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():
@@ -141,5 +150,13 @@ func (p *Presence) enter(target prefix.Host, knock, sure bool) {
 	if source := p.source(familyOf(target)); !source.IsZero() && p.door(source) == d && !p.isOpen(source) {
 		p.Renew()
 	}
-	*d = door{entered: now, due: now + restTime, knocked: d.knocked || knock, sure: d.sure || sure}
+	if !p.stands(d.entered) {
+		*d = shutDoor(longAgo)
+	}
+	d.entered, d.due = now, now+restTime
+	if sure && knock {
+		d.knocked = now
+	} else if sure {
+		d.surely = now
+	}
 }

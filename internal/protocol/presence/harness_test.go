@@ -42,6 +42,8 @@ type line struct {
 	// peers is the network's size. Knocking says that they can knock, and liars of them see the node at other.
 	peers, liars int
 	knocking     bool
+	// knocksUnder is tinyNetwork for peers of 0.7.1.
+	knocksUnder int
 	// outside is where the node's packets leave by, from a port for each peer if it is scattering.
 	// Direct says that this is a local address, and fair is what Advance is told.
 	outside                  prefix.Host
@@ -57,9 +59,9 @@ type line struct {
 	holes   map[prefix.Host]time.Duration
 	holders []exchange.Reply
 	// sent holds the pushes that peers have yet to act on, while pushes counts them all, and flags joins their flags.
-	sent   []push
-	pushes int
-	flags  wire.Flags
+	sent           []push
+	pushes, checks int
+	flags          wire.Flags
 	// known holds the addresses that the node has had announced, and named all that it has told.
 	known, named map[prefix.Host]bool
 	// sampled holds when each address last answered a challenge.
@@ -75,7 +77,7 @@ type push struct {
 // newLine starts a node behind a NAT that keeps its port, and lets no stranger in.
 func newLine(t *testing.T, peers int, advertise prefix.Host) *line {
 	l := &line{
-		t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour, peers: peers, knocking: true, outside: home, fair: true,
+		t: t, random: rand.New(rand.NewPCG(1, 2)), now: time.Hour, peers: peers, knocking: true, knocksUnder: knockNetwork, outside: home, fair: true,
 		holes: map[prefix.Host]time.Duration{}, sampled: map[prefix.Host]time.Duration{},
 		known: map[prefix.Host]bool{}, named: map[prefix.Host]bool{},
 	}
@@ -152,7 +154,7 @@ func (l *line) visit(peer, subject prefix.Host) {
 	if !l.passes(peer, subject) {
 		return
 	}
-	l.NoteArrival(peer, subject, l.localAddress())
+	l.arrive(peer, subject, l.localAddress(), peer.Port != port)
 	l.NoteCaller(peer)
 	l.NotePing(peer, 0)
 	if l.PingFlags()&wire.Announce != 0 {
@@ -166,9 +168,10 @@ func (l *line) obey(p push) {
 		l.known[source] = true
 	}
 	if p.Flags&wire.Check != 0 {
+		l.checks++
 		l.visit(l.anyPeer(), source)
 	}
-	if p.Flags&wire.Check != 0 && l.knocking && l.peers < tinyNetwork {
+	if p.Flags&wire.Check != 0 && l.knocking && l.peers < l.knocksUnder {
 		l.visit(withPort(p.to, uint16(30_000+l.pushes%30_000)), source)
 	}
 	if p.Flags&wire.Introduce != 0 {
@@ -204,6 +207,11 @@ func (l *line) run(duration time.Duration) {
 		l.x.Begin(l.now, l)
 		l.Advance(l.peers, l.fair)
 		l.draw()
+		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
+			l.NoteList(wire.Knocks)
+		} else {
+			l.NoteList(0)
+		}
 		for _, p := range l.sent {
 			l.obey(p)
 		}
@@ -227,10 +235,15 @@ func (l *line) wantVerdict(address prefix.Host, reachability Reachability) {
 // wantSampled demands that the node is sampled at an address now, and knows it.
 func (l *line) wantSampled(address prefix.Host) {
 	l.t.Helper()
+	l.wantSampledAs(address, Reachable)
+}
+
+func (l *line) wantSampledAs(address prefix.Host, verdict Reachability) {
+	l.t.Helper()
 	if l.now-l.sampled[address] > time.Second {
 		l.t.Fatalf("among %d it is not sampled at %v; peers know %v", l.peers, address, l.known)
 	}
-	l.wantVerdict(address, Reachable)
+	l.wantVerdict(address, verdict)
 }
 
 // wantUnannounced demands that no peer has been asked to remember any address.

@@ -84,16 +84,27 @@ func (p *Presence) grant(r *ration, caller prefix.Host, turn uint64) bool {
 	return r.anyone.Take(now)
 }
 
-// Introduce helps a caller that wants a ping from a stranger. It asks slot holders
-// to send one, or knocks itself if the network is too small to have strangers. There a holder
-// is one whom the caller has called, perhaps before a restart that its router knows nothing of.
+func (p *Presence) knocks() bool { return p.introducer.knock != nil && p.remembered < knockNetwork }
+
+// ListFlags returns those of the reply to a pull.
+func (p *Presence) ListFlags() wire.Flags {
+	if p.knocks() {
+		return p.ReplyFlags() | wire.Knocks
+	}
+	return p.ReplyFlags()
+}
+
+// Introduce helps a caller that wants a ping from a stranger. It asks slot holders to send one, and
+// knocks itself if the network has few strangers. A tiny one has none, so there a knock is all.
 func (p *Presence) Introduce(caller prefix.Host) {
 	in := &p.introducer
-	if in.knock != nil && p.remembered < tinyNetwork {
+	if p.knocks() {
 		if p.grant(&in.knocks, caller, p.turn()) {
 			in.knock(caller)
 		}
-		return
+		if p.remembered < tinyNetwork {
+			return
+		}
 	}
 	if !p.grant(&in.introductions, caller, 0) {
 		return

@@ -59,14 +59,16 @@ type Presence struct {
 	claimed time.Duration
 	// seated is when a peer last challenged the node in order to seat it.
 	seated time.Duration
-	// fair says that attackers can't be most of the draws. It last did at fairAt, which is at first the start.
-	fair   bool
-	fairAt time.Duration
+	// fair says that attackers can't be most of the draws.
+	fair bool
+	// couldVote is when the holders' vote could last have had a winner, and at first the start.
+	couldVote time.Duration
 
 	standing
 	address
 	trial
 	doors
+	pool
 	canvass    canvass
 	contacts   contacts
 	introducer introducer
@@ -79,7 +81,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		x:          x,
 		view:       view,
 		standing:   newStanding(),
-		fairAt:     now,
+		couldVote:  now,
 		started:    now,
 		renewed:    now,
 		news:       limit.NewBucket(now, newsRate, newsBurst),
@@ -103,8 +105,8 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.stoodBy = p.x.Now()
 	}
 	p.remembered, p.fair = remembered, fair
-	if fair {
-		p.fairAt = p.x.Now()
+	if fair && !p.tooFew {
+		p.couldVote = p.x.Now()
 	}
 	p.vote(fair)
 	p.testGuess()

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // How peers confirm an address depends on whether the node's packets leave by it.
@@ -28,13 +29,16 @@ const (
 	eagerBurst = 8
 	idleOdds   = 100
 
-	// A node soon contacts everyone in a network under smallNetwork prefixes, so there
-	// the lack of strangers means nothing.
+	// A node soon contacts everyone in a network under smallNetwork prefixes. So there a knock,
+	// which is a ping from another port of a contact, stands in for a stranger.
 	smallNetwork = 4096
-	// Under tinyNetwork prefixes a knock, which is a ping from another port of a contact, stands
-	// in for a stranger. Some NATs let that in too, but with every peer called about once
-	// a minute, those NATs let in everyone.
+	// Memories differ, so a node knocks under knockNetwork prefixes.
+	knockNetwork = smallNetwork * 3 / 2
+	// Some NATs let a knock in too. Under tinyNetwork prefixes every peer is called about once
+	// a minute, so those NATs let in everyone.
 	tinyNetwork = 1024
+	// The share of peers that knock is taken over the last knockLists lists.
+	knockLists = 32
 	// spareTime is enough for a seed to have a stranger sent over far links.
 	spareTime = 1500 * time.Millisecond
 )
@@ -49,6 +53,8 @@ type trial struct {
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
+	// knocking is the share of the latest lists that say that their senders knock.
+	knocking, lists float64
 	// asking paces the node's requests for help.
 	asking limit.Bucket
 }
@@ -96,32 +102,53 @@ func (p *Presence) mayAsk(due time.Duration) bool {
 	return p.asking.Take(now)
 }
 
-// isExempt reports whether an address that packets leave by stays open without strangers:
+// NoteList notes the flags of a list that the node has pulled.
+func (p *Presence) NoteList(flags wire.Flags) {
+	p.lists = min(p.lists+1, knockLists)
+	p.knocking -= p.knocking / p.lists
+	if flags&wire.Knocks != 0 {
+		p.knocking += 1 / p.lists
+	}
+}
+
+func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
+
+// isExempt reports whether an address that packets leave by is announced without strangers:
 // the network is too small to have any, and there is other reason to trust it.
 func (p *Presence) isExempt(h prefix.Host) bool {
+	if p.remembered >= smallNetwork {
+		return false
+	}
+	// Where peers knock, they would have come. Earlier releases do so only in a tiny network, and don't say so.
 	door := p.door(h)
-	// Where peers knock, an old visit is no reason: they would have come again.
-	provedOnce := door.entered != longAgo && !door.knocked
-	return p.remembered < smallNetwork && (p.isVouched(h) || provedOnce)
+	knocks := p.peersKnock() || door.knocked != longAgo && p.remembered < tinyNetwork
+	return p.local(h) != nil || h == p.advertised[familyOf(h)] || !knocks && (h == p.mapped || door.entered != longAgo)
 }
 
-// isEarly reports whether a stranger who came at this time may have been a contact of the last run,
-// in a network where nobody knocks and one visit counts for good.
+// isEarly reports whether a stranger who came at this time may well have been a contact of the last run.
 func (p *Presence) isEarly(came time.Duration) bool {
-	return p.remembered >= tinyNetwork && p.remembered < smallNetwork && came < p.started+contactPeriod/2
+	return p.remembered < smallNetwork && came < p.started+contactPeriod/2
 }
 
-// hasHadStranger reports whether one has surely come in by an address that packets leave by.
+// hasHadStranger reports whether one has surely come in by an address that packets leave by, which has passed each trial since.
 func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	door := p.door(h)
-	return door.sure && !p.isEarly(door.entered)
+	switch {
+	case p.introducer.knock == nil && p.remembered < tinyNetwork && door.knocked == longAgo && !p.peersKnock():
+		return door.surely != longAgo // no other can come
+	case !p.stands(max(door.knocked, door.surely)):
+		return false
+	case door.knocked == longAgo:
+		return !p.isEarly(door.surely)
+	}
+	return p.remembered < tinyNetwork || door.surely != longAgo
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is
 // vouched for, or has worked before, has the benefit of the doubt during a trial.
 func (p *Presence) isOpen(h prefix.Host) bool {
 	door := p.door(h)
-	trusted := door.entered != longAgo || p.isVouched(h)
+	trusted := p.stands(door.entered) || door.entered != longAgo && !p.isEarly(door.entered) || p.isVouched(h)
 	return trusted && p.x.Now() < p.trialEnds(door.due) || p.isExempt(h)
 }
 
@@ -135,12 +162,15 @@ func (p *Presence) leavesElsewhere(family int) bool {
 func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 	undecided := !p.isTold() && !p.hasVoted()
 	door := p.door(peer.Observed)
-	if !p.seenAtOwn(peer) && !undecided || p.isExempt(peer.Observed) && door.entered != longAgo {
+	if !p.seenAtOwn(peer) && !undecided {
 		return false
 	}
 	// While another port is claimed, the reply to any ping announces the node, so none is sent for.
 	if claim := p.claim(peer); !claim.IsZero() && !p.isCandidate(claim) && claim != peer.Observed {
 		return false
+	}
+	if door.knocked == longAgo && p.peersKnock() && p.isEarly(p.x.Now()) {
+		return p.mayAsk(longAgo)
 	}
 	// To a node without a NAT they mostly come unasked, so it waits for half of the trial.
 	if peer.Direct && p.x.Now() < p.trialEnds(door.due)-trialTime/2 {
@@ -163,7 +193,7 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 	switch {
 	case candidate.IsZero() || candidate == peer.Observed:
 		return false
-	case !p.isTold() && !sameIP(candidate, peer.Observed):
+	case candidate != p.advertised[familyOf(candidate)] && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
 		return false
 	case p.leavesElsewhere(familyOf(candidate)) || !p.isCandidate(candidate):
@@ -176,7 +206,7 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 func (p *Presence) NoteCall(h prefix.Host) {
 	p.contacts.add(p.x.Now(), h.AnyPort())
 	// This starts well before it is needed, since a memory can shrink.
-	if p.remembered < smallNetwork {
+	if p.remembered < knockNetwork {
 		p.contacts.add(p.x.Now(), h)
 	}
 }
@@ -185,13 +215,13 @@ func (p *Presence) NoteCall(h prefix.Host) {
 func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
 	now := p.x.Now()
 	stranger = !p.contacts.has(now, from.AnyPort())
-	return stranger, !stranger && p.remembered < tinyNetwork && !p.contacts.has(now, from)
+	return stranger, !stranger && p.remembered < smallNetwork && !p.contacts.has(now, from)
 }
 
 // NoteCaller notes the source of a request that the node replies to, since the reply keeps a
 // contact's hole open. Strangers are not recorded, or a flood would fill the filters.
 func (p *Presence) NoteCaller(from prefix.Host) {
-	if stranger, knock := p.classify(from); !stranger && !knock || p.isEarly(p.x.Now()) {
+	if stranger, knock := p.classify(from); !stranger && !knock || stranger && p.remembered >= tinyNetwork && p.isEarly(p.x.Now()) {
 		p.NoteCall(from)
 	}
 }

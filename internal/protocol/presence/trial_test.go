@@ -62,17 +62,20 @@ func TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork(t *testing.T) {
 	l.run(5 * time.Minute)
 	l.wantUnannounced()
 	l.visit(peerAt(31), home)
+	l.wantVerdict(home, Reachable)
 	l.run(time.Hour)
-	l.wantSampled(home)
+	l.wantSampledAs(home, Unknown)
 }
 
 // A NAT that filters by IP address alone lets a knock in, and no stranger.
 func TestKnockProvesNothingInALargeNetwork(t *testing.T) {
-	l := newLine(t, tinyNetwork, none)
-	l.run(5 * time.Minute)
-	holder, _ := l.RandomHolder()
-	l.NoteArrival(withPort(holder.Host, 1), home, none)
-	l.wantVerdict(home, Unreachable)
+	for peers, want := range map[int]Reachability{tinyNetwork: Unknown, smallNetwork: Unreachable} {
+		l := newLine(t, peers, none)
+		l.run(5 * time.Minute)
+		holder, _ := l.RandomHolder()
+		l.NoteKnock(withPort(holder.Host, 1), home, none)
+		l.wantVerdict(home, want)
+	}
 }
 
 func TestFirewallEndsTheBenefitOfTheDoubt(t *testing.T) {
@@ -88,14 +91,14 @@ func TestFirewallEndsTheBenefitOfTheDoubt(t *testing.T) {
 	}
 }
 
-func TestOpenHostAsksForNoHelp(t *testing.T) {
+func TestOpenHostAsksForHelpOnlyWhereItHasNoStrangers(t *testing.T) {
 	for _, peers := range sizes {
 		l := newLine(t, peers, home)
 		l.direct, l.forwarded = true, home
 		l.run(20 * time.Minute)
 		l.wantSampled(home)
-		if l.flags != wire.Announce {
-			t.Errorf("among %d it has pushed with the flags %b", peers, l.flags)
+		if l.flags&^wire.Check != wire.Announce || l.checks > map[int]int{30: 20}[peers] {
+			t.Errorf("among %d it has pushed with the flags %b, and %d checks", peers, l.flags, l.checks)
 		}
 	}
 }
@@ -184,7 +187,7 @@ func TestMappedAddressNeedsNoStrangerInASmallNetwork(t *testing.T) {
 	l.forwarded = home
 	l.SetMapped(home)
 	l.run(trialTime)
-	l.wantSampled(home)
+	l.wantSampledAs(home, Unknown)
 }
 
 // Only the vote can show that such a peer lies, and there may be none.
@@ -193,6 +196,8 @@ func TestFalseEchoDoesNotStopTheVisits(t *testing.T) {
 	l.scattering, l.forwarded, l.fair = true, home, false
 	l.Greet(exchange.Contact{Host: other, Observed: home}, false)
 	l.run(5 * time.Second)
+	l.wantSampledAs(home, Unknown)
+	l.run(promised)
 	l.wantSampled(home)
 }
 

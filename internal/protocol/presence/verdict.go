@@ -13,8 +13,7 @@ type Reachability uint8
 const (
 	// Unknown: it is too early to say, or no stranger has called in a network too small to have many.
 	Unknown Reachability = iota
-	// Reachable: peers have confirmed the address, or the router forwards it in a
-	// network too small to have strangers.
+	// Reachable: peers have lately confirmed the address.
 	Reachable
 	// Unreachable: the address has failed its trial. The node samples, but is not announced there.
 	Unreachable
@@ -28,11 +27,11 @@ func (r Reachability) String() string { return [...]string{"unknown", "reachable
 func (p *Presence) Verdict() (prefix.Host, Reachability) {
 	address, verdict := p.judgeCandidate(ipv4)
 	if verdict != Reachable && !p.candidateIn(ipv6).IsZero() {
-		if second, itsVerdict := p.judgeCandidate(ipv6); address.IsZero() || itsVerdict == Reachable {
+		if second, itsVerdict := p.judgeCandidate(ipv6); !p.isTold() || itsVerdict == Reachable {
 			address, verdict = second, itsVerdict
 		}
 	}
-	if verdict == Reachable || p.isTold() {
+	if verdict == Reachable || p.advertised != [families]prefix.Host{} {
 		return address, verdict
 	}
 	for _, l := range p.locals {
@@ -72,7 +71,7 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 		return Unknown
 	case h.IsZero() || !p.isOpen(h):
 		return verdict
-	case p.hasHadStranger(h) || verdict != Unknown && h == p.mapped:
+	case p.hasHadStranger(h):
 		return Reachable
 	}
 	// It is announced, but a firewall may let in only the peers that it has called.

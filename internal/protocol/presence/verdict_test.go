@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -33,11 +32,13 @@ func TestAForwardedPortIsFoundThoughPacketsLeaveByOneOther(t *testing.T) {
 	}
 }
 
-// runWithIPv6 has a stranger and a contact reach the node by IPv6 each second.
+// runWithIPv6 has a stranger, a contact and its knock reach the node by IPv6 each second.
 func (l *line) runWithIPv6(duration time.Duration) {
 	for range duration / time.Second {
 		l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
 		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
+		l.NoteCall(peer6)
+		l.NoteKnock(withPort(peer6, 1), own6, own6)
 		l.run(time.Second)
 	}
 }
@@ -118,13 +119,13 @@ func TestAContactOfTheLastRunDoesNotMakeANodeCallItselfReachable(t *testing.T) {
 	}
 }
 
-func TestAContactOfTheLastRunMakesANodeAnnounceItself(t *testing.T) {
+func TestAContactOfTheLastRunDoesNotKeepANodeAnnounced(t *testing.T) {
 	l := restarted(t, 2*tinyNetwork)
 	l.run(10 * time.Minute)
 	clear(l.known)
 	l.Renew()
 	l.run(time.Minute)
-	knownbug.Shows(t, "restart-opens-closed-nat", l.known[home], "ten minutes after a restart behind a closed NAT it announces %v", l.known)
+	l.wantUnannounced()
 }
 
 func TestAChallengeOfTheGuessDoesNotTakeAnOpenAddress(t *testing.T) {

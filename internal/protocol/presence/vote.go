@@ -18,15 +18,29 @@ const (
 	voteAge      = 1500 * time.Millisecond
 	// leastVoters of them must be IPv4.
 	leastVoters = 8
+	// A winner needs one in quickPart of all those holders, or one in pooledPart of pooledHolders.
+	// Attackers in an eighth of the draws are over four standard deviations short of the first, and nine of the second.
+	quickPart, pooledPart = 3, 5
+	pooledHolders         = 1600
 )
+
+// pool gathers the ballots of successive holders, where too few are IPv4 for a quick vote.
+type pool struct {
+	// tooFew says that this is so.
+	tooFew  bool
+	ballots []prefix.Host
+	// holders counts those who were challenged before next.
+	holders int
+	next    time.Duration
+}
 
 // vote learns the outside IPv4 address from the slot holders. Attackers want the
 // node to sign for an address of theirs, so it takes two thirds of the IPv4 holders
-// and a third of all, at a time when attackers can't be that many.
+// and more of all than attackers can be.
 func (p *Presence) vote(fair bool) {
 	now := p.x.Now()
 	if !fair {
-		p.fairSince = never
+		p.fairSince, p.pool = never, pool{}
 		return
 	}
 	p.fairSince = min(p.fairSince, now)
@@ -38,23 +52,34 @@ func (p *Presence) vote(fair bool) {
 		p.nextVote = now + firstVotePeriod
 	}
 
-	ballots, holders := p.collectBallots(make([]prefix.Host, 0, mostHolders))
-	if holders < leastHolders || len(ballots) < leastVoters || 3*len(ballots) < holders {
+	ballots, holders := p.collectBallots(make([]prefix.Host, 0, mostHolders), p.fairSince)
+	if holders < leastHolders {
 		return
 	}
-	p.count(ballots, holders)
+	if len(ballots) >= leastVoters && quickPart*len(ballots) >= holders {
+		p.pool = pool{}
+		p.count(ballots, float64(holders)/quickPart)
+		return
+	}
+	ballots, holders = p.collectBallots(p.ballots, max(p.fairSince, p.next))
+	if p.pool = (pool{true, ballots, p.holders + holders, now - voteAge + 1}); p.holders >= pooledHolders {
+		if pooledPart*len(ballots) >= p.holders {
+			p.count(ballots, float64(p.holders)/pooledPart)
+		}
+		p.ballots, p.holders = nil, 0
+	}
 }
 
-// count adopts the address that most of the ballots name, if there is one.
-func (p *Presence) count(ballots []prefix.Host, holders int) {
-	winner, agreed := elect(ballots, holders)
+// count adopts the address that most of the ballots name, if at least so many do.
+func (p *Presence) count(ballots []prefix.Host, least float64) {
+	winner, agreed := elect(ballots, least)
 	p.scattered = prefix.Host{}
 	if !agreed {
 		p.scattered = winner
 		for i := range ballots {
 			ballots[i].Port = p.port
 		}
-		winner, agreed = elect(ballots, holders)
+		winner, agreed = elect(ballots, least)
 	}
 	if agreed && winner != p.voted && p.x.Rules.Admits(winner) {
 		p.adopt(winner)
@@ -71,9 +96,9 @@ func (p *Presence) adopt(winner prefix.Host) {
 }
 
 // collectBallots appends where each IPv4 holder sees the node, and counts the holders of both families.
-func (p *Presence) collectBallots(ballots []prefix.Host) (_ []prefix.Host, holders int) {
+func (p *Presence) collectBallots(ballots []prefix.Host, since time.Duration) (_ []prefix.Host, holders int) {
 	for peer, contact := range p.view.Holders() {
-		if peer.Challenged < p.fairSince || p.x.Now()-peer.Challenged < voteAge {
+		if peer.Challenged < since || p.x.Now()-peer.Challenged < voteAge {
 			continue
 		}
 		if peer.Host.Is4() {
@@ -96,7 +121,7 @@ func (p *Presence) ballot(observed prefix.Host) prefix.Host {
 }
 
 // elect finds the only address that can have a majority, and reports whether it has enough of the ballots.
-func elect(ballots []prefix.Host, holders int) (leader prefix.Host, agreed bool) {
+func elect(ballots []prefix.Host, least float64) (leader prefix.Host, agreed bool) {
 	leader = limit.Leader(ballots, func(ballot prefix.Host) prefix.Host { return ballot })
 	votes := 0
 	for _, ballot := range ballots {
@@ -104,5 +129,5 @@ func elect(ballots []prefix.Host, holders int) (leader prefix.Host, agreed bool)
 			votes++
 		}
 	}
-	return leader, 3*votes >= 2*len(ballots) && 3*votes >= holders
+	return leader, 3*votes >= 2*len(ballots) && float64(votes) >= least
 }

@@ -108,6 +108,8 @@ const (
 
 	// CatchingUp (Peers): the sender does not serve yet, or is still learning the network.
 	CatchingUp Flags = 0x04
+	// Knocks (Peers): the sender answers a Check with a ping from another port.
+	Knocks Flags = 0x10
 
 	// Check (Push): have a stranger ping the sender.
 	Check Flags = 0x20

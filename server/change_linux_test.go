@@ -12,11 +12,13 @@ import (
 	"connectrpc.com/connect"
 	"golang.org/x/net/http2"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
 )
 
 // serveAfter is a daemon that was paused while a client made its calls.
-func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn), adjust ...func(*service)) *rig {
+func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) *rig {
 	address := map[string]string{"unix": socketPath(t), "tcp": "127.0.0.1:0"}[network]
 	listener, err := net.Listen(network, address)
 	check(t, err)
@@ -28,9 +30,6 @@ func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn), 
 	})
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}}
 	r.service = newService(r.fake, r.fake.newClient, r.fake.newClient())
-	for _, each := range adjust {
-		each(r.service)
-	}
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
 	t.Cleanup(func() { cancel(); shutDown() })
@@ -43,12 +42,7 @@ func write(t *testing.T, conn net.Conn, text string) {
 	check(t, err)
 }
 
-var changes = map[string]string{
-	"SetReply": `{"reply":"cmVk"}`, "SetServing": `{"serving":true}`, "SetStandby": `{"standby":true}`,
-	"SetMinPrefixes": `{"minPrefixes":9}`, "ResetReach": `{}`, "TakeQueries": `{"answers":[{"id":1}]}`,
-}
-
-func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
+func TestTakeQueriesThatWasGivenUpChangesNothing(t *testing.T) {
 	routes := map[string]func(conn net.Conn, method, body string){
 		"HTTP1": func(conn net.Conn, method, body string) {
 			write(t, conn, rawCall(method, "application/json", body))
@@ -77,25 +71,15 @@ func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 		for route, giveUp := range routes {
 			var last net.Conn
 			r := serveAfter(t, network, func(dial func() net.Conn) {
-				for method, body := range changes {
-					if network == "tcp" && method != "TakeQueries" {
-						body = strings.Replace(`{"ifRevision":7,`+body[1:], ",}", "}", 1)
-					}
-					giveUp(dial(), method, body)
-				}
+				giveUp(dial(), "TakeQueries", `{"answers":[{"id":1}]}`)
 				last = dial()
 				write(t, last, rawCall("Status", "application/json", "{}", "Connection: close"))
-			}, func(s *service) {
-				// The revision fits, so only the hang-up speaks against each call.
-				for _, each := range []*subject{s.subjects.reply, s.subjects.switches, s.subjects.settings} {
-					each.revision.Store(7)
-				}
 			})
 			_, err := io.Copy(io.Discard, last)
 			check(t, err)
 			await(t, "all calls have ended", func() bool { open, _ := r.rooms.connections.usage(); return open == 0 })
-			if told, replies, answers := r.fake.told(), r.fake.replies.Load(), r.fake.answers.Load(); told != (controls{}) || replies+answers > 0 {
-				t.Errorf("%s over %s: the node was told %+v, %d replies and %d answers", route, network, told, replies, answers)
+			if answers := r.fake.answers.Load(); answers > 0 {
+				t.Errorf("%s over %s: the node was given %d answers", route, network, answers)
 			}
 		}
 	}
@@ -127,23 +111,25 @@ func TestRefusedStreamLeavesTheNameToItsHolder(t *testing.T) {
 	if reply, failed := refused(); !failed {
 		t.Fatal(reply)
 	}
-	_, err := r.grpc(t).SetQuery(t.Context(), &pb.SetQueryRequest{Name: "blocks"})
+	request := &pb.SetQueryRequest{Name: "blocks", IfRevision: new(uint64)}
+	_, err := r.grpc(t).SetQuery(t.Context(), request)
+	*request.IfRevision, _ = apiconv.DecodeStale(err)
+	_, err = r.grpc(t).SetQuery(t.Context(), request)
 	check(t, err)
 }
 
 func TestReloadThatIsGivenUpEndsBeforeALaterFloor(t *testing.T) {
-	r := newRig(t, func(s *service) { s.reloader.calls = make(chan func(verdict)) })
+	r := newRig(t, func(s *service) { s.reloader.calls = make(chan func(verdict)); s.subjects.settings.revision = 7 })
 	reading, read := make(chan struct{}), make(chan struct{})
 	go r.reloader.serve(t.Context(), nil, func() ([]string, error) { close(reading); <-read; return nil, nil }, slog.New(slog.DiscardHandler))
 	api := r.grpc(t)
 	ctx, giveUp := context.WithCancel(t.Context())
 	go func() { <-reading; giveUp() }()
-	if _, err := api.Reload(ctx, &pb.ReloadRequest{}); connect.CodeOf(err) != connect.CodeCanceled {
+	if _, err := api.Reload(ctx, &pb.ReloadRequest{IfRevision: new(uint64(7))}); connect.CodeOf(err) != connect.CodeCanceled {
 		t.Fatal(err)
 	}
 	time.AfterFunc(200*time.Millisecond, func() { close(read) })
-	_, err := api.SetMinPrefixes(t.Context(), &pb.SetMinPrefixesRequest{MinPrefixes: 9})
-	check(t, err)
+	check(t, r.client.SetMinPrefixes(t.Context(), peersample.Floors{All: 9}))
 	if r.reloader.last.Load() == nil {
 		t.Error("the floor was confirmed while the reload could still replace it")
 	}

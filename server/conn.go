@@ -104,8 +104,6 @@ func (c *conn) mark(busy int, waitingSince int64) {
 	c.waitingSince.Store(waitingSince)
 }
 
-func (c *conn) overTCP() bool { return c.LocalAddr().Network() == "tcp" }
-
 func hostOf(socket net.Conn) string {
 	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String()) // nameless clients count as one
 	return host

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -125,12 +124,10 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	}
 	defer s.rooms.streams.leave(&c.occupant)
 	if name != "" {
-		if err := s.subjects.streamNames.awaitTurn(ctx); err != nil {
+		if err := s.queries.give(ctx, name, query); err != nil {
 			return err
 		}
-		s.queries.Store(name, query)
-		s.subjects.streamNames.end()
-		defer s.queries.CompareAndDelete(name, query)
+		defer s.queries.byName.CompareAndDelete(name, query)
 	}
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
@@ -146,14 +143,8 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	return stream.run(process.WithName(ctx, c.conn.process), s.users.of(c.name))
 }
 
-// streamQuery is what a stream's next poll asks.
-type streamQuery struct {
-	atomic.Pointer[[]byte]
-	*subject
-}
-
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-	named, _ := s.queries.Load(m.GetName())
+	named, _ := s.queries.byName.Load(m.GetName())
 	query, open := named.(*streamQuery)
 	if !open {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
@@ -175,7 +166,7 @@ func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetR
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
 	c := callOf(ctx)
 	// A call that was given up would take queries that nobody answers, and override a later SetReply.
-	if err := cmp.Or(c.awaitFrames(ctx), c.givenUp(ctx)); err != nil {
+	if err := c.givenUp(ctx); err != nil {
 		return nil, err
 	}
 	if !s.rooms.takes.enter(&c.occupant) {

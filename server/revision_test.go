@@ -212,3 +212,33 @@ func TestEachStreamsQueryHasARevisionOfItsOwn(t *testing.T) {
 		t.Errorf("a call for an earlier stream of that name gets %v", err)
 	}
 }
+
+// A call that was given up reaches the daemon after its caller's next, and no hang-up comes with it, as behind a tunnel.
+func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
+	for method, fields := range map[string]string{
+		"SetReply": `"reply":"cmVk"`, "SetServing": `"serving":true`, "SetStandby": `"standby":true`, "SetQuery": `"name":"blocks"`,
+		"SetMinPrefixes": `"minPrefixes":9`, "Publish": `"force":true`, "ResetReach": "", "Reload": "",
+	} {
+		for _, http2 := range []bool{false, true} {
+			r := newRig(t, func(s *service) { s.reloader.calls = make(chan func(verdict)) })
+			go r.reloader.serve(t.Context(), nil, func() ([]string, error) { return nil, nil }, slog.New(slog.DiscardHandler))
+			_, receive := r.openPipe(t, "StreamPolls", `{"poll":{"count":1},"name":"blocks"}`)
+			receive()
+			web := r.httpClient(t, http2)
+			post := func(revision string) (int, string) {
+				return postJSON(t, web, method, "{"+strings.Trim(fields+","+revision, ",")+"}")
+			}
+			_, refusal := post(`"ifRevision":0`)
+			shared := `"ifRevision":` + regexp.MustCompile(`\d+`).FindString(refusal)
+			if code, body := post(shared); code != http.StatusOK && method != "Publish" { // the fake takes no file
+				t.Fatalf("%s: %d %s", method, code, body)
+			}
+			if code, body := post(shared); code != http.StatusConflict {
+				t.Errorf("a late %s gets %d %s", method, code, body)
+			}
+			if code, body := post(""); !strings.Contains(body, "needs ifRevision") {
+				t.Errorf("a late %s without a revision gets %d %s", method, code, body)
+			}
+		}
+	}
+}

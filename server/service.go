@@ -43,9 +43,8 @@ type service struct {
 	subjects subjects
 	spin     *spin
 	// idleTimeout is for pipes.
-	idleTimeout time.Duration
-	// queries has a *streamQuery under the name of each named stream of polls.
-	queries                     sync.Map
+	idleTimeout                 time.Duration
+	queries                     streamQueries
 	droppedRounds, refusedPolls atomic.Uint64
 }
 

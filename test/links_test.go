@@ -44,7 +44,7 @@ func (w *world) joinVoter(t *testing.T) (*rig.Site, *rig.Daemon) {
 
 func setReply(t *testing.T, d *rig.Daemon, reply string) {
 	request := fmt.Sprintf(`{"reply":%q,"expiresIn":"3600s"}`, base64.StdEncoding.EncodeToString([]byte(reply)))
-	rig.Must(t, d.Call("SetReply", request, new(struct{})))
+	rig.Must(t, d.Change("SetReply", request))
 }
 
 func testUpload(t *testing.T, w *world) {

@@ -28,7 +28,7 @@ func TestSecondNodeVotesAmongDaemons(t *testing.T) {
 	l := newLoopback(t, rig.Current(t))
 	for _, d := range l.nodes {
 		request := fmt.Sprintf(`{"reply":%q,"expiresIn":"3600s"}`, base64.StdEncoding.EncodeToString([]byte(d.Name)))
-		rig.Must(t, d.Call("SetReply", request, new(struct{})))
+		rig.Must(t, d.Change("SetReply", request))
 	}
 	second := l.address(100)
 	log, err := os.Create(filepath.Join(t.TempDir(), "events"))

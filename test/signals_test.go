@@ -24,8 +24,8 @@ func TestSignalsThatAskForNoExit(t *testing.T) {
 		d.Stderr = writer
 		d.Run(rig.Current(t))
 		rig.Must(t, reader.Close())
-		rig.Must(t, d.Call("SetServing", `{"serving":false}`, new(any)))
-		rig.Must(t, d.Call("ResetReach", `{}`, new(any)))
+		rig.Must(t, d.Change("SetServing", `{"serving":false}`))
+		rig.Must(t, d.Change("ResetReach", `{}`))
 		d.Stop()
 	})
 	t.Run("SIGHUP", func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -69,8 +70,23 @@ func (c *client) post(ctx context.Context, method, contentType string, body []by
 	return c.http.Do(request)
 }
 
+// call gives a change the revision that the daemon names.
 func (c *client) call(ctx context.Context, method, message string) (status int, body []byte, err error) {
-	return readReply(c.post(ctx, method, "application/json", []byte(message)))
+	if !strings.HasPrefix(method, "Set") && method != "Publish" && method != "ResetReach" {
+		return readReply(c.post(ctx, method, "application/json", []byte(message)))
+	}
+	request := map[string]any{"ifRevision": "0"}
+	if err := json.Unmarshal([]byte(message), &request); err != nil {
+		return 0, nil, err
+	}
+	for {
+		status, body, err = readReply(c.post(ctx, method, "application/json", []byte(asJSON(request))))
+		var stale struct{ Message string }
+		if status != http.StatusConflict || json.Unmarshal(body, &stale) != nil {
+			return status, body, err
+		}
+		request["ifRevision"] = stale.Message[strings.LastIndexByte(stale.Message, ' ')+1:]
+	}
 }
 
 func readReply(response *http.Response, err error) (status int, body []byte, _ error) {

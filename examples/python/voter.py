@@ -26,6 +26,7 @@ class Pipe:
     """A connection for calls of one method, without HTTP around each."""
 
     def __init__(self, path: str, method: str) -> None:
+        self.revision = "0"
         self.daemon = socket.socket(socket.AF_UNIX)
         self.daemon.connect(path)
         self.daemon.sendall(
@@ -49,15 +50,24 @@ class Pipe:
             raise OSError("the daemon has hung up")
         failed, length = FRAME.unpack(header)
         reply = json.loads(self.replies.read(length))
-        if failed:
+        if failed and reply["code"] != "aborted":
             raise OSError(reply["message"])
         return reply
+
+    def change(self, request: dict[str, Any]) -> None:
+        """Name the daemon's present revision, so that no earlier call can undo this one."""
+        while True:
+            self.send(request | {"ifRevision": self.revision})
+            reply = self.receive()
+            if "revision" in reply:
+                self.revision = reply["revision"]
+                return
+            self.revision = reply["message"].split()[-1]
 
 
 def set_reply(pipe: Pipe, colour: bytes) -> None:
     """Vote for 10 s, so that the node stops voting if this program stops."""
-    pipe.send({"reply": base64.b64encode(colour).decode(), "expiresIn": "10s"})
-    pipe.receive()
+    pipe.change({"reply": base64.b64encode(colour).decode(), "expiresIn": "10s"})
 
 
 def polls(path: str) -> Iterator[Counter[bytes]]:

@@ -1377,7 +1377,7 @@ func (x *SetQueryRequest) GetIfRevision() uint64 {
 
 type SetQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1547,7 +1547,7 @@ func (x *SetReplyRequest) GetIfRevision() uint64 {
 
 type SetReplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3284,7 +3284,7 @@ func (x *SetServingRequest) GetIfRevision() uint64 {
 
 type SetServingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3393,7 +3393,7 @@ func (x *SetStandbyRequest) GetIfRevision() uint64 {
 
 type SetStandbyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3485,7 +3485,7 @@ type ReloadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The changed settings that only a restart applies.
 	NeedRestart []string `protobuf:"bytes,1,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3609,7 +3609,7 @@ func (x *SetMinPrefixesRequest) GetIfRevision() uint64 {
 
 type SetMinPrefixesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3852,7 +3852,7 @@ func (x *PublishRequest) GetIfRevision() uint64 {
 
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3942,7 +3942,7 @@ func (x *ResetReachRequest) GetIfRevision() uint64 {
 
 type ResetReachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

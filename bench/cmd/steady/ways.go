@@ -57,10 +57,11 @@ func (n *node) callOverHTTP(ctx context.Context, daemon api.SamplerServiceClient
 }
 
 func (n *node) pollOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
+	var revision uint64
 	return n.eachRound(ctx, func() ([]peersample.Vote, error) {
 		m, err := daemon.Poll(ctx, apiconv.EncodePollRequest(n.schedule().PollRequest))
 		result, errDecode := apiconv.DecodePollResult(m)
-		_, errSet := daemon.SetReply(ctx, &pb.SetReplyRequest{Reply: n.voters.reply})
+		errSet := n.replyOverHTTP(ctx, daemon, &revision)
 		return result.Votes, cmp.Or(err, errDecode, errSet)
 	})
 }
@@ -79,6 +80,7 @@ func (n *node) streamOverHTTP(ctx context.Context, daemon api.SamplerServiceClie
 }
 
 func (n *node) voteOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
+	var revision uint64
 	began := time.Now()
 	stream, err := daemon.StreamPolls(ctx, apiconv.EncodeSchedule(n.schedule()))
 	if err != nil {
@@ -87,10 +89,22 @@ func (n *node) voteOverHTTP(ctx context.Context, daemon api.SamplerServiceClient
 	for stream.Receive() {
 		event, err := apiconv.DecodePollEvent(stream.Msg())
 		n.note(time.Since(began)-time.Duration(event.Number-1)*n.roundEvery(), event.Votes)
-		_, errSet := daemon.SetReply(ctx, &pb.SetReplyRequest{Reply: n.voters.reply})
+		errSet := n.replyOverHTTP(ctx, daemon, &revision)
 		if err := cmp.Or(err, event.Refusal, errSet); err != nil {
 			return err
 		}
 	}
 	return cmp.Or(stream.Err(), errors.New("the polls have ended"))
+}
+
+func (n *node) replyOverHTTP(ctx context.Context, daemon api.SamplerServiceClient, revision *uint64) error {
+	for {
+		m, err := daemon.SetReply(ctx, &pb.SetReplyRequest{Reply: n.voters.reply, IfRevision: revision})
+		present, stale := apiconv.DecodeStale(err)
+		if !stale {
+			*revision = m.GetRevision()
+			return err
+		}
+		*revision = present
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -63,6 +64,27 @@ func (c *client) Call(method, request string, reply any) error {
 		return fmt.Errorf("%s: %.200s", response.Status, body)
 	}
 	return json.Unmarshal(body, reply)
+}
+
+var staleRevision = regexp.MustCompile(`^409 .* (\d+)"`)
+
+// Change makes a call that needs the present revision.
+func (c *client) Change(method, request string) error {
+	fields := map[string]any{"ifRevision": "0"}
+	if err := json.Unmarshal([]byte(request), &fields); err != nil {
+		return err
+	}
+	for {
+		revised, err := json.Marshal(fields)
+		if err == nil {
+			err = c.Call(method, string(revised), new(any))
+		}
+		present := staleRevision.FindStringSubmatch(fmt.Sprint(err))
+		if present == nil {
+			return err
+		}
+		fields["ifRevision"] = present[1]
+	}
 }
 
 // Status asks for the daemon's status.

@@ -37,6 +37,8 @@ const (
 	// Some NATs let a knock in too. Under tinyNetwork prefixes every peer is called about once
 	// a minute, so those NATs let in everyone.
 	tinyNetwork = 1024
+	// Only notedStrangers a second become contacts, or a flood would fill the filters.
+	notedStrangers = 20
 	// The share of peers that knock is taken over the last knockLists lists.
 	knockLists = 32
 	// spareTime is enough for a seed to have a stranger sent over far links.
@@ -55,8 +57,8 @@ type trial struct {
 	began    time.Duration
 	// knocking is the share of the latest lists that say that their senders knock.
 	knocking, lists float64
-	// asking paces the node's requests for help.
-	asking limit.Bucket
+	// asking paces the node's requests for help, and noting its notes of strangers.
+	asking, noting limit.Bucket
 }
 
 // sighting is a time at which a peer has named an address of the node.
@@ -77,6 +79,7 @@ func newTrial(now time.Duration) trial {
 	return trial{
 		began:  now,
 		asking: limit.NewBucket(now, eagerRate, eagerBurst),
+		noting: limit.NewBucket(now, notedStrangers, notedStrangers),
 	}
 }
 
@@ -218,10 +221,9 @@ func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
 	return stranger, !stranger && p.remembered < smallNetwork && !p.contacts.has(now, from)
 }
 
-// NoteCaller notes the source of a request that the node replies to, since the reply keeps a
-// contact's hole open. Strangers are not recorded, or a flood would fill the filters.
+// NoteCaller notes the source of a request that the node replies to, since the reply keeps its hole open.
 func (p *Presence) NoteCaller(from prefix.Host) {
-	if stranger, knock := p.classify(from); !stranger && !knock || stranger && p.remembered >= tinyNetwork && p.isEarly(p.x.Now()) {
+	if stranger, knock := p.classify(from); !stranger && !knock || p.noting.Take(p.x.Now()) {
 		p.NoteCall(from)
 	}
 }

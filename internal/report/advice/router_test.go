@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestARoutersTableIsNamedOnlyWhereItCanBeFull(t *testing.T) {
@@ -18,6 +19,7 @@ func TestARoutersTableIsNamedOnlyWhereItCanBeFull(t *testing.T) {
 		"just started":            {func(s *Facts) { s.Refusal.Reason, s.Since = core.ErrCatchingUp, s.Now-time.Second }, false},
 		"serving":                 {func(s *Facts) { s.Refusal = nil }, false},
 		"no router":               {func(s *Facts) { s.BehindNAT = false }, false},
+		"only IPv6":               {func(s *Facts) { s.BehindNAT, s.Observed = false, prefix.Host{Hi: 0x2a01 << 48, Port: 1} }, true},
 		"a small network":         {func(s *Facts) { s.Floor = 40 }, false},
 	} {
 		s := settled()

@@ -130,7 +130,8 @@ type Config struct {
 	// must be safe for concurrent use, and advance while the process is paused.
 	Clock func() time.Duration
 	// WallClock replaces time.Now, for tests and emulators. It dates the saved
-	// memory and Peer.ExpiresAt, and must be safe for concurrent use.
+	// memory and Peer.ExpiresAt, and must be safe for concurrent use. A step
+	// forward counts as a pause, since a frozen machine may show no other sign.
 	WallClock func() time.Time
 }
 

@@ -145,6 +145,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	if c.WallClock == nil {
 		c.WallClock = time.Now
 	}
+	d.Now = clock.CountingLeaps(d.Now, c.WallClock)
 	signer := sign.Ed25519{}.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery
@@ -167,10 +168,10 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Observer: n.census,
 		Files:    spread.Config{Chain: p.Chain, Ignore: c.IgnorePublishers, Read: n.census.Read},
 		Saved:    core.Snapshot{Hosts: saved.Hosts.Unpack(), Usual: saved.Usual, Met: saved.Met},
-		// Downtime only lowers the usual size, so none is the cautious reading of a clock set back.
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
 	d.Do(func(machine *core.Core, now core.Instant) {
+		machine.SetFloors(now, p.Floors)
 		machine.SetStandby(c.Standby, 0)
 		machine.SetNetworkVotes(c.Votes)
 		if c.NotServing {

@@ -97,7 +97,8 @@ func TestRoundAllocatesOnceOrReusesABuffer(t *testing.T) {
 	})
 }
 
-func TestWallClocksChangeNothing(t *testing.T) {
+// A step forward may be all that shows of a frozen machine, so the node proves its peers again.
+func TestAStepOfTheWallClockCostsAtMostANewProof(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		var nodes []*harness.Node
 		for i := range 12 {
@@ -107,6 +108,12 @@ func TestWallClocksChangeNothing(t *testing.T) {
 		for _, step := range []time.Duration{time.Hour, -2 * time.Hour} {
 			for _, n := range nodes[:6] {
 				n.WallOffset.Add(int64(step))
+				if peers, err := n.Sample(20); step > 0 && err == nil {
+					t.Fatalf("after the leap it returns %v", peers)
+				}
+			}
+			if step > 0 {
+				time.Sleep(15 * time.Second)
 			}
 			harness.During(35*time.Second, func() {
 				for _, n := range nodes {

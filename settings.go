@@ -138,7 +138,7 @@ func (n *Node) ResetReach() error { return n.ResetReachContext(context.Backgroun
 
 // ResetReachContext is ResetReach for a caller that may give up. It changes nothing if ctx ends before the reset is saved.
 func (n *Node) ResetReachContext(ctx context.Context) error {
-	return n.disk.ConfirmMemory(ctx, func(m *store.Memory) { m.Usual.Sizes, m.Usual.Accepted = nil, true }, func() (err error) {
+	return n.disk.ConfirmMemory(ctx, func(m *store.Memory) { m.Usual.Reset() }, func() (err error) {
 		n.driver.Do(func(c *core.Core, now core.Instant) {
 			if n.driver.Closed() {
 				err = ErrClosed

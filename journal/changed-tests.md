@@ -765,3 +765,13 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 - The store's tests expect the advice "move it aside" for "remove it".
 - `TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor` counts minutes on a virtual clock, and has two more cases.
 - `TestAFirstStartOnAFullDiskLeavesNothingBehind` runs in a process of its own. Its limit on file sizes also hit the log that `go test` keeps, whenever that was flushed meanwhile.
+
+## Clocks and the usual size
+
+| Test | Change |
+|---|---|
+| UsualSizeOutlastsARestartAndFadesWhileDown, DowntimeAgesTheUsualReach | They demanded [the bug](bugs/clock-erases-usual-size.md). Their successors demand that no time off lowers the size |
+| AFadedSizeIsWonBackAtANewcomersPace | Nothing fades, so the node must learn of a doubling in the same minute |
+| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
+| NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
+| Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -56,10 +57,11 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	f, err := netfile.Parse(shipped.text)
 	if err == nil && s.agreesWith(f) {
-		if f.Signed != nil && !s.IgnorePublishers {
+		if f.Signed != nil {
 			// The node goes by this, so it is what "check" must print.
 			counted, _ := prefix.ParseFamily(s.Family) // Config.Validate reports a bad one
-			s.MinPrefixes = f.FloorFor(counted)
+			rules := prefix.Rules{Family: counted, Private: s.Private, Bits4: s.IPv4Prefix, Bits6: s.IPv6Prefix}
+			s.MinPrefixes = policy.FloorUnder(f, netfile.UnitOf(&rules, s.ASMap != ""), s.MinPrefixes, s.IgnorePublishers)
 		}
 		return shipped.text, nil
 	}

@@ -19,7 +19,7 @@ type Sight struct {
 	Floor     int
 	Confirmed netfile.Date
 	ShrunkAt  int64
-	// UnmovedFloor is that which it gives to nodes that have not moved to its family, or zero if it has one floor for all.
+	// UnmovedFloor is that which it gives to nodes that have not moved to its unit, or zero if it has one floor for all.
 	UnmovedFloor int
 	// Now is by the node's wall clock.
 	Now time.Time
@@ -40,6 +40,9 @@ type Sight struct {
 	Rules    prefix.Rules
 	HasASMap bool
 }
+
+// Unit returns what the node counts.
+func (s *Sight) Unit() netfile.Unit { return netfile.UnitOf(&s.Rules, s.HasASMap) }
 
 // OwnDoubts returns the likely mistakes that show without a node.
 func OwnDoubts(f *netfile.File) error {
@@ -62,7 +65,7 @@ func Needs(minPrefixes int) string {
 // Doubts returns the likely mistakes in a file, as a node sees them.
 func Doubts(f *netfile.File, s Sight) error {
 	moveDoubt := doubtMove(f, s)
-	f = asTakenBy(f, s.Rules.Family)
+	f = asTakenBy(f, s.Unit())
 	floorDoubt := cmp.Or(doubtFloor(f, s), doubtIPv4(f, s))
 	if floorDoubt != nil && s.NewCap {
 		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
@@ -96,7 +99,7 @@ func doubtDate(f *netfile.File, s Sight) error {
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
 	case date.Before(s.Confirmed.Time()) && s.Confirmed.Time().Before(latest):
 		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
-	case v.TooLow && f.Counted == s.Rules.Family && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
+	case v.TooLow && len(f.Differences(s.Unit())) == 0 && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
 		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
 	}
 	return nil
@@ -118,19 +121,13 @@ func doubtFloor(f *netfile.File, s Sight) error {
 	return nil
 }
 
+// doubtUnit leaves the family to doubtMove.
 func doubtUnit(f *netfile.File, s Sight) error {
-	bits4, bits6 := cmp.Or(s.Rules.Bits4, prefix.DefaultBits4), cmp.Or(s.Rules.Bits6, prefix.DefaultBits6)
-	var key string
-	switch {
-	case f.Private && !s.Rules.Private:
-		key = "private"
-	case f.ASMap != "" && !s.HasASMap:
-		key = "asmap"
-	case cmp.Or(f.IPv4Prefix, bits4) != bits4:
-		key = "ipv4-prefix"
-	case cmp.Or(f.IPv6Prefix, bits6) != bits6:
-		key = "ipv6-prefix"
-	default:
+	if _, _, meant := f.FloorFor(s.Unit()); meant {
+		return nil
+	}
+	key := f.Differences(s.Unit())[0]
+	if key == "family" {
 		return nil
 	}
 	return fmt.Errorf("it changes %s, which nodes take only from their local files, so they would count its floor in another unit", key)

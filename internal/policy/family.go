@@ -23,21 +23,21 @@ func doubtIPv4(f *netfile.File, s Sight) error {
 	return fmt.Errorf("a floor of %d halts hosts that have only IPv4, which reach %d prefixes: peersample census says how to count only one family", next, ipv4)
 }
 
-// asTakenBy returns the file with the floor that it gives to a node which counts a family.
-func asTakenBy(f *netfile.File, counted prefix.Family) *netfile.File {
+// asTakenBy returns the file with the floor and the confirmation that it gives to a node which counts in a unit.
+func asTakenBy(f *netfile.File, unit netfile.Unit) *netfile.File {
 	taken := *f
-	taken.MinPrefixes = f.FloorFor(counted)
+	taken.MinPrefixes, taken.Confirmed, _ = f.FloorFor(unit)
 	return &taken
 }
 
-// doubtMove looks at the floor of the nodes that count another family than this one does.
+// doubtMove looks at the floor of the nodes that count in another unit than this one does.
 func doubtMove(f *netfile.File, s Sight) error {
-	switch moved := f.Counted == s.Rules.Family; {
+	switch moved := len(f.Differences(s.Unit())) == 0; {
 	case f.Counted != 0 && f.MinPrefixes < f.MovedMinPrefixes:
 		return errors.New("min-prefixes is under moved-min-prefixes, though nodes that have not moved count more prefixes")
 	case moved && f.MinPrefixes < s.UnmovedFloor:
 		return errors.New("it lowers min-prefixes, the floor of nodes that have not moved, whose prefixes this node does not count: lower only moved-min-prefixes")
-	case moved:
+	case f.Counted == s.Rules.Family:
 		return nil
 	case f.MovedMinPrefixes == 0:
 		return fmt.Errorf("it changes family from %q to %q, which nodes take only from their local files: if that is meant, keep min-prefixes, and give the new floor as moved-min-prefixes", s.Rules.Family, f.Counted)

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -62,19 +63,17 @@ type InForce struct {
 // Decide returns what is in force when newest is the last file of the chain.
 func Decide(local *Local, newest *netfile.File) InForce {
 	f := InForce{
-		File: newest, Floors: core.Floors{All: local.Floor}, Rules: local.Rules,
+		File: newest, Rules: local.Rules,
 		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
 	}
-	switch {
-	case local.Override != Override{} && local.Override.Under == newest.Edition:
+	f.Floors.All = FloorUnder(newest, f.unit(), local.Floor, local.IgnorePublishers)
+	if local.Override != (Override{}) && local.Override.Under == newest.Edition {
 		f.Floors.All = local.Override.Floor
-	case newest.Signed != nil && !local.IgnorePublishers:
-		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		f.Floors.All = newest.FloorFor(local.Rules.Family)
 	}
-	// The publishers have confirmed no lower floor than theirs, and none that counts other prefixes.
-	if f.Floors.All >= newest.FloorFor(newest.Counted) && newest.Counted == local.Rules.Family {
-		f.Floors.Confirmed = newest.Confirmed.Time()
+	// The publishers have confirmed no lower floor than theirs.
+	if floor, confirmed, _ := newest.FloorFor(f.unit()); f.Floors.All >= floor {
+		f.Floors.Confirmed = confirmed.Time()
+		f.Floors.Word = reach.Word{Floor: int64(cmp.Or(floor, local.Floor)), ShrunkAt: newest.ShrunkAt}
 	}
 	if f.ASMap != nil {
 		f.Rules.AS = f.ASMap.Lookup
@@ -83,6 +82,20 @@ func Decide(local *Local, newest *netfile.File) InForce {
 	// next file, if the newest has mistyped ones.
 	f.Seeds = inTurns(slices.Concat(local.Seeds, local.File.Targets), newest.Targets)
 	return f
+}
+
+// FloorUnder returns the floor of a node that counts in a unit, and whose local settings give it a floor of its own.
+func FloorUnder(file *netfile.File, unit netfile.Unit, own int, ignorePublishers bool) int {
+	switch floor, _, meant := file.FloorFor(unit); {
+	case file.Signed == nil, ignorePublishers && own != file.MinPrefixes:
+		return own
+	case meant:
+		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
+		return floor
+	default:
+		// A floor that counts other prefixes can be far too low for this node.
+		return max(floor, own)
+	}
 }
 
 // inTurns joins two lists without repeats. A node tries only so many seeds, and neither list may crowd out the other.
@@ -103,8 +116,11 @@ func (f *InForce) Published() int {
 	if len(f.File.Publishers) == 0 {
 		return 0
 	}
-	return f.File.FloorFor(f.Rules.Family)
+	floor, _, _ := f.File.FloorFor(f.unit())
+	return floor
 }
+
+func (f *InForce) unit() netfile.Unit { return netfile.UnitOf(&f.Rules, f.ASMap != nil) }
 
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {

@@ -134,6 +134,10 @@ func (l *lineage) apply(ctx context.Context, i int) error {
 		l.observer.move(l.subject, s.node)
 		l.lease(s.node)
 	case s.Kind == plan.ClockStep:
+		if s.Step > 0 { // to the node that is a pause
+			l.observer.pause(l.subject)
+			l.observer.resume(l.subject)
+		}
 		l.tap.wallShift.Store(int64(s.wallShift))
 	}
 	return nil

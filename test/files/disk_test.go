@@ -88,7 +88,7 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 	})
 }
 
-func TestDowntimeAgesTheUsualReach(t *testing.T) {
+func TestNoDowntimeLowersTheUsualSize(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		nodes := m.Cluster(24)
 		config := harness.Member()
@@ -104,7 +104,7 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 			harness.WantNoError(t, left.ResetReach())
 		}
 		// The day behind stands for a wall clock that was set back.
-		for _, down := range []time.Duration{-24 * time.Hour, time.Hour} {
+		for _, down := range []time.Duration{-400 * 24 * time.Hour, time.Hour, 7 * 24 * time.Hour, 0} {
 			n = m.StartSkewed(harness.Address(24), config, down)
 			time.Sleep(40 * time.Second)
 			if _, err := n.Sample(1); !errors.Is(err, peersample.ErrCutOff) {
@@ -112,7 +112,6 @@ func TestDowntimeAgesTheUsualReach(t *testing.T) {
 			}
 			harness.CloseNode(t, n.Node)
 		}
-		harness.WaitReady(t, m.StartSkewed(harness.Address(24), config, 7*24*time.Hour).Node, time.Minute)
 	})
 }
 

@@ -21,7 +21,7 @@ import (
 const (
 	memoryFile = "memory"
 	// mostBeforeHosts is more than any format has there.
-	mostBeforeHosts = 1 << 10
+	mostBeforeHosts = 2 << 10
 	maxMemoryFile   = int64(frameSize + mostBeforeHosts + maxHosts*host6Size)
 )
 
@@ -38,7 +38,8 @@ type (
 		Accepted  bool
 		Met       uint32
 		Confirmed int64
-		Held      time.Duration
+		Taken     reach.Moment
+		DayLong   reach.DayLong
 		Sizes     uint8
 	}
 )
@@ -87,7 +88,7 @@ func memoryParts(m Memory) [][]byte {
 	b, u := startFrame(memoryMagic, memoryFormat, mostBeforeHosts), m.Usual
 	for _, part := range []any{
 		memoryStart{sha256.Sum256([]byte(m.Network)), m.SavedAt.Unix()},
-		memoryHead{u.Served, u.Accepted, m.Met, u.Confirmation.Date.Unix(), u.Confirmation.Held, uint8(len(u.Sizes))},
+		memoryHead{u.Served, u.Accepted, m.Met, u.Confirmation.Date.Unix(), u.Confirmation.Taken, u.DayLong, uint8(len(u.Sizes))},
 		u.Sizes,
 	} {
 		b, _ = binary.Append(b, order, part) // it fails only for a type without a fixed size
@@ -108,9 +109,12 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 		return Memory{}, errOtherNetwork
 	}
 	m := Memory{Network: network, SavedAt: time.Unix(start.SavedAt, 0)}
-	if format == memoryFormat {
+	switch format {
+	case memoryFormat:
 		err = m.readHead(body)
-	} else {
+	case agedFormat:
+		err = m.readAgedHead(body)
+	default:
 		err = m.readFormerHead(body, format)
 	}
 	m.Hosts = body.Bytes()
@@ -135,18 +139,19 @@ func (m *Memory) readHead(body io.Reader) error {
 		return err
 	}
 	m.Met, m.Usual = h.Met, reach.Usual{
-		Served: h.Served, Accepted: h.Accepted,
-		Confirmation: reach.Confirmation{Date: time.Unix(h.Confirmed, 0).UTC(), Held: h.Held},
+		Served: h.Served, Accepted: h.Accepted, DayLong: h.DayLong,
+		Confirmation: reach.Confirmation{Date: time.Unix(h.Confirmed, 0).UTC(), Taken: h.Taken},
 	}
 	m.Usual.Sizes = append(m.Usual.Sizes, make([]reach.Seen, h.Sizes)...)
 	return readFields(body, m.Usual.Sizes)
 }
 
 func checkUsual(u reach.Usual) error {
-	impossible := func(s reach.Seen) bool {
-		return math.IsNaN(s.Prefixes) || s.Prefixes < 0 || s.Prefixes > math.MaxInt32 || s.Ago < 0
-	}
-	if u.Confirmation.Held < 0 || slices.ContainsFunc(u.Sizes, impossible) {
+	isCount := func(n float64) bool { return n >= 0 && n <= math.MaxInt32 }
+	day := &u.DayLong
+	if min(u.Confirmation.Taken.Ago, day.Length, day.Missed) < 0 || !isCount(day.Prefixes) || !isCount(day.Sum/time.Hour.Seconds()) ||
+		slices.ContainsFunc(day.Hours[:], func(n float32) bool { return !isCount(float64(n)) }) ||
+		slices.ContainsFunc(u.Sizes, func(s reach.Seen) bool { return !isCount(s.Prefixes) || s.Ago < 0 }) {
 		return fmt.Errorf("%w: no node can have seen %+v", errDamaged, u)
 	}
 	return nil

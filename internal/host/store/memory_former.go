@@ -35,3 +35,28 @@ func (m *Memory) readFormerHead(body *bytes.Buffer, format byte) error {
 	}
 	return err
 }
+
+// agedFormat has several sizes, with their ages but no dates.
+const agedFormat = 6
+
+func (m *Memory) readAgedHead(body *bytes.Buffer) error {
+	var (
+		u         = &m.Usual
+		confirmed int64
+		held      time.Duration
+		count     uint8
+	)
+	if err := readFields(body, &u.Served, &u.Accepted, &m.Met, &confirmed, &held, &count); err != nil {
+		return err
+	}
+	moment := func(ago time.Duration) reach.Moment { return reach.Moment{Ago: ago, Date: m.SavedAt.Add(-ago).Unix()} }
+	u.Confirmation = reach.Confirmation{Date: time.Unix(confirmed, 0).UTC(), Taken: moment(held)}
+	for range count {
+		var seen reach.Seen
+		if err := readFields(body, &seen.Prefixes, &seen.Ago); err != nil {
+			return err
+		}
+		u.Sizes = append(u.Sizes, reach.Seen{Prefixes: seen.Prefixes, Moment: moment(seen.Ago)})
+	}
+	return nil
+}

@@ -218,13 +218,29 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-func TestFormat6KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
-	dir, _ := fixture(t)
-	want := sampleMemory
-	want.Met, want.Usual = 9000, reach.Usual{
-		Sizes:  []reach.Seen{{Prefixes: 11000.5, Ago: 50 * time.Hour}, {Prefixes: 7000, Ago: time.Minute}},
+// memoryOfFormat6 has all that its format can hold.
+func memoryOfFormat6() Memory {
+	m := sampleMemory
+	ago := func(d time.Duration) reach.Moment { return reach.Moment{Ago: d, Date: m.SavedAt.Add(-d).Unix()} }
+	m.Met, m.Usual = 9000, reach.Usual{
+		Sizes:  []reach.Seen{{Prefixes: 11000.5, Moment: ago(50 * time.Hour)}, {Prefixes: 7000, Moment: ago(time.Minute)}},
 		Served: 3 * time.Hour, Accepted: true,
-		Confirmation: reach.Confirmation{Date: time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC), Held: 20 * time.Hour},
+		Confirmation: reach.Confirmation{Date: time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC), Taken: ago(20 * time.Hour)},
+	}
+	return m
+}
+
+func TestFormat6OpensWhole(t *testing.T) {
+	if m, err := decodeMemory(must(os.ReadFile("testdata/format6/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, memoryOfFormat6()) {
+		t.Errorf("memory %+v, error %v", m, err)
+	}
+}
+
+func TestFormat7KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
+	dir, _ := fixture(t)
+	want := memoryOfFormat6()
+	want.Usual.DayLong = reach.DayLong{
+		Prefixes: 6900, Under: reach.Word{Floor: 5000, ShrunkAt: 3}, Hours: [24]float32{7000, 6900}, Sum: 420_000, Length: time.Minute, Missed: time.Second,
 	}
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
@@ -232,7 +248,7 @@ func TestFormat6KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format6/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format7/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}

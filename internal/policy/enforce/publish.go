@@ -102,11 +102,12 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 // sight returns what the node knows, under the cap on an AS that a file would bring. The caller holds mu.
 func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
-		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt, Confirmed: e.File.Confirmed,
+		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt,
 		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
 	}
+	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
 	s.ByFamily, s.Quiet = e.Count()
-	if e.File.MovedMinPrefixes != 0 && e.File.Counted == s.Rules.Family {
+	if e.File.MovedMinPrefixes != 0 && len(e.File.Differences(s.Unit())) == 0 {
 		s.UnmovedFloor = e.File.MinPrefixes
 	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
@@ -121,7 +122,8 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
-		factor = c.CountFactor(f.MinPrefixes)
+		floor, _, _ := f.FloorFor(s.Unit())
+		factor = c.CountFactor(floor)
 	})
 	s.NewCap = factor != 1
 	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))

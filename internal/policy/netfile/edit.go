@@ -66,7 +66,7 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 	}
 	body = dropRepeats(sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil))
 	if f, err := Parse(body); err == nil { // the values may yet mend a fault
-		values = f.forMoved(values)
+		values = f.forMoved(body, values)
 	}
 	return setKeys(body, values)
 }

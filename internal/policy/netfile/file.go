@@ -37,11 +37,13 @@ type Settings struct {
 	MinSignatures int      `toml:"min-signatures" reload:"yes"`
 	Seeds         []string `toml:"seeds" reload:"yes"`
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
-	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes whose local file names this one's Family.
+	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes that count in this file's Unit.
 	MovedMinPrefixes int `toml:"moved-min-prefixes" reload:"yes"`
 	// Confirmed is when the publishers last found MinPrefixes right.
 	Confirmed Date `toml:"confirmed" reload:"yes"`
-	// ShrunkAt is the serial at which they last accepted a loss. Only releases that know no Confirmed go by it.
+	// UnmovedConfirmed takes its place at the other nodes, if there is a MovedMinPrefixes.
+	UnmovedConfirmed Date `toml:"unmoved-confirmed" reload:"yes"`
+	// ShrunkAt is the serial at which they last accepted a loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.
 	Rotation int `toml:"rotation" reload:"yes"`

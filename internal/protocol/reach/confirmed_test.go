@@ -32,7 +32,7 @@ func (c *counter) restart(off time.Duration) {
 	c.SetWallClock(c.now.Add(c.skew))
 }
 
-func (c *counter) confirm(floor int) { c.SetFloors(Floors{floor, c.now}) }
+func (c *counter) confirm(floor int) { c.SetFloors(Floors{floor, c.now, Word{Floor: int64(floor)}}) }
 
 // among returns for how much of a time the node serves among so many prefixes.
 func (c *counter) among(live float64, length time.Duration) (served time.Duration) {
@@ -75,7 +75,7 @@ func TestOneConfirmationEndsAHaltForGoodAndACutStillStopsTheNode(t *testing.T) {
 				c := newCounter(800)
 				c.among(1000, 3*day)
 				c.wantServed(t, left, time.Minute, 0)
-				cure := Floors{RightFloor(int(left)), c.now}
+				cure := Floors{RightFloor(int(left)), c.now, Word{ShrunkAt: 2}}
 				if off {
 					c.restart(late)
 				} else {
@@ -97,7 +97,7 @@ func TestAConfirmationSetsNoSizeAsideThatWasSeenAfterIt(t *testing.T) {
 	c := newCounter(400)
 	c.among(1000, 3*day)
 	c.wantServed(t, 700, day, 0)
-	c.SetFloors(Floors{400, launch})
+	c.SetFloors(Floors{All: 400, Confirmed: launch})
 	c.wantServed(t, 700, day, 0)
 }
 
@@ -106,12 +106,13 @@ func TestAConfirmationLapsesByTheClockOrByTheTimeHeldWhicheverIsFirst(t *testing
 		c := newCounter(400)
 		c.skew = skew
 		c.confirm(400)
-		for range fresh/time.Hour - 1 {
-			c.among(1000, time.Hour)
+		for hour := range fresh/time.Hour - 1 {
+			// Each day has quiet hours, so that the larger size never holds for a whole one.
+			c.among([]float64{500, 1000}[min(hour%24/2, 1)], time.Hour)
 			// Nor does a file that is lost and fetched again start the two days afresh.
 			c.SetFloors(Floors{All: 400})
 			c.restart(0)
-			c.SetFloors(Floors{400, launch})
+			c.SetFloors(Floors{All: 400, Confirmed: launch})
 		}
 		c.wantServed(t, 780, 9*day, time.Hour-10*time.Second)
 	}
@@ -126,7 +127,7 @@ func TestTheNextFileUndoesAllThatAnyFilesHaveDone(t *testing.T) {
 		honest := c.floors
 		for range 6 {
 			dates := []time.Time{{}, launch, c.now, c.now.AddDate(70, 0, 0)}
-			c.SetFloors(Floors{1 + random.IntN(2000), dates[random.IntN(len(dates))]})
+			c.SetFloors(Floors{All: 1 + random.IntN(2000), Confirmed: dates[random.IntN(len(dates))]})
 			if c.among(500, 5*time.Minute); random.IntN(2) == 0 {
 				c.restart(0)
 			}
@@ -150,12 +151,31 @@ func TestANetworkThatShrinksInManyStepsKeepsFewSizesAndTheLargest(t *testing.T) 
 }
 
 func TestNoDowntimeMakesAConfirmationFreshAgain(t *testing.T) {
-	floors := Floors{8, launch}
-	s := NewSize(floors, FloorShare, Usual{}, 0)
-	for range 3 {
-		s.pass(time.Hour)
-		if s = NewSize(floors, FloorShare, s.Lasting(), math.MaxInt64); s.Fresh() {
-			t.Fatalf("it keeps %+v", s.Lasting())
+	for _, off := range []time.Duration{FreshFor, 400 * day, math.MaxInt64} {
+		for _, skew := range []time.Duration{0, -day, -400 * day} {
+			c := newCounter(8)
+			c.restartWithSkew(skew)
+			c.confirm(8)
+			for range 3 {
+				c.among(0, time.Hour)
+				if c.restart(off); c.Fresh() {
+					t.Fatalf("after %v off, by a clock that is %v out, it keeps %+v", off, skew, c.Lasting())
+				}
+			}
+		}
+	}
+}
+
+func TestNoClockMakesAConfirmationFreshThatWasHeldForTwoDays(t *testing.T) {
+	floors := Floors{All: 8, Confirmed: launch}
+	for _, held := range []time.Duration{FreshFor, math.MaxInt64} {
+		s := NewSize(floors, FloorShare, Usual{}, 0)
+		for range 3 {
+			s.pass(held)
+			s = NewSize(floors, FloorShare, s.Lasting(), math.MaxInt64)
+			if s.SetWallClock(launch); s.Fresh() {
+				t.Fatalf("it keeps %+v", s.Lasting())
+			}
 		}
 	}
 }

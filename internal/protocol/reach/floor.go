@@ -22,6 +22,8 @@ type Floors struct {
 	All int
 	// Confirmed is when the network's publishers found that floor right, or zero.
 	Confirmed time.Time
+	// Word is what they confirmed.
+	Word Word
 }
 
 // FreshFor is how long a confirmed floor counts alone. It lets a daily timer be a day late.
@@ -30,13 +32,14 @@ const FreshFor = 48 * time.Hour
 // Confirmation is the latest one that a node has taken.
 type Confirmation struct {
 	Date time.Time
-	// Held is the time since the node took it. That bounds its age from below, whatever the wall clock says.
-	Held time.Duration
+	// Taken is when the node took it. A clock that is behind can't prolong the time since then.
+	Taken Moment
 }
 
 // SetFloors replaces the floors. It changes nothing that the node has seen, so the next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.floors = f
+	s.dayLong.follow(f)
 	if !f.Confirmed.IsZero() && !f.Confirmed.Equal(s.confirmation.Date) {
 		s.confirmation = Confirmation{Date: f.Confirmed}
 	}
@@ -62,5 +65,10 @@ func (s *Size) age() time.Duration {
 	if s.floors.Confirmed.IsZero() {
 		return math.MaxInt64
 	}
-	return max(s.confirmation.Held, s.wall.Sub(s.floors.Confirmed))
+	return max(s.wall.Sub(s.confirmation.Taken.at(s.wall)), s.wall.Sub(s.floors.Confirmed))
+}
+
+// beforeConfirmation reports whether the floor was confirmed after a moment. No clock can make that so of one since the node took the file.
+func (s *Size) beforeConfirmation(m Moment) bool {
+	return !s.floors.Confirmed.IsZero() && m.Ago >= s.confirmation.Taken.Ago && m.at(s.wall).Before(s.floors.Confirmed)
 }

@@ -21,8 +21,7 @@ const (
 	mostCarried = 48 * time.Minute
 	// halfLife is how slowly a node comes to accept a smaller network.
 	halfLife = 72 * time.Hour
-	// While a node is off, its time served fades far faster than its usual size. So one that
-	// has lost a few percent of that size wins it back at a newcomer's pace.
+	// While a node is off, its time served fades. So it learns at a newcomer's pace of a growth that it has missed.
 	servedHalfLife = 20 * time.Minute
 	// After a rest of wordLasts, word that the network in reach will do no longer outranks warnings.
 	wordLasts = 24 * time.Hour
@@ -34,10 +33,10 @@ const (
 	MostSizes = 32
 )
 
-// Seen is a number of live prefixes that has lasted, and how long ago the node last counted as many.
+// Seen is a number of live prefixes that has lasted, and when the node last counted as many.
 type Seen struct {
 	Prefixes float64
-	Ago      time.Duration
+	Moment
 }
 
 // Usual is what a Size keeps across a restart.
@@ -49,7 +48,11 @@ type Usual struct {
 	// Accepted says that an operator's word still outranks warnings.
 	Accepted     bool
 	Confirmation Confirmation
+	DayLong      DayLong
 }
+
+// Reset is an operator's word that the network in reach will do, whatever its peers warn of. It forgets every size.
+func (u *Usual) Reset() { u.Sizes, u.DayLong, u.Accepted = nil, DayLong{}, true }
 
 // Largest returns the usual size of a node whose floor is not confirmed.
 func (u Usual) Largest() float64 {
@@ -60,19 +63,20 @@ func (u Usual) Largest() float64 {
 }
 
 // Size says how many live prefixes are required. For two days after the publishers have confirmed the
-// floor, that alone counts. Otherwise a share of the usual size is required too, since the network
+// floor, only that and the [DayLong] size count. Otherwise a share of the usual size is required too, since the network
 // may have outgrown its floor. The usual size is the largest that the node has seen since the confirmation.
 //
 // Attackers want to raise it by visiting, so that the node refuses when they leave, or to wear
 // it down by a cut. So a size must have held for half of the node's run, or for a day.
-// It fades over days, and not at all while the node refuses or is pressed.
+// It fades over days, and only while the node serves and is not pressed: it can't know for how long it was off.
 type Size struct {
 	floors       Floors
 	confirmation Confirmation
 	wall         time.Time
 	share        float64
 	// sizes are as in Usual.
-	sizes []Seen
+	sizes   []Seen
+	dayLong DayLong
 	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
 	// and its peers' warnings have ended. It has served for calm since the word, or since they last warned.
 	accepted bool
@@ -86,9 +90,10 @@ type Size struct {
 	lately time.Duration
 }
 
-// NewSize returns the requirement of a node that saved its sizes some time ago.
+// NewSize returns the requirement of a node that saved its sizes some time ago. That time
+// is the wall clock's guess, so it lowers no size and ages nothing.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{share: share, accepted: saved.Accepted, confirmation: saved.Confirmation}
+	s := Size{share: share, accepted: saved.Accepted, confirmation: saved.Confirmation, dayLong: saved.DayLong}
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
 	for _, seen := range saved.Sizes {
@@ -97,16 +102,14 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 		}
 	}
 	s.rest(max(ago, 0))
-	s.pass(max(ago, 0))
-	s.beganAgo = 0
+	s.dayLong.miss(max(ago, 0))
 	s.SetFloors(floors)
 	return s
 }
 
-// Reset is an operator's word that the network in reach will do, whatever its peers warn of. It forgets
-// every size. The time served stays, or a short visit just afterwards would become the usual size.
+// Reset does as [Usual.Reset]. The time served stays, or a short visit just afterwards would become the usual size.
 func (s *Size) Reset() {
-	s.sizes, s.accepted, s.calm = nil, true, 0
+	s.sizes, s.dayLong, s.accepted, s.calm = nil, DayLong{}, true, 0
 	s.served = min(s.served, mostCarried)
 	s.means, s.present, s.began, s.beganAgo = [spans]float64{}, 0, s.served, 0
 }
@@ -114,21 +117,21 @@ func (s *Size) Reset() {
 // Usual returns the usual number of live prefixes, or zero. The publishers knew better than
 // any size from before their confirmation, which is how that ends a halt for good.
 func (s *Size) Usual() float64 {
-	age := s.age()
 	for _, seen := range s.sizes {
-		if seen.Ago <= age {
+		if !s.beforeConfirmation(seen.Moment) {
 			return seen.Prefixes
 		}
 	}
 	return 0
 }
 
-// counted returns the usual size, or zero while the floor counts alone.
+// counted returns the size of which a share is required, or zero if the floor counts alone.
 func (s *Size) counted() float64 {
+	size := s.dayLong.counted(s.floors)
 	if s.Fresh() {
-		return 0
+		return size
 	}
-	return s.Usual()
+	return max(size, s.Usual())
 }
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
@@ -154,21 +157,27 @@ func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.
 
 // Lasting returns what to keep across a restart.
 func (s *Size) Lasting() Usual {
-	return Usual{slices.Clone(s.sizes), s.served, s.accepted, s.confirmation}
+	u := Usual{slices.Clone(s.sizes), s.served, s.accepted, s.confirmation, s.dayLong}
+	u.Confirmation.Taken = u.Confirmation.Taken.dated(s.wall)
+	for i, seen := range u.Sizes {
+		u.Sizes[i].Moment = seen.dated(s.wall)
+	}
+	return u
 }
 
 // left returns the share of something that outlasts a time.
 func left(elapsed, half time.Duration) float64 { return math.Exp2(-float64(elapsed) / float64(half)) }
 
-// pass notes that time has gone by, whether the node served, refused or was off.
+// pass notes that time has gone by, whether the node served, refused or was paused.
 func (s *Size) pass(elapsed time.Duration) {
-	// A wrong clock can make a downtime of centuries, which must not wrap a sum around.
+	// Earlier releases could save an age of centuries, which must not wrap a sum around.
 	older := func(age *time.Duration) { *age += min(elapsed, math.MaxInt64-*age) }
-	older(&s.confirmation.Held)
+	older(&s.confirmation.Taken.Ago)
 	older(&s.beganAgo)
 	for i := range s.sizes {
 		older(&s.sizes[i].Ago)
 	}
+	s.dayLong.miss(elapsed)
 	s.wall = s.wall.Add(elapsed)
 }
 
@@ -177,7 +186,6 @@ func (s *Size) rest(elapsed time.Duration) {
 	length := s.served - s.began
 	s.served = time.Duration(float64(min(s.served, spanParts*longestSpan)) * left(elapsed, servedHalfLife))
 	s.began, s.lately = s.served-length, min(s.lately, s.served)
-	s.fade(elapsed, 0)
 	s.accepted = s.accepted && elapsed < wordLasts
 }
 
@@ -192,6 +200,7 @@ func (s *Size) fade(elapsed time.Duration, least float64) {
 
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live float64) {
+	s.dayLong.see(elapsed, live, s.floors)
 	s.served += elapsed
 	s.lately += elapsed
 	s.calm += elapsed
@@ -221,14 +230,14 @@ func (s *Size) noteSpan() {
 		lasting = s.means[0] // more than this has lasted already
 	}
 	if lasting > 0 {
-		s.add(Seen{lasting, s.beganAgo})
+		s.add(Seen{lasting, Moment{Ago: s.beganAgo}})
 	}
 }
 
 // add makes room by taking the second size for a sight of the first, which can only raise what is required.
 func (s *Size) add(latest Seen) {
 	if len(s.sizes) == MostSizes {
-		s.sizes[0].Ago = s.sizes[1].Ago
+		s.sizes[0].Moment = s.sizes[1].Moment
 		s.sizes = slices.Delete(s.sizes, 1, 2)
 	}
 	s.sizes = append(s.sizes, latest)

@@ -68,23 +68,23 @@ func TestGrowthIsAdoptedNeitherSoonerNorLaterThanIsDue(t *testing.T) {
 	}
 }
 
-func TestUsualSizeOutlastsARestartAndFadesWhileDown(t *testing.T) {
+func TestUsualSizeOutlastsARestartAfterAnyTime(t *testing.T) {
 	floors := Floors{All: 100}
 	saved := settled(floors).Lasting()
-	for ago, want := range map[time.Duration]float64{-1000 * time.Hour: 800, time.Second: 800, halfLife: 400, 100 * halfLife: 100} {
+	for ago, want := range map[time.Duration]float64{-1000 * time.Hour: 800, time.Second: 800, halfLife: 800, 100 * halfLife: 800} {
 		s := NewSize(floors, usualShare, saved, ago)
 		wantRequired(t, &s, ago.String()+" later", 0.98*want, want)
 	}
 }
 
-func TestAFadedSizeIsWonBackAtANewcomersPace(t *testing.T) {
+func TestAGrowthThatWasMissedIsLearnedAtANewcomersPace(t *testing.T) {
 	floors := Floors{All: 100}
 	for _, off := range []time.Duration{4 * time.Hour, 3 * 24 * time.Hour, 30 * 24 * time.Hour} {
 		restarted, paused := NewSize(floors, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}, Served: 30 * 24 * time.Hour}, off), settled(floors)
 		paused.rest(off)
 		for _, s := range []*Size{&restarted, paused} {
-			s.watch(time.Minute, 1200)
-			wantRequired(t, s, fmt.Sprint("a minute after ", off, " off"), 800, 800)
+			s.watch(time.Minute, 2400)
+			wantRequired(t, s, fmt.Sprint("a minute after ", off, " off"), 1600, 1600)
 		}
 	}
 }

@@ -6,10 +6,8 @@ import (
 
 	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
-
-// One node may be in a cut, or among visitors. So its census moves a floor by one part in stepParts at most.
-const stepParts = 50
 
 // Step is what may be published on the word of one node.
 type Step struct {
@@ -39,7 +37,7 @@ func (r *Report) Step(usual int) (Step, error) {
 	quiet := cmp.Or(r.QuietPrefixes, r.LivePrefixes)
 	// Attackers can hide for an hour, to have too low a floor confirmed. The usual size still has them.
 	size := max(quiet, min(usual, int(float64(quiet)/(1-promisedShare))))
-	most := max(r.MinPrefixes/stepParts, 1)
+	most := reach.TimerStep(r.MinPrefixes) // one node may be in a cut, or among visitors
 	next := min(max(core.RightFloor(size), r.MinPrefixes-most), r.MinPrefixes+most)
 	// A quiet hour may have been a cut, so a floor falls only as far as the usual size has.
 	least := r.MinPrefixes

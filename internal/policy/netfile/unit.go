@@ -1,0 +1,114 @@
+package netfile
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// A node takes its unit only from its local settings. So once a network has published another, its nodes count in two
+// ways and need two floors. Those that have not moved go by min-prefixes, since earlier releases know no other key.
+
+// Unit is what a floor counts. Any two AS maps make the same unit, since a newer one moves few prefixes.
+type Unit struct {
+	Family          prefix.Family
+	Private, Mapped bool
+	Bits4, Bits6    int
+}
+
+// UnitOf returns the unit of a node.
+func UnitOf(rules *prefix.Rules, mapped bool) Unit {
+	return Unit{rules.Family, rules.Private, mapped, cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6)}
+}
+
+// Unit returns that of a node which has only this file.
+func (f *File) Unit() Unit {
+	mapped := f.ASMap != "" || f.ASMapSHA256 != "" && !strings.EqualFold(f.ASMapSHA256, NoMap)
+	return UnitOf(&prefix.Rules{Family: f.Counted, Private: f.Private, Bits4: f.IPv4Prefix, Bits6: f.IPv6Prefix}, mapped)
+}
+
+// Differences returns the keys by which the file counts in another unit than a node does. A file
+// that leaves out a key, other than the family, leaves that choice to each node.
+func (f *File) Differences(node Unit) (keys []string) {
+	own := f.Unit()
+	note := func(key string, differs bool) {
+		if differs {
+			keys = append(keys, key)
+		}
+	}
+	note("private", own.Private && !node.Private)
+	note("asmap", own.Mapped != node.Mapped && f.ASMap+f.ASMapSHA256 != "")
+	note("ipv4-prefix", own.Bits4 != node.Bits4 && f.IPv4Prefix != 0)
+	note("ipv6-prefix", own.Bits6 != node.Bits6 && f.IPv6Prefix != 0)
+	note("family", own.Family != node.Family)
+	return keys
+}
+
+func (f *File) readFamily() (err error) {
+	if err := CheckFloor(f.MovedMinPrefixes); err != nil {
+		return fmt.Errorf("moved-%w", err)
+	}
+	f.Counted, err = prefix.ParseFamily(f.Family)
+	return cmp.Or(err, f.UnmovedConfirmed.check("unmoved-confirmed"))
+}
+
+// FloorFor returns the floor of a node that counts in a unit, and when that was confirmed.
+// If the file has none that is meant for that unit, it returns min-prefixes.
+func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
+	switch moves := len(f.Differences(node)); {
+	case moves == 0:
+		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
+	case moves == 1 && f.MovedMinPrefixes != 0:
+		return f.MinPrefixes, f.UnmovedConfirmed, true
+	}
+	return f.MinPrefixes, "", false
+}
+
+// forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.
+// The floor of the other nodes is confirmed only if both are given.
+func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
+	body, editErr := setKeys(body, values)
+	next, err := Parse(body)
+	if editErr != nil || err != nil {
+		return values // Edit reports it
+	}
+	floor, given := values["min-prefixes"].(int)
+	_, both := values["moved-min-prefixes"]
+	values = maps.Clone(values)
+	switch {
+	case both && next.MovedMinPrefixes == 0:
+		values["unmoved-confirmed"] = nil
+	case !given:
+	case both:
+		if values["confirmed"] != nil {
+			values["unmoved-confirmed"] = next.Confirmed
+		}
+	case f.MinPrefixes != 0 && len(next.Differences(f.Unit())) > 0:
+		values["moved-min-prefixes"], values["min-prefixes"] = floor, cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
+		values["unmoved-confirmed"] = f.Confirmed
+	case f.MovedMinPrefixes != 0:
+		// The others count more prefixes, so their floor rises with this one, and never falls.
+		values["moved-min-prefixes"], values["min-prefixes"] = floor, max(floor, f.MinPrefixes)
+		if f.Counted == 0 && !f.Unit().Mapped { // on the way back to both families or to no map, they count fewer
+			delete(values, "min-prefixes")
+		}
+	}
+	return values
+}
+
+// AsCountedAt returns values that set and confirm only the floor of nodes like the one that counted, which goes by this floor.
+func (f *File) AsCountedAt(floor int, values map[string]any) map[string]any {
+	if f.MovedMinPrefixes == 0 || floor == f.MovedMinPrefixes || floor != f.MinPrefixes {
+		return values
+	}
+	values = maps.Clone(values)
+	values["moved-min-prefixes"] = f.MovedMinPrefixes
+	if date, confirms := values["confirmed"]; confirms {
+		values["unmoved-confirmed"] = date
+		delete(values, "confirmed")
+	}
+	return values
+}

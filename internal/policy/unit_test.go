@@ -1,0 +1,63 @@
+package policy
+
+import (
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted(t *testing.T) {
+	const monday, tuesday, friday netfile.Date = "2027-01-04T03:00:00Z", "2027-01-05T03:00:00Z", "2027-01-08T03:00:00Z"
+	next := func(f *netfile.File, values ...map[string]any) *netfile.File {
+		all := map[string]any{}
+		for _, some := range values {
+			maps.Copy(all, some)
+		}
+		text, err := f.Next(all)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f = parsed(t, string(text))
+		f.Signed = []byte{}
+		return f
+	}
+	confirm := func(floor int, on netfile.Date) map[string]any {
+		return map[string]any{"min-prefixes": floor, "confirmed": on}
+	}
+	first := next(parsed(t, "asmap-sha256 = 'none'\n"), confirm(160, monday))
+	for name, move := range map[string]struct {
+		values map[string]any
+		node   Local
+	}{
+		"map":    {map[string]any{"asmap": "a.map", "asmap-sha256": strings.Repeat("0", 64)}, Local{ASMap: new(asmap.Map)}},
+		"family": {map[string]any{"family": "ipv4"}, Local{Rules: prefix.Rules{Family: prefix.IPv4}}},
+		"length": {map[string]any{"ipv4-prefix": 24}, Local{Rules: prefix.Rules{Bits4: 24}}},
+	} {
+		want := func(when string, node Local, f *netfile.File, floor int, confirmed netfile.Date) {
+			node.File, node.Floor = first, first.MinPrefixes
+			if got := Decide(&node, f).Floors; got.All != floor || !got.Confirmed.Equal(confirmed.Time()) {
+				t.Errorf("%s, %s: %+v, want %d confirmed at %q", name, when, got, floor, confirmed)
+			}
+		}
+		moving := next(first, move.values, confirm(84, tuesday))
+		want("not moved", Local{}, moving, 160, monday)
+		want("moved", move.node, moving, 84, tuesday)
+		ignorer := move.node
+		ignorer.IgnorePublishers = true
+		want("moved, and ignoring publishers", ignorer, moving, 84, tuesday)
+
+		byUnmoved := next(moving, moving.AsCountedAt(160, confirm(163, friday)))
+		want("not moved, like the timer", Local{}, byUnmoved, 163, friday)
+		want("moved, unlike the timer", move.node, byUnmoved, 84, tuesday)
+		byMoved := next(moving, moving.AsCountedAt(84, confirm(85, friday)))
+		want("not moved, unlike the timer", Local{}, byMoved, 160, monday)
+		want("moved, like the timer", move.node, byMoved, 85, friday)
+
+		want("given both floors", Local{}, next(first, move.values, confirm(150, tuesday), map[string]any{"moved-min-prefixes": 84}), 150, tuesday)
+		want("left behind", Local{}, next(moving, confirm(84, friday), map[string]any{"moved-min-prefixes": nil}), 160, "")
+	}
+}

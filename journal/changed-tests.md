@@ -774,4 +774,5 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 | AFadedSizeIsWonBackAtANewcomersPace | Nothing fades, so the node must learn of a doubling in the same minute |
 | WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
 | NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
+| ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
 | Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |

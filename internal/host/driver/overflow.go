@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -19,7 +20,7 @@ type queues interface {
 }
 
 // overflow keeps a flood that fills the socket from displacing the replies that
-// the node waits for (see core.Core.Awaited), and the requests that test whether it lives.
+// the node waits for (see Awaited in core and in poll), and the requests that test whether it lives.
 type overflow struct {
 	// queues is nil for a transport that has none.
 	queues queues
@@ -56,6 +57,9 @@ func (l *loop) expectReplies() {
 	s := &l.overflow
 	l.mu.Lock()
 	s.hosts, s.strained = l.core.Awaited(s.hosts[:0]), l.core.Strained()
+	if s.strained && l.polls != nil {
+		s.hosts = l.polls.Awaited(s.hosts, exchange.MaxAwaited-len(s.hosts))
+	}
 	l.mu.Unlock()
 	if !s.strained {
 		if err := s.queues.Merge(); err != nil {

@@ -13,6 +13,6 @@ const (
 
 // NewestFileIsInForce is false from when a peer gives a file until the sampler's next step.
 func (n *Node) NewestFileIsInForce() (inForce bool) {
-	n.driver.Do(func(*core.Core, core.Instant) { inForce = n.policy.Chain.Newest() == n.policy.File })
+	n.driver.Do(func(*core.Core, core.Instant) { inForce = n.policy.Chain.InForce() == n.policy.File })
 	return inForce
 }

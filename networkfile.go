@@ -2,7 +2,6 @@ package peersample
 
 import (
 	"context"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -52,6 +51,7 @@ type NetworkFileStatus struct {
 	// Follows says that the node takes newer signed files.
 	Follows bool `json:"follows"`
 	// Text is the whole file, with any signatures. It is empty unless the file names publishers.
+	// While files that were published at once count together, it has the settings in force, and no signatures.
 	Text string `json:"text"`
 	// Rotation is the number of the file's list of keys, which each change raises. It is zero if the file gives none.
 	Rotation uint32 `json:"rotation"`
@@ -67,7 +67,7 @@ func (n *Node) fileStatus() NetworkFileStatus {
 		s.From = f.Giver.AddrPort()
 	}
 	if f.File.Signed != nil {
-		s.Digest = hex.EncodeToString(f.File.Edition.Digest[:])
+		s.Digest = fmt.Sprintf("%x", f.File.Version().Digest)
 	}
 	if len(f.File.Publishers) > 0 {
 		s.Text, s.Publishers = f.File.Text, slices.Clone(f.File.Publishers)

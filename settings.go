@@ -44,7 +44,7 @@ func (n *Node) SetMinPrefixes(floors Floors) error {
 		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 	}
 	n.policy.Change(func(l *policy.Local, inForce *netfile.File) {
-		l.Override = policy.Override{Floor: floor, Under: inForce.Edition}
+		l.Override = policy.Override{Floor: floor, Under: inForce.Version()}
 	})
 	return nil
 }

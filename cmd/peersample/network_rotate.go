@@ -62,6 +62,9 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 		return nil, err
 	}
 	all := inForce.Rotate(keys, proposal)
+	if r.from == "" {
+		return inForce.Change(all, values)
+	}
 	maps.Copy(all, values)
 	return netfile.Edit([]byte(base.Text), all)
 }

@@ -32,6 +32,9 @@ func newNetworkShow() *cobra.Command {
 		for _, key := range f.SignedBy() {
 			cmd.PrintErrln("peersample: signed by", key)
 		}
+		if f.Signed == nil && f.Amends() {
+			cmd.PrintErrln("peersample: these settings come from several files that were published at once, so nobody has signed them together; network set does that, as does the timer")
+		}
 		if f.IsDraft() {
 			cmd.PrintErrln("peersample: this is a draft of a change of keys, which no node takes until its maker publishes it")
 		}

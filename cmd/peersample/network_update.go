@@ -38,8 +38,12 @@ func newNetworkUpdate() *cobra.Command {
 		if err != nil {
 			return laterIfAway(cmd, err)
 		}
+		next := inForce.Next
+		if r.unattended {
+			next = inForce.Step
+		}
 		publish := func(values map[string]any) error {
-			draft, err := inForce.Next(values)
+			draft, err := next(values)
 			if err != nil {
 				return err
 			}

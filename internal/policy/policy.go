@@ -39,10 +39,13 @@ type Override struct {
 	Under wire.Edition
 }
 
+// Follows reports whether the node takes signed files.
+func (l *Local) Follows() bool { return !l.IgnorePublishers && len(l.File.Publishers) > 0 }
+
 // Chain returns the chain that leads on from the local file, through the signed files that the node has kept.
 func (l *Local) Chain(kept [][]byte) *netfile.Chain {
-	if l.IgnorePublishers || len(l.File.Publishers) == 0 {
-		kept = nil
+	if !l.Follows() {
+		return netfile.Shelved(l.File, kept)
 	}
 	return netfile.NewChain(l.File, l.Rules.Private, kept)
 }
@@ -59,14 +62,14 @@ type InForce struct {
 	Holders *asmap.Map
 }
 
-// Decide returns what is in force when newest is the last file of the chain.
+// Decide returns what is in force when newest is the file that the chain has in force.
 func Decide(local *Local, newest *netfile.File) InForce {
 	f := InForce{
 		File: newest, Floors: core.Floors{All: local.Floor}, Rules: local.Rules,
 		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
 	}
 	switch {
-	case local.Override != Override{} && local.Override.Under == newest.Edition:
+	case local.Override != Override{} && local.Override.Under == newest.Version():
 		f.Floors.All = local.Override.Floor
 	case newest.Signed != nil && !local.IgnorePublishers:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.

@@ -35,7 +35,7 @@ func (w *worker) openFiles(config *core.Config) *netfile.Chain {
 		return nil
 	}
 	chain := w.files.local.Chain(w.station.disk.files)
-	floors := policy.Decide(w.files.local, chain.Newest()).Floors
+	floors := policy.Decide(w.files.local, chain.InForce()).Floors
 	config.Files.Chain, config.MinPrefixes, config.Confirmed = chain, floors.All, floors.Confirmed
 	return chain
 }
@@ -57,7 +57,7 @@ func (w *worker) followFile() {
 			node.SetChain(now, st.chain)
 		}
 	}
-	file := st.chain.Newest()
+	file := st.chain.InForce()
 	if file == st.file {
 		return
 	}

@@ -17,7 +17,6 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // The sources of the file in force. The root package documents them.
@@ -38,14 +37,16 @@ type Enforcer struct {
 	Giver  prefix.Host
 	// Chain can be a step ahead of the file in force, since the core adds to it.
 	Chain *netfile.Chain
-	// shelved is the last file that the disk had at the start, if the node ignores publishers.
-	shelved wire.Rank
+	// follows is that of local.
+	follows bool
 	// behind wakes Run.
 	behind clock.Signal
 
-	// mu guards local, and orders changes, which take too long for the driver's Do.
+	// mu guards what follows, and orders changes, which take too long for the driver's Do.
 	mu    sync.Mutex
 	local policy.Local
+	// published has the latest files that were published at this node, while no other has replaced their settings.
+	published []*netfile.File
 }
 
 // Host is the rest of the node. It must be set before the driver runs.
@@ -62,15 +63,9 @@ type Host struct {
 
 // New decides what a node starts with.
 func New(local policy.Local, kept [][]byte) *Enforcer {
-	e := &Enforcer{local: local, Chain: local.Chain(kept), behind: clock.NewSignal()}
-	e.InForce = policy.Decide(&local, e.Chain.Newest())
+	e := &Enforcer{local: local, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
+	e.InForce = policy.Decide(&local, e.Chain.InForce())
 	e.Source = e.sourceOf(e.File, Disk)
-	if len(kept) == 0 || len(local.File.Publishers) == 0 || !local.IgnorePublishers {
-		return e
-	}
-	if last, err := netfile.Parse(kept[len(kept)-1]); err == nil {
-		e.shelved = last.Rank()
-	}
 	return e
 }
 
@@ -82,10 +77,10 @@ func (e *Enforcer) Lookup() func(netip.Addr) uint32 {
 	return e.Holders.Lookup
 }
 
-// Kept returns what the disk is to have, or nil for a node that has no publishers. One that ignores
-// them leaves their later files there too, for when it follows them again. It needs the driver's Do.
+// Kept returns what the disk is to have, or nil for a node that follows no publishers.
+// That one leaves their files there, for when it follows them again. It needs the driver's Do.
 func (e *Enforcer) Kept() *store.NetworkFiles {
-	if len(e.File.Publishers) == 0 || e.shelved.After(e.File.Rank()) {
+	if !e.follows {
 		return nil
 	}
 	return new(keptOf(e.Chain))
@@ -115,8 +110,11 @@ func (e *Enforcer) Install(file *netfile.File, floor int, edit func(*policy.Loca
 		if err = file.CheckInstall(kept); err != nil {
 			return
 		}
+		if !e.follows {
+			kept = e.Chain.Shelf()
+		}
 		e.local.File, e.local.Floor, e.local.Override = file, floor, policy.Override{}
-		e.Chain = e.local.Chain(kept)
+		e.Chain, e.follows = e.local.Chain(kept), e.local.Follows()
 		c.SetChain(now, e.Chain)
 	})
 	if err == nil {
@@ -128,7 +126,7 @@ func (e *Enforcer) Install(file *netfile.File, floor int, edit func(*policy.Loca
 
 // Watch is called at each step of the driver's loop.
 func (e *Enforcer) Watch() {
-	if e.Chain.Newest() != e.File {
+	if e.Chain.InForce() != e.File {
 		e.behind.Raise()
 	}
 }
@@ -148,14 +146,14 @@ func (e *Enforcer) Run(ctx context.Context) {
 func (e *Enforcer) update(source string) {
 	var newest *netfile.File
 	var giver prefix.Host
-	e.Driver.Do(func(c *core.Core, _ core.Instant) { newest, giver = e.Chain.Newest(), c.FileGiver() })
+	e.Driver.Do(func(c *core.Core, _ core.Instant) { newest, giver = e.Chain.InForce(), c.FileGiver() })
 	if !giver.IsZero() {
 		source = Peer
 	}
 	before, next := e.InForce, policy.Decide(&e.local, newest)
 
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
-		if newest.Edition != before.File.Edition || e.Source == Local {
+		if newest.Version() != before.File.Version() || e.Source == Local {
 			e.Source, e.Giver = source, giver
 		}
 		e.InForce, e.Source = next, e.sourceOf(newest, e.Source)
@@ -167,17 +165,18 @@ func (e *Enforcer) update(source string) {
 	})
 	e.Disk.SaveSoon()
 	e.logChanges(&before)
+	e.tellLosers(source)
 }
 
 func (e *Enforcer) sourceOf(f *netfile.File, otherwise string) string {
-	if f.Edition == e.local.File.Edition {
+	if f.Version() == e.local.File.Edition {
 		return Local
 	}
 	return otherwise
 }
 
 func (e *Enforcer) logChanges(before *policy.InForce) {
-	if e.File.Edition != before.File.Edition {
+	if e.File.Version() != before.File.Version() {
 		e.Log.Info("network file changed", "serial", e.File.Serial, "source", e.Source, "publishers", len(e.File.Publishers))
 	}
 	if e.Floors != before.Floors {

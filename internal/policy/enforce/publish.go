@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/store"
@@ -45,7 +46,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	var inForce bool
 	var list error
 	e.Driver.Do(func(*core.Core, core.Instant) {
-		err, inForce = e.refusal(f, dryRun), f.Edition == e.Chain.Newest().Edition
+		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
 		list = e.Chain.DoubtList(f)
 	})
 	// A publisher gives the file to several nodes, and it may outrun her.
@@ -70,9 +71,24 @@ func (e *Enforcer) apply(f *netfile.File) (err error) {
 		c.SetChain(now, e.Chain)
 	})
 	if err == nil {
+		e.published = append(e.published[max(0, len(e.published)-maxWatched+1):], f)
 		e.update(Published)
 	}
 	return err
+}
+
+// maxWatched covers a month's cut, at a node that runs the timer too.
+const maxWatched = 32
+
+// tellLosers warns once of each publication at this node whose settings one at another node has replaced. The caller holds mu.
+func (e *Enforcer) tellLosers(source string) {
+	e.published = slices.DeleteFunc(e.published, func(f *netfile.File) bool {
+		lost := e.File.Overrules(f)
+		if lost != nil && source == Peer {
+			e.Log.Warn("a file that was published at this node has been overruled", "serial", f.Serial, "reason", lost)
+		}
+		return lost != nil
+	})
 }
 
 func refused(why error) error {

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -19,20 +20,39 @@ const MaxChain = wire.MaxChain
 type Chain struct {
 	// files is in order of rank. It has the first file of each list of keys, and the newest.
 	files []*File
+	// beside has files of a lower rank that have the last word on some setting. Merged has those whose word the newest lacks.
+	beside, merged []*File
+	inForce        *File
+	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
+	shelf [][]byte
 	// private says that the node admits private addresses.
 	private bool
+}
+
+// besideMark goes before a kept file that is no link of the chain. Earlier releases then skip it.
+const besideMark = "beside\n"
+
+// Shelved returns the chain of a node that follows no publishers. It has only the local file, and loses none that was kept.
+func Shelved(local *File, kept [][]byte) *Chain {
+	return &Chain{files: []*File{local}, inForce: local, shelf: kept}
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
 // that the node has kept. It drops those that do not follow from the local file, whatever
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
-	var earlier, later []*File
+	c := &Chain{private: private || local.Private}
+	var earlier, later, beside []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
-	for _, signed := range kept {
+	for _, entry := range kept {
+		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
 		switch f, err := Parse(signed); {
-		case err != nil || f.Signed == nil || f.Network != local.Network:
+		case err != nil || f.Signed == nil:
+		case f.Network != local.Network:
+			c.shelf = append(c.shelf, entry)
+		case isBeside:
+			beside = append(beside, f)
 		case local.Rank().After(f.Rank()):
 			earlier, before = append(earlier, f), f
 		case f.copies(local), f.Edition == local.Edition && len(f.Signed) > len(local.Signed):
@@ -42,7 +62,6 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 			later = append(later, f)
 		}
 	}
-	c := &Chain{private: private || local.Private}
 	// The earlier files are of use to peers that have missed them.
 	if n := len(earlier); n > 0 && earlier[n-1].leadsTo(local) {
 		for _, f := range earlier[max(0, n-MaxChain/2):] {
@@ -60,6 +79,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 		before = f
 	}
+	c.settle(slices.Concat(earlier, beside)...)
 	return c
 }
 
@@ -84,7 +104,7 @@ func (c *Chain) admit(f *File, kept bool) error {
 	case f.Private && !c.private:
 		return errors.New("it says private = true, and this node's network is public")
 	case !f.Rank().After(newest.Rank()):
-		return fmt.Errorf("it has rotation %d and serial %d, and rotation %d with serial %d is in force", f.Rotation, f.Serial, newest.Rotation, newest.Serial)
+		return fmt.Errorf("%w: it has rotation %d and serial %d, and rotation %d with serial %d is in force", wire.ErrNotNewer, f.Rotation, f.Serial, newest.Rotation, newest.Serial)
 	case len(c.files) >= MaxChain && !f.sameKeys(newest):
 		return fmt.Errorf("changes of keys have taken %d files; install a newer local file", MaxChain)
 	case kept:
@@ -97,16 +117,23 @@ func (c *Chain) admit(f *File, kept bool) error {
 
 // push adds a file. A signed one takes the place of the last, unless that brought new keys.
 func (c *Chain) push(f *File) {
-	if n := len(c.files); f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
+	n := len(c.files)
+	last := slices.Clone(c.files[max(n-1, 0):])
+	if f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
 		c.files = c.files[:n-1]
 	}
 	c.files = append(c.files, f)
+	c.settle(last...)
 }
 
 // Clone returns a chain that can be added to without changing this one.
-func (c *Chain) Clone() *Chain { return &Chain{slices.Clone(c.files), c.private} }
+func (c *Chain) Clone() *Chain {
+	clone := *c
+	clone.files = slices.Clone(c.files)
+	return &clone
+}
 
-// Newest returns the file in force.
+// Newest returns the file of the highest rank, whose keys are in force.
 func (c *Chain) Newest() *File { return c.files[len(c.files)-1] }
 
 // Rank returns that of the newest file, or zero if it names no publishers.
@@ -133,11 +160,15 @@ func (c *Chain) Take(text []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(f.ambiguous, c.admit(f, false)); err != nil {
-		return err
+	if err = cmp.Or(f.ambiguous, c.admit(f, false)); err == nil {
+		c.push(f)
+		return nil
 	}
-	c.push(f)
-	return nil
+	before := c.inForce
+	if c.settle(f); c.inForce != before {
+		return nil
+	}
+	return err
 }
 
 // Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
@@ -145,7 +176,7 @@ func (c *Chain) Take(text []byte) error {
 // Rewind leaves the settings since the last change of keys out of the copy, since they may be an old draft's
 // whose serial hides a later change. Such a copy is kept only if it gets to a higher rotation.
 func (c *Chain) Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func()) {
-	began, trial := c.Newest(), c.Clone()
+	began, trial := c.inForce, c.Clone()
 	if rewind {
 		trial.files = trial.files[:c.lastChange((*File).sameList)+1]
 	}
@@ -154,15 +185,29 @@ func (c *Chain) Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.
 		return trial.Rank(), err
 	}
 	return trial.Rank(), try, func() {
-		if c.Newest() == began && (!rewind || trial.Newest().Rotation > began.Rotation) {
-			c.files = trial.files
+		if c.inForce == began && (!rewind || trial.Newest().Rotation > began.Rotation) {
+			*c = *trial
 		}
 	}
+}
+
+// Holds reports whether a file is the newest, or one that counts beside it.
+func (c *Chain) Holds(f *File) bool {
+	return f.Edition == c.Newest().Edition || slices.ContainsFunc(c.merged, func(m *File) bool { return m.Edition == f.Edition })
 }
 
 // CheckPublish returns what Publish would, and changes nothing.
 func (c *Chain) CheckPublish(f *File) error {
 	last := len(c.files) - 1
+	if c.Newest().Rank().After(f.Rank()) && c.Newest().vouchesFor(f) {
+		// She may be repeating a publication, to learn what has become of it.
+		if lost := c.inForce.Overrules(f); lost != nil {
+			return errors.Join(f.checkOrder(c.files[last]), lost)
+		}
+		if c.Holds(f) {
+			return nil
+		}
+	}
 	if f.Edition == c.files[last].Edition && !f.IsDraft() {
 		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
 		return c.files[max(last-1, 0)].Approve(f)
@@ -178,7 +223,8 @@ func (c *Chain) Publish(f *File) error {
 	case err != nil:
 	case f.Edition == c.Newest().Edition:
 		c.files[len(c.files)-1] = f
-	default:
+		c.settle()
+	case !c.Holds(f):
 		c.push(f)
 	}
 	return err
@@ -196,11 +242,20 @@ func (c *Chain) Next(held wire.Rank) []byte {
 }
 
 // Signed returns the files to keep for NewChain.
-func (c *Chain) Signed() (kept [][]byte) {
+func (c *Chain) Signed() [][]byte {
+	kept := slices.Clone(c.shelf)
+	for _, f := range c.beside {
+		if !slices.ContainsFunc(c.files, func(link *File) bool { return link.Edition == f.Edition }) {
+			kept = append(kept, append([]byte(besideMark), f.Signed...))
+		}
+	}
 	for _, f := range c.files {
 		if f.Signed != nil {
 			kept = append(kept, f.Signed)
 		}
 	}
-	return kept
+	return kept[max(0, len(kept)-wire.MaxKept):]
 }
+
+// Shelf returns the kept files that the chain does not go by.
+func (c *Chain) Shelf() [][]byte { return c.shelf }

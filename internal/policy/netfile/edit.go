@@ -13,17 +13,43 @@ import (
 )
 
 // Next returns the file's next version, not signed: its own text, with a higher serial and some keys set.
-func (f *File) Next(values map[string]any) ([]byte, error) {
+func (f *File) Next(values map[string]any) ([]byte, error) { return f.next(values, topicsOf(values)) }
+
+// Step is Next for the timer. Its floor and date give way to any floor that a person has published meanwhile.
+func (f *File) Step(values map[string]any) ([]byte, error) { return f.next(values, []topic{stepTopic}) }
+
+func (f *File) next(values map[string]any, set []topic) ([]byte, error) {
 	if f.Serial == MaxSerial {
 		return nil, errors.New("the file in force has the last serial; `peersample network rotate` starts them afresh")
 	}
 	all := map[string]any{"serial": f.Serial + 1, "proposal": nil}
 	maps.Copy(all, values)
-	return Edit([]byte(f.Text), all)
+	return f.amend(all, set)
+}
+
+// Change is Next for a change of keys that Rotate has returned. Of the other settings it sets only those in values.
+func (f *File) Change(change, values map[string]any) ([]byte, error) {
+	all := maps.Clone(change)
+	maps.Copy(all, values)
+	return f.amend(all, topicsOf(values))
+}
+
+func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
+	body, err := Edit([]byte(f.Text), values)
+	if err != nil {
+		return nil, err
+	}
+	return f.keeping(body, set), nil
 }
 
 // highestLeap is the highest serial to which nodes of 0.6.0 leap.
 const highestLeap = MaxSerial - 1<<24
+
+// spent reports whether a thief has left so few serials that the next change of keys starts them afresh.
+func (f *File) spent() bool {
+	const ample = 1 << 20
+	return f.Serial > highestLeap-ample
+}
 
 // CheckLeap finds fault with a serial that is so high that it is surely a slip.
 func (f *File) CheckLeap() error {
@@ -49,7 +75,7 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 		values["shrunk-at"] = f.ShrunkAt
 	}
 	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
-	if f.Serial >= highestLeap {
+	if f.spent() {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network
 	} else {
 		values["publishers-at"] = f.Serial + 1 // without it, those nodes may take the change for an old draft
@@ -64,7 +90,7 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	body = dropRepeats(sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil))
+	body = bare(body)
 	if f, err := Parse(body); err == nil { // the values may yet mend a fault
 		values = f.forMoved(values)
 	}
@@ -73,6 +99,18 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 
 // setKeys reads its result as a node would, and refuses one that does not say what was asked.
 func setKeys(body []byte, values map[string]any) ([]byte, error) {
+	body, err := writeKeys(body, values)
+	if err != nil {
+		return nil, err
+	}
+	f, err := Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	return body, f.checkSays(values)
+}
+
+func writeKeys(body []byte, values map[string]any) ([]byte, error) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		line, err := toml.Marshal(map[string]any{key: values[key]})
 		if err != nil {
@@ -86,11 +124,7 @@ func setKeys(body []byte, values map[string]any) ([]byte, error) {
 		}
 		body = at.replace(body, line)
 	}
-	f, err := Parse(body)
-	if err != nil {
-		return nil, err
-	}
-	return body, f.checkSays(values)
+	return body, nil
 }
 
 // entry is where a key and its value stand in a text.

@@ -86,6 +86,11 @@ type File struct {
 	Counted prefix.Family
 
 	signers, timers, proposer quorum
+	// origins says which file set each topic. Version is zero unless the file is a merger of several.
+	origins [len(topics)]origin
+	version wire.Edition
+	// amends says that the file tells which topics it has kept.
+	amends bool
 	// proof holds the signatures of its rank.
 	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
@@ -137,6 +142,7 @@ func parse(body, signed []byte) (*File, error) {
 	if err := errors.Join(faults...); err != nil {
 		return nil, err
 	}
+	f.readOrigins(body)
 	return f, nil
 }
 

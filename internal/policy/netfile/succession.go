@@ -76,6 +76,8 @@ func (c *Chain) DoubtList(f *File) error {
 		return errors.New("its publishers may be those of an old draft: " + useRotate)
 	case f.Rotation != newest.Rotation+1 || f.Proposal == "":
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
+	case f.Serial <= newest.Serial && !newest.spent():
+		return fmt.Errorf("it was not made from the file in force, which has serial %d, so nodes of earlier releases would miss one of the two: run `peersample network rotate` again", newest.Serial)
 	case newest.Rotation == 0 && newest.Approve(f) == nil:
 		return c.doubtReach(f)
 	}

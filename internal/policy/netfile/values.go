@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"strings"
 
@@ -48,6 +49,13 @@ func (s *Settings) Marshal() ([]byte, error) { return toml.Marshal(s.values()) }
 
 // sameValue ignores the difference between the types of number.
 func sameValue(a, b any) bool { return fmt.Sprint(given(a)) == fmt.Sprint(given(b)) }
+
+// changesFrom returns the values that differ from those of other settings.
+func (s *Settings) changesFrom(other *Settings) map[string]any {
+	changes, before := s.values(), other.values()
+	maps.DeleteFunc(changes, func(key string, value any) bool { return sameValue(value, before[key]) })
+	return changes
+}
 
 // checkSays returns an error unless the settings have all these values.
 func (s *Settings) checkSays(values map[string]any) error {

@@ -34,6 +34,10 @@ type Chain interface {
 	Rank() wire.Rank
 	// Next returns the signed file that a node of that rank needs first, or nil.
 	Next(held wire.Rank) []byte
+	// Merged returns the nth signed file of a lower rank that counts beside the newest, from 1, or nil.
+	Merged(n int) []byte
+	// Version is the edition of the newest file, with another digest if some count beside it.
+	Version() wire.Edition
 	// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
 	// With rewind the copy starts at the last change of keys, and is kept only if it gets to a higher rotation.
 	Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func())
@@ -77,9 +81,10 @@ type Config struct {
 type Spreader struct {
 	Config
 	x *exchange.Exchange
-	// rank is that of the newest file, or zero, and giver the peer from which it came, or zero.
-	rank  wire.Rank
-	giver prefix.Host
+	// rank and version are the chain's, or zero, and giver the peer from which the last file came, or zero.
+	rank    wire.Rank
+	version wire.Edition
+	giver   prefix.Host
 
 	fromDrawn limit.Bucket
 	offers    offers
@@ -104,19 +109,22 @@ func New(x *exchange.Exchange, cfg Config) *Spreader {
 // SetChain is called when the chain has been replaced or added to.
 func (s *Spreader) SetChain(chain Chain) {
 	s.Chain = chain
-	var rank wire.Rank
-	if chain != nil {
-		rank = chain.Rank()
-	}
-	if rank != s.rank {
-		s.hold(rank, prefix.Host{})
-	}
+	s.hold(prefix.Host{})
 }
 
-func (s *Spreader) hold(rank wire.Rank, giver prefix.Host) {
-	s.rank, s.giver, s.offers = rank, giver, newOffers()
+// hold notes any change of the chain.
+func (s *Spreader) hold(giver prefix.Host) {
+	var rank wire.Rank
+	var version wire.Edition
+	if s.Chain != nil {
+		rank, version = s.Chain.Rank(), s.Chain.Version()
+	}
+	if rank == s.rank && version == s.version {
+		return
+	}
+	s.rank, s.version, s.giver, s.offers = rank, version, giver, newOffers()
 	s.lead, s.tallyEnds, s.apart = 0, s.x.Now()+apartTime, false
-	s.x.NameEdition(rank.Edition)
+	s.x.NameEdition(version)
 }
 
 func (s *Spreader) idle() bool { return s.rank == wire.Rank{} }
@@ -133,7 +141,7 @@ func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
 	switch {
 	case s.idle() || named == wire.Edition{}:
 		return 0
-	case named == s.rank.Edition:
+	case named == s.version:
 		return wire.HasFile | wire.SameFile
 	}
 	return wire.HasFile
@@ -172,14 +180,16 @@ func (s *Spreader) tally(differs bool) {
 
 // compare learns a drawn peer's rank, and offers it the node's own.
 func (s *Spreader) compare(peer exchange.Contact) {
-	held := s.rank
-	s.ask(peer, exchange.Twice, wire.FetchBody{Rank: held, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
+	held := s.version
+	s.ask(peer, exchange.Twice, wire.FetchBody{Rank: s.rank, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
 		if piece == nil {
 			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
 			return
 		}
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank})
-		if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
+		if piece.Rank == s.rank {
+			s.askMerged(peer)
+		} else if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
 			s.catchUp(peer, piece)
 		}
 	})
@@ -191,13 +201,21 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 		return
 	}
 	asked := wire.ReadFetch(p.Flags, p.Body)
-	file := s.Chain.Next(asked.Rank)
-	rest := file[min(asked.Offset, len(file)):]
+	file, nth := s.Chain.Next(asked.Rank), asked.Offset/wire.MaxFile
+	if asked.Rank == s.rank {
+		file = s.Chain.Merged(nth)
+	}
+	rest := file[min(asked.Offset%wire.MaxFile, len(file)):]
 	piece := wire.PieceBody{Rank: s.rank, Size: len(file), Bytes: rest[:min(asked.Room, len(rest))]}
 	s.x.Send(local, from, &wire.Packet{Kind: wire.Piece, Flags: s.rank.Flags(), Nonce: p.Nonce, Body: piece.Marshal()})
 
 	// A caller that is ahead may be one that nobody draws, such as a publisher's node behind a NAT.
-	if asked.Rank.After(s.rank) && !s.Ignore && s.x.Proves(p.Cookie, from) {
+	ahead, merges := asked.Rank.After(s.rank), asked.Rank == s.rank && asked.Offset == offerOfMerged
+	switch {
+	case !ahead && !merges, s.Ignore, !s.x.Proves(p.Cookie, from):
+	case ahead:
 		s.onOffer(from, asked.Rank, asked.Proof)
+	case s.offers.unproven.admits(s.x.Now(), s.x.Random):
+		s.newTransfer(exchange.Contact{Host: from}, false).askFor(wanted{s.rank, 1})
 	}
 }

@@ -101,7 +101,7 @@ func (n *node) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 func (n *node) draw(host prefix.Host) {
 	reply := exchange.Reply{Flags: wire.HasFile, Contact: exchange.Contact{Host: host}}
 	if peer := n.world.nodes[host]; peer != nil {
-		reply.Flags, reply.Cookie = peer.AnswerFlags(n.rank.Edition), peer.x.CookieFor(n.host)
+		reply.Flags, reply.Cookie = peer.AnswerFlags(n.version), peer.x.CookieFor(n.host)
 	}
 	n.Drawn(&reply)
 }

@@ -1,6 +1,7 @@
 package spread
 
 import (
+	"errors"
 	"math"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -15,15 +16,16 @@ import (
 type transfer struct {
 	*Spreader
 	peer exchange.Contact
-	// held is the node's rank when it began. The next three are from the chain's Trial.
-	held, from wire.Rank
-	try        func(text []byte) (wire.Rank, error)
-	keep       func()
-	tries      exchange.Tries
+	// held is the node's version when it began. The next three are from the chain's Trial.
+	held  wire.Edition
+	from  wire.Rank
+	try   func(text []byte) (wire.Rank, error)
+	keep  func()
+	tries exchange.Tries
 }
 
 func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
-	t := &transfer{Spreader: s, peer: peer, held: s.rank}
+	t := &transfer{Spreader: s, peer: peer, held: s.version}
 	t.from, t.try, t.keep = s.Chain.Trial(rewind)
 	return t
 }
@@ -45,8 +47,39 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 		t := s.newTransfer(peer, true)
 		t.askAfter(t.from)
 	default:
-		s.newTransfer(peer, false).fetch(s.rank, said.Size)
+		s.newTransfer(peer, false).fetch(wanted{rank: s.rank}, said.Size)
 	}
+}
+
+// wanted is the first file after a rank, or else the nth that counts beside the file of that rank.
+type wanted struct {
+	rank wire.Rank
+	nth  int
+}
+
+func (w wanted) body(offset, room int) wire.FetchBody {
+	return wire.FetchBody{Rank: w.rank, Offset: w.nth*wire.MaxFile + offset, Room: room}
+}
+
+const (
+	// maxMerged is as many as the offsets can name. It is one for each setting that can be published alone.
+	maxMerged = math.MaxUint16 / wire.MaxFile
+	// offerOfMerged is an offset in the first merged file at which no piece starts. It says that the sender has some too.
+	offerOfMerged = wire.MaxFile + 1
+)
+
+// askMerged fetches from a drawn peer that has the same newest file, and yet differs.
+func (s *Spreader) askMerged(peer exchange.Contact) {
+	held, first := s.version, wanted{s.rank, 1}
+	body := first.body(0, 0)
+	if s.Chain.Merged(1) != nil {
+		body.Offset = offerOfMerged
+	}
+	s.ask(peer, exchange.Twice, body, func(piece *wire.PieceBody) {
+		if piece != nil && s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
+			s.newTransfer(peer, false).fetch(first, piece.Size)
+		}
+	})
 }
 
 // ask calls done with the reply, which is good until it returns, or with nil.
@@ -63,13 +96,15 @@ func (s *Spreader) ask(peer exchange.Contact, tries exchange.Tries, body wire.Fe
 	})
 }
 
-// askAfter asks for the size of the peer's first file after a rank, and fetches that.
-func (t *transfer) askAfter(after wire.Rank) {
-	t.ask(t.peer, t.tries, wire.FetchBody{Rank: after}, func(piece *wire.PieceBody) {
+func (t *transfer) askAfter(after wire.Rank) { t.askFor(wanted{rank: after}) }
+
+// askFor asks for the size of one of the peer's files, and fetches that.
+func (t *transfer) askFor(file wanted) {
+	t.ask(t.peer, t.tries, file.body(0, 0), func(piece *wire.PieceBody) {
 		switch {
 		case piece == nil:
 		case t.wants(t.held, piece.Size):
-			t.fetch(after, piece.Size)
+			t.fetch(file, piece.Size)
 		default:
 			t.finish()
 		}
@@ -77,29 +112,37 @@ func (t *transfer) askAfter(after wire.Rank) {
 }
 
 // wants is false once another transfer has brought a file.
-func (s *Spreader) wants(held wire.Rank, size int) bool {
-	return !s.Ignore && held == s.rank && size > 0 && size <= wire.MaxFile
+func (s *Spreader) wants(held wire.Edition, size int) bool {
+	return !s.Ignore && held == s.version && size > 0 && size <= wire.MaxFile
 }
 
 // fetch asks for all the pieces at once, so that a long file spreads as fast as a short one.
-func (t *transfer) fetch(after wire.Rank, size int) {
+func (t *transfer) fetch(file wanted, size int) {
 	text, missing := make([]byte, size), size
 	for offset := 0; offset < size; offset += wire.PieceRoom {
 		room := min(size-offset, wire.PieceRoom)
-		t.ask(t.peer, t.tries, wire.FetchBody{Rank: after, Offset: offset, Room: room}, func(piece *wire.PieceBody) {
+		t.ask(t.peer, t.tries, file.body(offset, room), func(piece *wire.PieceBody) {
 			if piece == nil {
 				return
 			}
 			missing -= copy(text[offset:offset+room], piece.Bytes)
 			if missing == 0 && t.wants(t.held, size) {
-				t.onFile(text, piece.Rank)
+				t.onFile(file, text, piece.Rank)
 			}
 		})
 	}
 }
 
-func (t *transfer) onFile(text []byte, theirs wire.Rank) {
+func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
 	reached, err := t.try(text)
+	if file.nth > 0 { // the node may well have this one, and lack the next
+		if file.nth++; file.nth > maxMerged || err != nil && !errors.Is(err, wire.ErrNotNewer) {
+			t.finish()
+		} else {
+			t.askFor(file)
+		}
+		return
+	}
 	if err != nil {
 		t.x.Counters.RefusedFiles++
 	}
@@ -114,7 +157,5 @@ func (t *transfer) onFile(text []byte, theirs wire.Rank) {
 
 func (t *transfer) finish() {
 	t.keep()
-	if rank := t.Chain.Rank(); rank != t.rank {
-		t.hold(rank, t.peer.Host)
-	}
+	t.hold(t.peer.Host)
 }

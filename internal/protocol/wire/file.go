@@ -76,7 +76,8 @@ func (r Rank) Flags() Flags { return Flags(r.Rotation + 1) }
 
 func readRank(flags Flags, body []byte) Rank { return Rank{int(flags) - 1, readEdition(body)} }
 
-// FetchBody asks for Room bytes, at Offset, of the first file after Rank.
+// FetchBody asks for Room bytes, at Offset, of the first file after Rank. From n times MaxFile on,
+// the offsets are those of the nth file that counts beside the one of that very rank.
 type FetchBody struct {
 	Rank         Rank
 	Offset, Room int

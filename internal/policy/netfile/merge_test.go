@@ -1,0 +1,103 @@
+package netfile
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// made signs what Next, Step or changeTo makes of some values.
+func made(t testing.TB, next func(map[string]any) ([]byte, error), values map[string]any, signers ...key) *File {
+	t.Helper()
+	text, err := next(values)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return parsed(t, signedBy(t, string(text), signers...))
+}
+
+func changeTo(from *File, to Keys) func(map[string]any) ([]byte, error) {
+	return func(values map[string]any) ([]byte, error) {
+		return from.Change(from.Rotate(to, proposer.public), values)
+	}
+}
+
+func floorOf(n int) map[string]any { return map[string]any{"min-prefixes": n} }
+
+func wantFloor(t testing.TB, c *Chain, floor int) {
+	t.Helper()
+	if got := c.InForce().MinPrefixes; got != floor {
+		t.Errorf("the floor is %d, not %d", got, floor)
+	}
+}
+
+func TestOnlyKeysInForceCountBesideAChangeOfKeys(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	change := made(t, changeTo(first, Keys{[]string{alice.public, bob.public, dave.public}, []string{erin.public}, 1}), nil, alice, bob, proposer)
+	for name, c := range map[string]struct {
+		signers []key
+		floor   int
+	}{
+		"keys that stay":           {[]key{alice, bob}, 50},
+		"a replaced timer":         {[]key{trio.timer}, 100},
+		"a replaced publisher":     {[]key{carol, mallory}, 100},
+		"a draft that lacks a key": {[]key{alice}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			side := made(t, first.Next, floorOf(50), c.signers...)
+			for _, order := range [][]*File{{side, change}, {change, side}} {
+				node := chainOf(t, first.Text)
+				for _, f := range order {
+					_ = node.Take(f.Signed)
+				}
+				wantFloor(t, node, c.floor)
+				wantFloor(t, restarted(t, first.Text, node), c.floor)
+				if !slices.Equal(node.InForce().Publishers, change.Publishers) {
+					t.Error("the change of keys is undone")
+				}
+			}
+		})
+	}
+}
+
+func TestAFileThatWasEditedByHandSetsAllThatItSays(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	second := made(t, first.Next, nil, alice, bob)
+	node := chainOf(t, first.Text, second.Text, made(t, second.Next, floorOf(9000), alice, bob).Text)
+	body, _, _ := Split(second.Signed)
+	edited := strings.Replace(strings.TrimPrefix(string(body), Heading), "serial = 2", "serial = 4", 1)
+	if err := node.Take([]byte(signedBy(t, edited, alice, bob))); err != nil {
+		t.Fatal(err)
+	}
+	wantFloor(t, node, 100)
+}
+
+func TestAThiefCannotGiveHisFloorAnOriginThatNoLaterFileReaches(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	forged := *first
+	forged.origins[floorTopic] = origin{9, MaxSerial, 0}
+	theft := parsed(t, signedBy(t, string(forged.keeping([]byte(trio.text(2, 8)), nil)), trio.timer))
+	wantFloor(t, chainOf(t, first.Text, theft.Text, made(t, theft.Next, floorOf(100), alice, bob).Text), 100)
+}
+
+func TestPublishingAgainTellsWhatBecameOfAFile(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	mine, other := made(t, first.Next, floorOf(50), alice, bob), made(t, first.Step, floorOf(101), trio.timer)
+	node := chainOf(t, first.Text, mine.Text, made(t, other.Step, floorOf(102), trio.timer).Text)
+	if err := node.Publish(mine); err != nil {
+		t.Error(err)
+	}
+	wantFloor(t, node, 50)
+	wantSerial(t, node, 3)
+	node = chainOf(t, first.Text, mine.Text, made(t, other.Next, floorOf(70), alice, bob).Text)
+	wantError(t, node.Publish(mine), "serial 3 sets min-prefixes to 70")
+}
+
+func TestEverySettingThatCanBePublishedHasATopic(t *testing.T) {
+	others := strings.Fields("network serial rotation publishers min-signatures timers proposal publishers-at min-prefixes-ipv4 min-prefixes-ipv6")
+	for key := range new(Settings).values() {
+		if has := topicsOf(map[string]any{key: nil}) != nil; has == slices.Contains(others, key) {
+			t.Errorf("%s has a topic: %v", key, has)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package netfile
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// Every file holds all settings, so that a node can start from it alone. But its maker means to set only some.
+// A signed comment says from which earlier file it has each of the others, so that repeating a value never undoes a newer one.
+
+// topic is a group of settings that are published together.
+type topic int
+
+const (
+	floorTopic topic = iota
+	// stepTopic is the timer's last word on the floor that a person has set.
+	stepTopic
+)
+
+// topics has all settings that have an effect, other than the file's name, rank and keys.
+var topics = [...]struct {
+	name string
+	keys []string
+}{
+	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "family", "confirmed", "shrunk-at"}},
+	stepTopic:  {"step", nil},
+	{"seeds", []string{"seeds"}},
+	{"map", []string{"asmap", "asmap-sha256"}},
+	{"votes", []string{"votes"}},
+	{"private", []string{"private"}},
+	{"ipv4", []string{"ipv4-prefix"}},
+	{"ipv6", []string{"ipv6-prefix"}},
+}
+
+// origin is the rank of the file that set a topic, with the start of its digest.
+type origin struct{ rotation, serial, digest uint32 }
+
+const originFormat = "%d.%d.%08x"
+
+func (o origin) compare(other origin) int {
+	return cmp.Or(cmp.Compare(o.rotation, other.rotation), cmp.Compare(o.serial, other.serial), cmp.Compare(o.digest, other.digest))
+}
+
+func (f *File) ownOrigin() origin {
+	return origin{uint32(f.Rotation), f.Edition.Serial, binary.BigEndian.Uint32(f.Edition.Digest[:])}
+}
+
+// Amends reports whether the file has some of its settings from others.
+func (f *File) Amends() bool { return f.amends }
+
+// sets reports whether the file is itself the origin of a topic.
+func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
+
+// compareOn is positive if f has the later word on a topic. A timer's steps count only on the floor that they started from.
+func (f *File) compareOn(t topic, other *File) int {
+	if t > stepTopic {
+		return f.origins[t].compare(other.origins[t])
+	}
+	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[stepTopic].compare(other.origins[stepTopic]))
+}
+
+// keptLine lists the topics that a file does not set. It starts with a checksum of the lines below it,
+// since an editor or an earlier release copies it along. A file without a line that fits sets everything.
+var keptLine = regexp.MustCompile(`(?m)^# kept ([0-9a-f]{8})((?: \S+)*)\n`)
+
+func keptSum(below []byte) string {
+	sum := sha256.Sum256(tidy(below))
+	return fmt.Sprintf("%.4x", sum[:])
+}
+
+// readOrigins needs the file's edition. It believes no origin above the file's serial, so the next file can set anything.
+func (f *File) readOrigins(body []byte) {
+	own, kept := f.ownOrigin(), map[string]string{}
+	body = tidy(body)
+	if at := keptLine.FindSubmatchIndex(body); at != nil && string(body[at[2]:at[3]]) == keptSum(body[at[1]:]) {
+		f.amends = true
+		for field := range strings.FieldsSeq(string(body[at[4]:at[5]])) {
+			name, rank, _ := strings.Cut(field, ":")
+			kept[name] = rank
+		}
+	}
+	for t := range topics {
+		o := &f.origins[t]
+		_, err := fmt.Sscanf(kept[topics[t].name], originFormat, &o.rotation, &o.serial, &o.digest)
+		if err != nil || (origin{rotation: o.rotation, serial: o.serial}).compare(own) > 0 {
+			*o = own
+		}
+	}
+}
+
+// keeping heads some TOML with the line which says that all but the topics in set are from f.
+func (f *File) keeping(body []byte, set []topic) []byte {
+	line := []byte("# kept " + keptSum(body))
+	for t, o := range f.origins {
+		if !slices.Contains(set, topic(t)) {
+			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
+		}
+	}
+	return slices.Concat(line, []byte("\n"), body)
+}
+
+// topicsOf returns those that a person sets by giving these values. A date alone confirms a floor, as the timer does.
+func topicsOf(values map[string]any) (set []topic) {
+	for key := range values {
+		for t := range topics {
+			if slices.Contains(topics[t].keys, key) && key != "confirmed" {
+				set = append(set, topic(t))
+			}
+		}
+		if slices.Contains(topics[floorTopic].keys, key) {
+			set = append(set, stepTopic)
+		}
+	}
+	return set
+}
+
+// bare returns a file's TOML without the lines that signing and keeping have added.
+func bare(body []byte) []byte {
+	body = sealLine.ReplaceAll(bytes.TrimPrefix(tidy(body), []byte(Heading)), nil)
+	return dropRepeats(keptLine.ReplaceAll(body, nil))
+}

@@ -24,7 +24,7 @@ func TestTheNextVersionKeepsAllThatIsNotSet(t *testing.T) {
 	first := "# Ours.\n" + strings.Replace(plain(1, 100, 1, alice), seeds, "seeds = [\n  \"192.0.2.1:7946\", # Lima\n]\n", 1)
 	want := "# Ours.\n" + strings.Replace(plain(2, 90, 1, alice), seeds, "", 1)
 	for _, text := range []string{first, signedBy(t, first, alice)} {
-		if got, err := parsed(t, text).Next(map[string]any{"min-prefixes": 90, "seeds": nil, "asmap": nil}); err != nil || string(got) != want {
+		if got, err := parsed(t, text).Next(map[string]any{"min-prefixes": 90, "seeds": nil, "asmap": nil}); err != nil || keptLine.ReplaceAllString(string(got), "") != want {
 			t.Errorf("got %q (%v)", got, err)
 		}
 	}

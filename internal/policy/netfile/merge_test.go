@@ -101,3 +101,22 @@ func TestEverySettingThatCanBePublishedHasATopic(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeWhoseSerialHasBeenOvertakenIsDoubted(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	change := made(t, changeTo(first, Keys{first.Publishers, nil, 2}), nil, alice, bob, proposer)
+	if err := chainOf(t, first.Text).DoubtList(change); err != nil {
+		t.Error(err)
+	}
+	wantError(t, chainOf(t, first.Text, trio.file(t, 2, 100)).DoubtList(change), "not made from the file in force")
+}
+
+func TestOneChangeOfKeysLeavesSerialsWhicheverAThiefHasPicked(t *testing.T) {
+	for _, serial := range []int{highestLeap - 1<<20, highestLeap - 1000, highestLeap - 1, highestLeap, MaxSerial} {
+		theft := parsed(t, trio.file(t, serial, 100))
+		change := made(t, changeTo(theft, Keys{theft.Publishers, nil, 2}), nil, alice, bob, proposer)
+		if err := chainOf(t, theft.Text).DoubtList(change); err != nil || highestLeap-change.Serial < 1e6 {
+			t.Errorf("after serial %d comes %d (%v)", serial, change.Serial, err)
+		}
+	}
+}

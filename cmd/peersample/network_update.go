@@ -38,8 +38,12 @@ func newNetworkUpdate() *cobra.Command {
 		if err != nil {
 			return laterIfAway(cmd, err)
 		}
+		next := inForce.Next
+		if r.unattended {
+			next = inForce.Step
+		}
 		publish := func(countedUnder int, values map[string]any) error {
-			draft, err := inForce.Next(inForce.AsCountedAt(countedUnder, values))
+			draft, err := next(inForce.AsCountedAt(countedUnder, values))
 			if err != nil {
 				return err
 			}

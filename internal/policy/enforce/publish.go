@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/store"
@@ -45,7 +46,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	var inForce bool
 	var list error
 	e.Driver.Do(func(*core.Core, core.Instant) {
-		err, inForce = e.refusal(f, dryRun), f.Edition == e.Chain.Newest().Edition
+		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
 		list = e.Chain.DoubtList(f)
 	})
 	// A publisher gives the file to several nodes, and it may outrun her.
@@ -70,9 +71,24 @@ func (e *Enforcer) apply(f *netfile.File) (err error) {
 		c.SetChain(now, e.Chain)
 	})
 	if err == nil {
+		e.published = append(e.published[max(0, len(e.published)-maxWatched+1):], f)
 		e.update(Published)
 	}
 	return err
+}
+
+// maxWatched covers a month's cut, at a node that runs the timer too.
+const maxWatched = 32
+
+// tellLosers warns once of each publication at this node whose settings one at another node has replaced. The caller holds mu.
+func (e *Enforcer) tellLosers(source string) {
+	e.published = slices.DeleteFunc(e.published, func(f *netfile.File) bool {
+		lost := e.File.Overrules(f)
+		if lost != nil && source == Peer {
+			e.Log.Warn("a file that was published at this node has been overruled", "serial", f.Serial, "reason", lost)
+		}
+		return lost != nil
+	})
 }
 
 func refused(why error) error {
@@ -102,11 +118,12 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 // sight returns what the node knows, under the cap on an AS that a file would bring. The caller holds mu.
 func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
-		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt, Confirmed: e.File.Confirmed,
+		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt,
 		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
 	}
+	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
 	s.ByFamily, s.Quiet = e.Count()
-	if e.File.MovedMinPrefixes != 0 && e.File.Counted == s.Rules.Family {
+	if e.File.MovedMinPrefixes != 0 && len(e.File.Differences(s.Unit())) == 0 {
 		s.UnmovedFloor = e.File.MinPrefixes
 	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
@@ -121,7 +138,8 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
-		factor = c.CountFactor(f.MinPrefixes)
+		floor, _, _ := f.FloorFor(s.Unit())
+		factor = c.CountFactor(floor)
 	})
 	s.NewCap = factor != 1
 	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))

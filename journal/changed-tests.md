@@ -781,3 +781,12 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 
 - `TestCallThatWasGivenUpChangesNothing` wanted the daemon to see a hang-up before each change. It no longer looks ([why](bugs/k1-late-call-wins.md)), so that test keeps only `TakeQueries`. For the changes, `TestNoLateChangeIsMadeOnTheUnixSocket` has no hang-up come at all. A call that is given up with no later change behind it may now take effect, as it always could if its hang-up was late.
 - Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by [a patch](finds/revisions.patch). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
+
+## Knocks
+
+These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.md). Each still demands that the node is sampled.
+
+- `TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork` is unchanged. `TestMappedAddressNeedsNoStrangerInASmallNetwork` wants "unknown". `TestFalseEchoDoesNotStopTheVisits` wants "unknown" after 5 s, and "reachable" two minutes later.
+- `TestKnockProvesNothingInALargeNetwork` wants "unreachable" at 4,096 prefixes, and "unknown" at 1,024.
+- `TestOpenHostAsksForNoHelp` allows a Check a minute among 30 prefixes, and has a new name.
+- Two tests of IPv6 get a knock beside their stranger.

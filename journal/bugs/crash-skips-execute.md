@@ -21,3 +21,7 @@ Every simulation now fails if an application misses a height, and `power-cuts` e
 ## Cost
 
 One more commit for each block. A line in a log can't be written atomically with that commit, so the example can repeat its last block after a kill. A replayed block carries the newest handover's serial, and not that of its own height.
+
+## A second reading
+
+A tester flipped one bit of the new height, and a validator silently skipped blocks 10 to 30. After a spell under 0.7.1 it executed 13 blocks twice. The store's sum now covers that height, and a store that an earlier release wrote last counts as executed to its end. `TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure` and `TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged` hold both.

@@ -137,7 +137,7 @@ func (p *Presence) isEarly(came time.Duration) bool {
 func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	door := p.door(h)
 	switch {
-	case p.introducer.knock == nil && p.remembered < tinyNetwork && door.knocked == longAgo && !p.peersKnock():
+	case p.remembered < tinyNetwork && door.knocked == longAgo && !p.peersKnock():
 		return door.surely != longAgo // no other can come
 	case !p.stands(max(door.knocked, door.surely)):
 		return false

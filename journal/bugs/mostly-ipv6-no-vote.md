@@ -1,0 +1,23 @@
+# Where under a third of the prefixes are IPv4, no home learns its IPv4 address
+
+Fixed. Found by a tester of homes.
+
+## How it showed
+
+With 10 IPv4 and 32 IPv6 prefixes, a forwarded address was in no sample for 150 s. It now takes 84 s.
+
+## Cause
+
+A winner needed a third of 160 holders, since attackers could have fewer by luck.
+
+## Fix
+
+Where that can't be had, the node pools 1,600 successive holders, and a winner needs a fifth. That is further beyond attackers' luck than the quick vote is.
+
+## Tests
+
+`TestAQuarterOfTheHoldersCanGiveAHomeItsAddressAndAttackersCannot`.
+
+## Cost
+
+80 s at the usual rate of draws. Under a fifth nothing is learned: attackers may be all of the IPv4 holders that a node can reach, so their word can't be told from the truth.

@@ -1,0 +1,23 @@
+# A restart makes a closed firewall "reachable"
+
+Fixed. Found by a tester of homes.
+
+## How it showed
+
+Among 55 daemons, a closed server and a closed home both said reachable 140 s after a restart. They now say what they said before it.
+
+## Cause
+
+Contacts of the last run came through their holes, and passed for strangers. The guard against that began at 1,024 prefixes.
+
+## Fix
+
+[Knocks in every small network](../knocks.md).
+
+## Tests
+
+`TestAContactOfTheLastRunIsNoStrangerInATinyNetwork`.
+
+## Cost
+
+A starting node of a small network asks for up to four knocks a second until one comes, for at most a minute. From 4,096 prefixes on, a restart can still mislead `status` for about four minutes.

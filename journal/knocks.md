@@ -1,0 +1,30 @@
+# Knocks in every small network
+
+## Problem
+
+Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither strangers nor knocks, so it could not test its port. One visit counted for good, as did a router's word, and no visit counted as a closed port. So `status` was wrong after [a move](bugs/closed-port-stays-reachable.md), [a growth](bugs/k16-grown-network.md), [a late forward](bugs/late-forward-unnoticed.md), [a mapping](bugs/mapped-port-called-reachable.md) and [a restart](bugs/restart-makes-closed-port-reachable.md), and [a closed home announced itself](bugs/restart-opens-closed-nat.md).
+
+## The rule
+
+- Peers knock under 6,144 prefixes, and say so by a flag in their lists. Where most say so, silence means a closed port.
+- "Reachable" needs a proof of the last two minutes.
+- Under 4,096 prefixes a stranger of the first five minutes counts only together with a knock.
+- A stranger that has been answered is a contact, up to 20 a second. The property test found that otherwise, among 12,000 prefixes, contacts of the last run renew their holes and pass for strangers for minutes on end.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A cure at the home alone | None exists. At 80 draws a second among 1,100 hosts it calls each every 14 s, so a closed NAT lets in the same packets as an open one. |
+| Knocks without the flag | A closed home hears no knock, so it can't tell its port from peers of 0.7.1. |
+| A knock makes a node "reachable" at any size | A NAT that filters by IP address lets knocks in. Among 3,500 prefixes only half of the peers would get through it. |
+| Any ping from another port is a knock | Built. The filter of contacts errs for some callers, and a restarted node among 1,024 prefixes called itself reachable. A knock must now have its zero nonce. |
+
+## Cost
+
+- From 1,024 to 4,096 prefixes a home behind a NAT that filters only by IP address is now announced, though its `status` says "not known". By arithmetic, 44 to 90% of its peers get through.
+- In that range an open node also says "not known" until one real stranger has come.
+- An open node of a small network asks for a knock about once a minute.
+- Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced. Under 1,024 prefixes it then also stays "reachable".
+
+The testers' played peers knock as 0.7.1 does. [A patch](finds/knocks.patch) has them follow today's protocol.

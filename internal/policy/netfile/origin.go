@@ -28,7 +28,7 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "family", "confirmed", "shrunk-at"}},
+	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "family", "confirmed", "unmoved-confirmed", "shrunk-at"}},
 	stepTopic:  {"step", nil},
 	{"seeds", []string{"seeds"}},
 	{"map", []string{"asmap", "asmap-sha256"}},

@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"cmp"
 	"math"
 	"net/netip"
 	"slices"
@@ -33,7 +34,7 @@ func (p *Memory) Draw(cell Cell, lot uint64, hosts []prefix.Host) (prefix.Key, [
 	if p.quota == nil {
 		return p.Hosts(cell, hosts)
 	}
-	chance := float64(lot>>11) / (1 << 53)
+	chance := quota.Lot(lot)
 	if chance >= p.quota.Weight(int(cell)) {
 		return 0, hosts
 	}
@@ -59,17 +60,23 @@ func (p *Memory) Prefixes(yield func(prefix.Key) bool) {
 	}
 }
 
-// A cap loses at most roundedDown in a round, since what honest providers lose there goes to attackers.
-// Rounding every cap up would give a cloud two peers among fewer than 50.
-const roundedDown = 0.25
-
-// PerRound returns the most peers of one AS that a round may hold. A round takes each prefix once, so
-// in a small network a large round would otherwise gather every prefix that a cloud has in the view.
-func (p *Memory) PerRound() int {
+// Cap returns how many prefixes an AS counts for at most. It is infinite without a map.
+func (p *Memory) Cap() float64 {
 	if p.quota == nil {
-		return math.MaxInt
+		return math.Inf(1)
 	}
-	return int(math.Ceil(p.quota.Cap()*p.standsFor() - roundedDown))
+	return p.quota.Cap() * p.standsFor()
+}
+
+// WeightOf returns what a prefix counts for at an AS that has answered there.
+func (p *Memory) WeightOf(key prefix.Key, as uint32) (weight float64) {
+	if p.quota == nil {
+		return 1
+	}
+	if cell, found := p.table.cellOf(key); found {
+		weight = p.quota.WeightOf(int(cell), as)
+	}
+	return cmp.Or(weight, p.quota.UsualWeight(as))
 }
 
 // CappedAS returns a host's AS if that is over its cap, or else zero.

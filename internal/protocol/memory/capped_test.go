@@ -108,8 +108,8 @@ func TestAMapComesAndGoesWithoutTheLossOfAPrefix(t *testing.T) {
 	}
 	p.UseMap(asOfTenant)
 	p.SetRequired(80)
-	if math.Abs(p.Population()-52) > 1e-9 || p.PerRound() != 2 {
-		t.Errorf("with the map it counts %v, and a round may hold %d of an AS", p.Population(), p.PerRound())
+	if math.Abs(p.Population()-52) > 1e-9 || p.Cap() != 2 {
+		t.Errorf("with the map it counts %v, and an AS for up to %v", p.Population(), p.Cap())
 	}
 	if p.UseMap(nil); p.Population() != 100 {
 		t.Errorf("without it, it counts %v", p.Population())

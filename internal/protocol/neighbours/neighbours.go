@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -20,9 +21,6 @@ import (
 const (
 	// Most is the number of slots.
 	Most = 64
-	// An AS has at most one in perAS of any reader's slots. Its quota goes by the prefixes that it
-	// shows at one time, while a seed ranks all that it shows in turn.
-	perAS = 8
 	// A slot is kept for linger after its last reader, so that an application can restart.
 	linger = time.Minute
 	// The slots are gone through once in passEvery, or at each step if those are longer.
@@ -39,6 +37,8 @@ type Set struct {
 	x      *exchange.Exchange
 	memory *memory.Memory
 	slots  [Most]slot
+	// lots gives each AS its lot for all slots.
+	lots keyed.Hash
 	// contacts are the prefixes that a slot has reached in this pass, and earlier those of the last.
 	contacts, earlier map[prefix.Key]*contact
 	nextPass          time.Duration
@@ -48,7 +48,7 @@ type Set struct {
 
 // New returns slots that nobody reads yet.
 func New(x *exchange.Exchange, memory *memory.Memory) *Set {
-	return &Set{x: x, memory: memory, contacts: map[prefix.Key]*contact{}, earlier: map[prefix.Key]*contact{}, nextPass: x.Now()}
+	return &Set{x: x, memory: memory, lots: keyed.New(x.Random), contacts: map[prefix.Key]*contact{}, earlier: map[prefix.Key]*contact{}, nextPass: x.Now()}
 }
 
 // Keep has the first count slots filled until release is called.
@@ -101,21 +101,23 @@ func (s *Set) Advance(serving bool) {
 			s.rankings--
 			s.rank(i)
 		}
-		sl.holder = s.choose(sl, s.slots[:i])
+		if sl.holder = s.choose(sl, s.slots[:i]); sl.holder != nil {
+			sl.as = s.x.Rules.ASOf(sl.holder.peer.Host)
+		}
 	}
 	for i := range s.slots {
 		if sl := &s.slots[i]; sl.holder == nil {
-			s.scout(sl)
+			s.scout(sl, s.slots[:i])
 		}
 	}
 }
 
 // scout calls the prefixes that the slot would try next. It has no say in who gets the slot.
-func (s *Set) scout(sl *slot) {
+func (s *Set) scout(sl *slot, before []slot) {
 	var room [memory.Places]prefix.Host
 	left := scouts
 	for _, next := range sl.ranked {
-		hosts := s.memory.DrawPrefix(next.key, sl.lotOf(next.key), room[:0])
+		hosts := s.allowed(sl, next.key, before, room[:0])
 		if s.contacts[next.key] != nil || len(hosts) == 0 {
 			continue
 		}
@@ -134,8 +136,8 @@ func (s *Set) choose(sl *slot, before []slot) *contact {
 		if s.contacts[next.key] != nil {
 			continue
 		}
-		hosts := s.memory.DrawPrefix(next.key, sl.lotOf(next.key), room[:0])
-		if known := s.earlier[next.key]; !known.live() || !s.mayStay(known, hosts) {
+		hosts, known := s.allowed(sl, next.key, before, room[:0]), s.earlier[next.key]
+		if !known.live() || !s.mayStay(known, hosts) || !s.hasRoom(sl, next.key, known.peer.Host, before) {
 			if len(hosts) == 0 {
 				continue
 			}
@@ -144,27 +146,13 @@ func (s *Set) choose(sl *slot, before []slot) *contact {
 			}
 		}
 		switch c := s.attend(next.key, hosts); {
-		case c.live() && s.hasRoom(c, before):
+		case c.live() && s.hasRoom(sl, c.key, c.peer.Host, before):
 			return c
 		case !c.judged:
-			return s.meanwhile(sl.holder, before)
+			return s.meanwhile(sl, before)
 		}
 	}
 	return nil
-}
-
-// hasRoom reports whether a peer's AS may have the slot that follows these.
-func (s *Set) hasRoom(c *contact, before []slot) bool {
-	as, held := s.x.Rules.ASOf(c.peer.Host), 0
-	if as == 0 {
-		return true
-	}
-	for i := range before {
-		if other := before[i].holder; other != nil && s.x.Rules.ASOf(other.peer.Host) == as {
-			held++
-		}
-	}
-	return held <= len(before)/perAS
 }
 
 // mayStay reports whether a live peer may stand for a prefix in which the quota allows these hosts.
@@ -180,8 +168,9 @@ func (s *Set) forgotten(c *contact) bool {
 }
 
 // meanwhile lets a holder stay while a better prefix has its first call, so that a dead name costs no connection.
-func (s *Set) meanwhile(holder *contact, before []slot) *contact {
-	if holder == nil || s.contacts[holder.key] != nil || !s.attend(holder.key, nil).live() || !s.hasRoom(holder, before) {
+func (s *Set) meanwhile(sl *slot, before []slot) *contact {
+	holder := sl.holder
+	if holder == nil || s.contacts[holder.key] != nil || !s.attend(holder.key, nil).live() || !s.hasRoom(sl, holder.key, holder.peer.Host, before) {
 		return nil
 	}
 	return holder

@@ -30,6 +30,8 @@ type slot struct {
 	// ranked has the best first. It is nil until the slot has a seed.
 	ranked []candidate
 	holder *contact
+	// as is the holder's.
+	as uint32
 }
 
 type candidate struct {

@@ -157,10 +157,25 @@ func (q *Quota) Weight(cell int) (most float64) {
 // Allows reports whether a draw of a cell stands for one of its hosts. The lot is the draw's
 // own random number, from 0 to under 1. So a cloud in a shared prefix costs its neighbours nothing.
 func (q *Quota) Allows(cell int, host prefix.Host, lot float64) bool {
-	number := q.lookup(host.Addr())
-	return slices.ContainsFunc(q.cells[cell], func(p part) bool {
-		return p.number == number && lot < p.weight()
-	})
+	return lot < q.WeightOf(cell, q.lookup(host.Addr()))
+}
+
+// WeightOf returns the chance that a draw of a cell stands for one AS. It is 0 if that has no host there.
+func (q *Quota) WeightOf(cell int, as uint32) float64 {
+	for _, p := range q.cells[cell] {
+		if p.number == as {
+			return p.weight()
+		}
+	}
+	return 0
+}
+
+// UsualWeight returns that of an AS's proven prefixes.
+func (q *Quota) UsualWeight(as uint32) float64 {
+	if s := q.systems[as]; s != nil {
+		return s.ofProven
+	}
+	return 1
 }
 
 // Excess returns by how much the weights of all cells fall short of their number.

@@ -41,26 +41,27 @@ type Dealt struct {
 // Distinct counts the prefixes that a round could hold, up to limit.
 func (v *View) Distinct(now time.Duration, limit int) int {
 	v.catchUp(now)
-	if v.memory.PerRound() >= limit && (len(v.seated) >= limit || len(v.spares) == 0) {
+	if v.memory.Cap() >= float64(limit) && (len(v.seated) >= limit || len(v.spares) == 0) {
 		return min(len(v.seated), limit)
 	}
-	r := v.trialRound(limit)
+	r := v.trialRound(limit, lots{})
 	v.addSpares(now, r, limit)
 	return len(r.peers)
 }
 
 // seatedFor is Distinct without the spares.
-func (v *View) seatedFor(limit int) int {
-	if v.memory.PerRound() >= limit {
+func (v *View) seatedFor(limit int, l lots) int {
+	if v.memory.Cap() >= float64(limit) {
 		return min(len(v.seated), limit)
 	}
-	return len(v.trialRound(limit).peers)
+	return len(v.trialRound(limit, l).peers)
 }
 
 // trialRound collects up to limit holders, and spends no seat.
-func (v *View) trialRound(limit int) *round {
+func (v *View) trialRound(limit int, l lots) *round {
 	r := &v.round
-	r.begin(limit, v.memory.PerRound())
+	r.begin(limit)
+	r.portions.begin(v.memory, l)
 	for k := 0; k < v.held.len() && r.lacks() > 0; k++ {
 		r.add(&v.slots[v.held.members[k]].holder)
 	}
@@ -74,8 +75,10 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	if held := v.Distinct(now, need); held < need {
 		return Dealt{Distinct: held}
 	}
-	u, r, size := v.userOf(now, client), &v.round, v.seatedFor(count)
-	r.begin(count, v.memory.PerRound())
+	l := drawLots(v.memory, v.x.Random)
+	u, r, size := v.userOf(now, client), &v.round, v.seatedFor(count, l)
+	r.begin(count)
+	r.portions.begin(v.memory, l)
 	r.size = size
 	v.dealSeats(now, u, r, count)
 	if client != nil && !client.known {

@@ -3,11 +3,13 @@ package view
 import (
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -82,7 +84,11 @@ func BenchmarkDeal(b *testing.B) {
 // Three prefixes in four are one cloud's.
 func TestRoundHoldsNoMoreOfAnASThanItsLimit(t *testing.T) {
 	var r round
-	r.begin(20, 3)
+	m := memory.New(memory.Capacity, rand.New(rand.NewPCG(1, 2)))
+	m.UseMap(func(netip.Addr) uint32 { return 1 })
+	m.SetRequired(120)
+	r.begin(20)
+	r.portions.begin(m, lots{})
 	for group := 1; r.lacks() > 0; group++ {
 		p := peer(group, 0)
 		p.AS = uint32(min(group%4, 1))

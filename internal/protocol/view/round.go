@@ -19,8 +19,9 @@ const sharedPercent, fewShared = 40, 4
 // have one for each address, so any rule about keys would cost only honest hosts.
 type round struct {
 	peers []*Peer
-	// It is to have size peers, and at most perAS of any AS.
-	size, perAS int
+	// It is to have size peers.
+	size     int
+	portions portions
 	// table has the peers' prefixes, open-addressed. With a Go map, a round takes half as long again.
 	table []prefix.Key
 	// picks counts the seats that were offered or that filled it up.
@@ -36,9 +37,9 @@ type round struct {
 }
 
 // begin empties the round.
-func (r *round) begin(size, perAS int) {
+func (r *round) begin(size int) {
 	places := 2 << bits.Len(uint(size))
-	*r = round{peers: r.peers[:0], offered: r.offered[:0], size: size, perAS: perAS, table: slices.Grow(r.table[:0], places)[:places]}
+	*r = round{peers: r.peers[:0], offered: r.offered[:0], size: size, portions: r.portions, table: slices.Grow(r.table[:0], places)[:places]}
 	clear(r.table)
 }
 
@@ -88,21 +89,8 @@ func (r *round) add(p *Peer) (taken bool) {
 	for r.table[at] != 0 && r.table[at] != p.Prefix {
 		at = (at + 1) & mask
 	}
-	if taken = r.table[at] == 0 && r.hasRoomFor(p); taken {
+	if taken = r.table[at] == 0 && r.portions.take(p); taken {
 		r.table[at], r.peers = p.Prefix, append(r.peers, p)
 	}
 	return taken
-}
-
-func (r *round) hasRoomFor(p *Peer) bool {
-	if p.AS == 0 {
-		return true
-	}
-	same := 0
-	for _, other := range r.peers {
-		if other.AS == p.AS {
-			same++
-		}
-	}
-	return same < r.perAS
 }

@@ -41,8 +41,8 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
-	// relearnAt is the soonest that the memory may be set aside.
-	relearnAt Instant
+	// relearnAt is the soonest that the memory may be set aside for its many dead, and uncoverAt for what they may hide.
+	relearnAt, uncoverAt Instant
 }
 
 // New returns a node that has yet to send its first packet.

@@ -17,6 +17,10 @@ const (
 	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts.
 	relearnAfter = 5 * time.Second
 	relearnGap   = 2 * time.Minute
+	// A cut looks just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
+	hiddenAfter = 15 * time.Second
+	// Under leastHidden of what it needs, they are not why it refuses.
+	leastHidden = 1.0 / 20
 )
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
@@ -25,15 +29,19 @@ func (c *Core) shedDead(now Instant) {
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
-	if now < c.relearnAt {
+	if !c.gate.CutOff() {
+		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
+	}
+	if now < c.relearnAt && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}
-	c.relearnAt = now + relearnGap
+	c.relearnAt, c.uncoverAt = now+relearnGap, now+relearnGap
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
 		seeds = append(seeds, seed.Host)
 	}
-	c.startLearning(slices.Collect(c.hosts), seeds)
+	known, _ := c.known()
+	c.startLearning(slices.Collect(known), seeds)
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
 	for nth := range c.winners.Len() {
@@ -42,6 +50,13 @@ func (c *Core) shedDead(now Instant) {
 		}
 	}
 	c.gate.Restart(now)
+}
+
+// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. It would not behind a dead link.
+func (c *Core) deadMayHide() bool {
+	answering, hidden := c.view.Hidden()
+	needed := c.gate.Needed()
+	return c.gate.Lacks() && min(answering, c.gate.Meter.Live(), hidden) >= leastHidden*needed && answering+hidden >= needed
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

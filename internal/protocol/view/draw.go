@@ -216,12 +216,14 @@ func (v *View) tryHost(i int) {
 			v.extra.noteAnswer(r)
 			v.choking.noteWinner(v.x.Now(), i, host)
 			v.memory.Prove(r.Peer.Prefix, r.Host)
+			v.noteOutcome(a, true)
 			v.hooks.Drawn(s.drawn, r)
 		default:
 			a.failed++
 			if a.failed == a.count {
 				s.search.attempt = nil
 				v.owe(i)
+				v.noteOutcome(a, false)
 				v.hooks.Missed(s.drawn, host)
 			}
 			if a.failed == a.asked {

@@ -1,0 +1,79 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// wantBackInAMinute fails the test if the victim refuses from a minute after a change on.
+func (s *siege) wantBackInAMinute() {
+	s.t.Helper()
+	var last time.Duration
+	for start := s.now; s.now < start+4*time.Minute; {
+		if s.pass(Step); !s.serving() {
+			last = s.now - start
+		}
+	}
+	if s.t.Logf("it last refuses after %v", last); last > time.Minute {
+		s.t.Error(s.describe())
+	}
+}
+
+func TestTheDeadHideTheLivingForUnderAMinute(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{100, 1000, 4900} {
+		for seed, crowd := range []float64{0.5, 1, 3, 0.35} {
+			run := func(name string, test func(*siege, Config)) {
+				t.Run(fmt.Sprint(name, size, crowd), func(t *testing.T) {
+					t.Parallel()
+					s := newSiege(t, size, uint64(seed))
+					s.hostile = 0
+					test(s, Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(size - 1)}})
+					s.wantBackInAMinute()
+				})
+			}
+			atFifty := prefix.Rules{AS: byIndex(func(i int) int { return i % 50 })}
+			run("a crowd at the same providers ", func(s *siege, cfg Config) {
+				cfg.Rules, s.prefixes = atFifty, int(float64(size)*(1+crowd))
+				s.settle(cfg)
+				s.pass(5 * time.Minute)
+				s.prefixes = size
+			})
+			run("a crowd in the same prefixes ", func(s *siege, cfg Config) {
+				s.neighbours = func(int) int { return int(4 + 4*crowd) }
+				s.settle(cfg)
+				s.neighbours = nil
+			})
+			for name, rules := range map[string]prefix.Rules{"mapped": atFifty, "plain": {}} {
+				run("new prefixes for old, "+name, func(s *siege, cfg Config) {
+					cfg.Rules = rules
+					s.settle(cfg)
+					s.blocked = int(float64(size) * crowd / (1 + crowd))
+					s.prefixes, s.hidden = size+s.blocked, s.blocked
+				})
+			}
+		}
+	}
+}
+
+// Such a cut looks like a crowd that has left, so the node sets its memory aside.
+func TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		s := newSiege(t, 3000, 1)
+		s.neighbours = func(int) int { return 6 }
+		s.settle(Config{})
+		s.blocked, s.hidden = 1200, s.hostile+1200
+		s.passUntil(false, notice)
+		s.passWhile(false, length)
+		if kept := len(s.victim.Snapshot().Hosts); kept < s.prefixes {
+			t.Errorf("it would save only %d hosts", kept)
+		}
+		s.blocked, s.hidden = 0, 0
+		s.wantBackInAMinute()
+		s.pass(5*time.Minute).wantAtMost(t, 12)
+	}
+}

@@ -1,0 +1,29 @@
+# With a map, nodes go on refusing after a crowd has left
+
+Fixed. Found by a tester of serving.
+
+## How it showed
+
+A crowd of 1,000 prefixes visited 1,000 at 50 providers. After 14 minutes the nodes still counted 630 and refused, while a newcomer served.
+
+## Cause
+
+A capped provider's weight is spread over its dead prefixes too, and a node that lacks prefixes forgets no proven host. It set its memory aside only if its count was high enough, which the dead prevented.
+
+## Fix
+
+The view keeps the share of tries that were silent at a capped provider, or in a prefix with all places taken. If a node has been cut off for 15 s, and those would make up what it lacks, it sets its memory aside and joins as a newcomer does. That needs a new proof, so it can't make a sample unfair.
+
+## Tests
+
+`TestTheDeadHideTheLivingForUnderAMinute` has crowds of a third to three times the network, among 100 to 4,900 prefixes. `TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals` has the cut that looks the same.
+
+## Cost
+
+The node refuses for about 20 s. A real cut that looks the same costs one crawl, and its heal is then that of a restart.
+
+## What failed, and what is left
+
+Marking each silent prefix would take a draw for each, and a node in a cut makes ten a second. Only lists tell thousands of the living from the dead within a minute.
+
+The short refusal remains. Until a node has new addresses, half of its draws are silent and attackers have twice their share of the rest, so it must not serve.

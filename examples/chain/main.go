@@ -101,5 +101,12 @@ func run(stop context.Context, o options) error {
 		return err
 	}
 	defer v.sampler.Close()
-	return v.run(stop, blocks, o.meanGap)
+	ended := make(chan error, 1)
+	go func() { ended <- v.run(stop, blocks, o.meanGap) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-disk.Sound.Done():
+		return context.Cause(disk.Sound)
+	}
 }

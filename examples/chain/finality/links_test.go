@@ -30,3 +30,19 @@ func TestFiveSignersHandOverThoughOneTakesNoCallsForBlocks(t *testing.T) {
 		}
 	}
 }
+
+func TestValidatorsThatCanFetchNothingDoNotHoldUpTheSigners(t *testing.T) {
+	simulation(t)
+	for seed := range 6 * *seeds {
+		hosts := 16 + int(seed%6)*4
+		n := newNetwork(t, seed, hosts, hosts, 0, silent)
+		for _, h := range n.hosts[7:] {
+			h.closed, h.slowness = true, 3600*second
+			_, err := h.Propose(n.clock(), nil)
+			must(t, err)
+		}
+		if n.recover(3 * time.Minute); len(n.final) < 3 || n.forked {
+			t.Errorf("seed %d: forked is %t, and %d blocks are final", seed, n.forked, len(n.final))
+		}
+	}
+}

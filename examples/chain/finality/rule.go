@@ -52,8 +52,9 @@ type rule struct {
 	latest [maxSigners]vote
 	// These count polls: at this height, in the candidate's streak, and in the signer's round.
 	polls, streak, waited int
-	// scarce says that under half of the peers who named a block in the last poll named the candidate.
-	// A signer does not bind itself to such a block, since the others may be unable to fetch it.
+	// spread is the last candidate that a peer has named too, and scarce says that peers name only other blocks.
+	// A signer does not bind itself to a scarce block, since it may be the only one who can get that.
+	spread block.ID
 	scarce bool
 }
 
@@ -70,8 +71,11 @@ func (r *rule) tally(named []block.ID) (place int, found bool) {
 		return count(named, id)
 	}
 	own := backers(r.candidate)
-	if naming := len(named) - count(named, none); naming > 0 {
-		r.scarce = 2*own < naming
+	if own > 0 {
+		r.spread = r.candidate
+	}
+	if count(named, none) < len(named) {
+		r.scarce = r.spread != r.candidate
 	}
 	if r.streak++; own < streakVotes {
 		r.streak = 0

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -58,6 +59,15 @@ func TestDamageToAnOpenStoreFailsTheNextSave(t *testing.T) {
 				t.Errorf("%s: %v", name, err)
 			}
 		}
+	}
+}
+
+func TestDamageThatOnlyAReadMeetsIsMadeKnown(t *testing.T) {
+	dir := t.TempDir()
+	s := opened(t, dir)
+	spoil(t, dir, func(whole []byte) { clear(whole) })
+	if s.Certificate(1); s.Sound.Err() == nil || !strings.Contains(context.Cause(s.Sound).Error(), "is damaged") {
+		t.Error(context.Cause(s.Sound))
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -93,6 +94,7 @@ func syncDir(path string) error {
 
 func open(path string) (*Store, error) {
 	s := &Store{path: path}
+	s.Sound, s.fail = context.WithCancelCause(context.Background())
 	err := guard(path, s.openSound)
 	if err == nil {
 		err = s.update(s.load) // this also syncs and repeats what a killed process has written last

@@ -4,11 +4,11 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -34,14 +34,16 @@ var (
 type Store struct {
 	db   *bolt.DB
 	path string
-	// broken is the damage that a transaction has met. Nothing is saved after that.
-	broken atomic.Pointer[error]
+	// Sound ends when a transaction meets damage, with that as its cause. Nothing is saved after that.
+	// Calls that are under way may then never return, since bbolt can panic with its mutexes held.
+	Sound context.Context
+	fail  context.CancelCauseFunc
 	// Key is the validator's key, which is made when the store is.
 	Key ed25519.PrivateKey
 }
 
 // Close waits for calls in progress, and unlocks the store. One that has met damage stays locked until
-// the process ends, since bbolt may have panicked with its mutexes held.
+// the process ends.
 func (s *Store) Close() error { return s.guarded(s.db.Close) }
 
 // Save returns once a change is synced. A crash leaves all of it or none.
@@ -99,11 +101,11 @@ func (s *Store) update(change func(*bolt.Tx) error) error {
 
 // guarded runs a transaction, and remembers if that has met a damaged page.
 func (s *Store) guarded(transaction func() error) (err error) {
-	if damage := s.broken.Load(); damage != nil {
-		return *damage
+	if damage := context.Cause(s.Sound); damage != nil {
+		return damage
 	}
 	if damage := guard(s.path, func() error { err = transaction(); return nil }); damage != nil {
-		s.broken.Store(&damage)
+		s.fail(damage)
 		return damage
 	}
 	return err

@@ -21,3 +21,7 @@ Each save makes a second, empty commit, so both meta pages have it. Each transac
 ## Cost
 
 Twice the syncs for each vote and final block. That was not timed.
+
+## A second reading
+
+A tester zeroed the head of five running stores of 2 GiB, and four validators hung for good. bbolt had panicked with a mutex held, and other calls were already waiting for it. The store now ends a context at any damage, and the validator exits on that without waiting for its jobs. None of five hangs. `TestDamageThatOnlyAReadMeetsIsMadeKnown` holds the store's part.

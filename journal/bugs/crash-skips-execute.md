@@ -24,4 +24,6 @@ One more commit for each block. A line in a log can't be written atomically with
 
 ## A second reading
 
-A tester flipped one bit of the new height, and a validator silently skipped blocks 10 to 30. After a spell under 0.7.1 it executed 13 blocks twice. The store's sum now covers that height, and a store that an earlier release wrote last counts as executed to its end. `TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure` and `TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged` hold both.
+A tester flipped one bit of the new height, and a validator silently skipped blocks 10 to 30. After a spell under 0.7.1 it executed 13 blocks twice. The entry now has a hash, and the final height at which it was written. A store whose final height has moved without it counts as executed to its end. `TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure` and `TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged` hold both.
+
+We first put the height into the store's sum. Earlier releases keep that sum too, so their stores no longer opened, and they took ours for damaged. The test of old stores and the tester's rollback both caught it.

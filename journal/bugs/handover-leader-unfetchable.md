@@ -12,7 +12,7 @@ Two things. A reply held a lock or single votes, never both, so an asker that co
 
 ## Fix
 
-A reply has the lock and as many votes as fit. A signer commits only while half of the peers who name a block name this one. Withholding a commit can't cause a fork. Having signers fetch a leader's block before they support it was considered: it needs a third held block, and in a large network each signer would have to poll the leader itself.
+A reply has the lock and as many votes as fit. A signer commits only once some peer has named the block too. Withholding a commit can't cause a fork. Having signers fetch a leader's block before they support it was considered: it needs a third held block, and in a large network each signer would have to poll the leader itself.
 
 ## Tests
 
@@ -20,4 +20,8 @@ A reply has the lock and as many votes as fit. A signer commits only while half 
 
 ## Cost
 
-Commits wait while most of a signer's replies name other blocks, as under samples that are mostly hostile.
+A liar who names the leader's block can still have it bind itself.
+
+## What failed
+
+The first rule wanted half of a poll to name the block. A tester halted seven sound signers with that, by 19 validators that could fetch nothing and so named their own blocks. `TestValidatorsThatCanFetchNothingDoNotHoldUpTheSigners` now holds that case, and the tester's chain has three blocks after 44 s.

@@ -99,18 +99,15 @@ func check(tx *bolt.Tx, size int64) error {
 	return nil
 }
 
-// checkSum compares the entries with the sum that a commit has left.
+// checkSum compares the entries with the sum that a commit has left. An earlier release keeps no sum,
+// and leaves that of an older commit.
 func checkSum(tx *bolt.Tx, commit int) error {
-	if kept := sumOf(tx, commit); kept != nil && !bytes.Equal(kept, sum(tx, commit)) {
-		return errors.New("its key, its votes or one of its heights has changed")
+	own := tx.Bucket(ownBucket)
+	if own == nil {
+		return nil
 	}
-	return nil
-}
-
-// sumOf returns the sum that a commit has left, or nil. An earlier release keeps none, and leaves that of an older commit.
-func sumOf(tx *bolt.Tx, commit int) []byte {
-	if own := tx.Bucket(ownBucket); own != nil && bytes.HasPrefix(own.Get(sumEntry), encode(uint64(commit))) {
-		return own.Get(sumEntry)
+	if kept := own.Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(commit))) && !bytes.Equal(kept, sum(tx, commit)) {
+		return errors.New("its key, its votes or its final height has changed")
 	}
 	return nil
 }
@@ -119,7 +116,7 @@ func sumOf(tx *bolt.Tx, commit int) []byte {
 func sum(tx *bolt.Tx, commit int) []byte {
 	own := tx.Bucket(ownBucket)
 	hash := sha256.New()
-	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry), own.Get(executedEntry)))
+	hash.Write(slices.Concat(own.Get(seedEntry), own.Get(finalEntry), own.Get(joinedEntry)))
 	if stands := tx.Bucket(standsBucket); stands != nil {
 		cursor := stands.Cursor()
 		for chain, stand := cursor.First(); chain != nil; chain, stand = cursor.Next() {

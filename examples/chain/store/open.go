@@ -124,11 +124,10 @@ func (s *Store) load(tx *bolt.Tx) error {
 			return err
 		}
 	}
-	if sumOf(tx, tx.ID()-1) == nil { // an earlier release executes blocks without noting it
-		if err := own.Put(executedEntry, encode(finalHeight(tx))); err != nil {
-			return err
-		}
-	}
 	s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
-	return nil
+	executed, err := executedHeight(tx)
+	if err != nil {
+		return damaged(s.path, err)
+	}
+	return putExecuted(tx, executed)
 }

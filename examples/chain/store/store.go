@@ -25,8 +25,8 @@ var (
 	seedEntry          = []byte("seed")         // of the validator's key
 	finalEntry         = []byte("final")        // the height of the last final block
 	joinedEntry        = []byte("joined")       // unused, but the sum of an older store covers it
-	sumEntry           = []byte("sum")          // of the other four, and of the stands
-	executedEntry      = []byte("executed")     // the height up to which the application has had the blocks
+	sumEntry           = []byte("sum")          // of those three, and of the stands
+	executedEntry      = []byte("executed")     // how far the application has come, the final height, and a hash of both
 )
 
 // Store is a finality.Disk. It is safe for concurrent use. bbolt shows a commit to its readers while
@@ -63,8 +63,12 @@ func (s *Store) Save(c finality.Change) error {
 			put(certificatesBucket, encode(b.Height), c.Certificate)
 		}
 		put(standsBucket, c.Chain[:], c.Stand)
+		executed, damage := executedHeight(tx)
+		if damage != nil {
+			return damaged(s.path, damage)
+		}
 		put(ownBucket, finalEntry, encode(max(c.Final, finalHeight(tx))))
-		return err
+		return errors.Join(err, putExecuted(tx, executed))
 	})
 	if err != nil {
 		return err
@@ -72,17 +76,6 @@ func (s *Store) Save(c finality.Change) error {
 	// bbolt's commits take turns at two meta pages. It takes damage to the newer for a torn write, and
 	// silently goes back to the older. After a second commit, both have the change.
 	return s.update(func(*bolt.Tx) error { return nil })
-}
-
-// Executed returns the last height that SetExecuted has saved.
-func (s *Store) Executed() (height uint64) {
-	s.view(func(tx *bolt.Tx) { height = binary.BigEndian.Uint64(tx.Bucket(ownBucket).Get(executedEntry)) })
-	return height
-}
-
-// SetExecuted notes how far the application has come.
-func (s *Store) SetExecuted(height uint64) error {
-	return s.update(func(tx *bolt.Tx) error { return tx.Bucket(ownBucket).Put(executedEntry, encode(height)) })
 }
 
 func (s *Store) update(change func(*bolt.Tx) error) error {

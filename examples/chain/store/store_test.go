@@ -110,7 +110,7 @@ func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
 	must(t, s.Close())
 	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
 	must(t, err)
-	entries := [][]byte{slices.Concat(finalEntry, encode(6)), slices.Concat(executedEntry, encode(0)), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
+	entries := [][]byte{slices.Concat(finalEntry, encode(6)), executedValue(0, 6), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
 	for height, id := range ids {
 		entries = append(entries, append(encode(uint64(height)), id[:]...))
 	}
@@ -141,4 +141,16 @@ func TestAStoreThatAnEarlierReleaseHasWrittenSinceIsNotDamaged(t *testing.T) {
 	if s = opened(t, dir); s.Final() != b.Ref || s.Executed() != 1 {
 		t.Errorf("got %v, executed up to %d", s.Final(), s.Executed())
 	}
+}
+
+// Earlier releases check the sum too, and advise a new key if it differs from theirs.
+func TestTheSumDoesNotDependOnTheExecutedHeight(t *testing.T) {
+	must(t, opened(t, t.TempDir()).db.Update(func(tx *bolt.Tx) error {
+		with := sum(tx, 1)
+		err := tx.Bucket(ownBucket).Delete(executedEntry)
+		if !bytes.Equal(with, sum(tx, 1)) {
+			t.Error("it does")
+		}
+		return err
+	}))
 }

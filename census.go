@@ -44,7 +44,7 @@ func (n *Node) Census() Census {
 	return snapshot.Report()
 }
 
-func (n *Node) count() (byFamily policy.ByFamily, quiet int) {
+func (n *Node) count(rules *prefix.Rules, floor int) (byFamily policy.ByFamily, quiet int, left float64) {
 	c := n.Census()
-	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes
+	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes, census.LeftUnder(&c, rules, floor)
 }

@@ -55,8 +55,9 @@ type Host struct {
 	Disk   *store.Saver
 	Seeder *seeds.Follower
 	Log    *slog.Logger
-	// Count takes a census, for the live prefixes of each family and those of the quietest hour. It uses the driver's Do.
-	Count func() (byFamily policy.ByFamily, quiet int)
+	// Count takes a census, for the live prefixes of each family and those of the quietest hour, and
+	// the share of the count that a floor's cap on an AS would leave. It uses the driver's Do.
+	Count func(rules *prefix.Rules, floor int) (byFamily policy.ByFamily, quiet int, left float64)
 	// Regrouped is called, as Do would, when either AS map has changed.
 	Regrouped func()
 }

@@ -122,7 +122,9 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
 	}
 	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
-	s.ByFamily, s.Quiet = e.Count()
+	floor, _, _ := f.FloorFor(s.Unit())
+	var factor float64
+	s.ByFamily, s.Quiet, factor = e.Count(&e.Rules, floor)
 	if e.File.MovedMinPrefixes != 0 && len(e.File.Differences(s.Unit())) == 0 {
 		s.UnmovedFloor = e.File.MinPrefixes
 	}
@@ -132,14 +134,14 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		lostUnder = s.Floor
 	}
 	var live, recent int
-	var factor float64
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
 		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
-		floor, _, _ := f.FloorFor(s.Unit())
-		factor = c.CountFactor(floor)
+		if floor > status.Required { // no draw shows what a higher cap would add
+			factor = c.CountFactor(floor)
+		}
 	})
 	s.NewCap = factor != 1
 	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))

@@ -77,3 +77,14 @@ func TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals(t *testing.T) {
 		s.pass(5*time.Minute).wantAtMost(t, 12)
 	}
 }
+
+func TestANodeThatHasSleptWhileEveryHostWasReplacedIsBackInAMinute(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 10_000, 1)
+	s.hostile, s.neighbours = 0, func(int) int { return 200 }
+	s.settle(Config{})
+	s.pass(5 * time.Minute)
+	s.pause(2 * time.Hour)
+	s.neighbours = nil
+	s.wantBackInAMinute()
+}

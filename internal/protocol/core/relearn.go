@@ -29,7 +29,7 @@ func (c *Core) shedDead(now Instant) {
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
-	if !c.gate.CutOff() {
+	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
 	if now < c.relearnAt && (now < c.uncoverAt || !c.deadMayHide()) {
@@ -52,11 +52,12 @@ func (c *Core) shedDead(now Instant) {
 	c.gate.Restart(now)
 }
 
-// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. It would not behind a dead link.
+// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
+// shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
 func (c *Core) deadMayHide() bool {
-	answering, hidden := c.view.Hidden()
-	needed := c.gate.Needed()
-	return c.gate.Lacks() && min(answering, c.gate.Meter.Live(), hidden) >= leastHidden*needed && answering+hidden >= needed
+	o, needed := c.view.Outcomes(), c.gate.Needed()
+	least := leastHidden * needed
+	return c.gate.Lacks() && (o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

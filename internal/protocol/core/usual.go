@@ -13,6 +13,8 @@ type past struct {
 	met float64
 	// families are those in which a host has replied to the node, or was named to it, in this run.
 	families prefix.Family
+	// replied is when one last did.
+	replied Instant
 }
 
 const bothFamilies = prefix.IPv4 | prefix.IPv6
@@ -20,6 +22,7 @@ const bothFamilies = prefix.IPv4 | prefix.IPv6
 // noteSettled hears of each reply to a request.
 func (c *Core) noteSettled(r *exchange.Reply) {
 	c.self.NoteSettled(r)
+	c.past.replied = c.x.Now()
 	c.past.families |= r.Host.Family()
 }
 

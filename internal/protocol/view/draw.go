@@ -27,7 +27,7 @@ const (
 	// A draw may be stepLag late without moving its seat, since it waits for a step.
 	stepLag = time.Second
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
-	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
+	// half of that, and the rest are asked together, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
@@ -40,6 +40,8 @@ type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
 	try                  reach.Try
+	// due is when the next host is to be asked. A step that comes later does not put off the one after it.
+	due time.Duration
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
 }
@@ -54,7 +56,13 @@ func (a *attempt) next(now time.Duration) (host prefix.Host, alarm time.Duration
 	if a.understudy != nil {
 		rank = max(rank-1, 1) // or fakes could cut the drawn host's time by entering one
 	}
-	return host, now + hedge/time.Duration(rank)
+	if a.asked == 1 || now < a.due {
+		a.due = now
+	}
+	if rank <= 2 {
+		a.due += hedge / time.Duration(rank)
+	}
+	return host, a.due
 }
 
 // search is a slot's quest for its next holder.
@@ -130,7 +138,9 @@ func (v *View) attend(i int) {
 		s.ends = max(s.ends, v.x.Now()+v.notice())
 		v.tryPrefix(i)
 	default:
-		v.tryHost(i)
+		for a := s.search.attempt; v.alarms[i] <= v.x.Now() && s.search.attempt == a && a.asked < a.count; {
+			v.tryHost(i)
+		}
 	}
 }
 

@@ -13,23 +13,29 @@ import (
 // outcomeTries is about how many tries the outcomes are averaged over.
 const outcomeTries = 128
 
-// outcomes are the shares of the latest tries that were answered, and that were silent where the dead can hide the living.
-type outcomes struct{ answered, hiding float64 }
+// Outcomes divides the latest tries. The rest were silent elsewhere.
+type Outcomes struct {
+	Answered float64
+	// These were silent at a capped AS, or else in a prefix with no free place.
+	Capped, Crowded float64
+}
+
+func (o Outcomes) times(factor float64) Outcomes {
+	return Outcomes{o.Answered * factor, o.Capped * factor, o.Crowded * factor}
+}
 
 // noteOutcome enters an attempt that has ended.
 func (v *View) noteOutcome(a *attempt, answered bool) {
 	o := &v.outcomes
-	o.answered, o.hiding = o.answered-o.answered/outcomeTries, o.hiding-o.hiding/outcomeTries
-	switch {
+	switch *o = o.times(1 - 1.0/outcomeTries); {
 	case answered:
-		o.answered += 1.0 / outcomeTries
-	case a.count >= memory.Places || slices.ContainsFunc(a.hosts[:a.count], func(h prefix.Host) bool { return v.memory.CappedAS(h) != 0 }):
-		o.hiding += 1.0 / outcomeTries
+		o.Answered++
+	case slices.ContainsFunc(a.hosts[:a.count], func(h prefix.Host) bool { return v.memory.CappedAS(h) != 0 }):
+		o.Capped++
+	case a.count >= memory.Places:
+		o.Crowded++
 	}
 }
 
-// Hidden returns how many prefixes have lately answered, and how many more the dead may be hiding.
-func (v *View) Hidden() (answering, hidden float64) {
-	all := v.memory.Population()
-	return v.outcomes.answered * all, v.outcomes.hiding * all
-}
+// Outcomes returns how many of the remembered prefixes each kind of try stands for.
+func (v *View) Outcomes() Outcomes { return v.outcomes.times(v.memory.Population() / outcomeTries) }

@@ -100,7 +100,7 @@ type View struct {
 	debt float64
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
-	outcomes   outcomes
+	outcomes   Outcomes
 	// soundings are those with hosts still to ask, and calledOff is when all were last given up.
 	soundings []*sounding
 	calledOff time.Duration

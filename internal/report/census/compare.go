@@ -18,10 +18,9 @@ import (
 // should have drawn that same share of another's, unless some of those are out of its reach.
 
 const (
-	// A node that a split has halted misses at least haltShare of what a node on the other side reaches.
-	haltShare = 1 - core.FloorShare
-	// Churn between two censuses can make a node seem to miss up to churnShare.
-	churnShare = haltShare / 2
+	// Churn between two censuses can make a node seem to miss up to churnShare. Nodes
+	// reach the same prefixes if each surely misses less, and are split if one surely misses more.
+	churnShare = 0.1
 	// splitSigmas is more than a 95% interval has, since every pair of nodes is tested.
 	splitSigmas = 3
 	// MaxCompared bounds the work, which grows with the square.
@@ -98,7 +97,7 @@ func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 		rival := node
 		rival.MissesOf = other.Name
 		rival.Misses, rival.MissesError = r.misses(&other.Report)
-		same = same && rival.Misses+rival.MissesError < haltShare
+		same = same && rival.Misses+rival.MissesError < churnShare
 		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
 			node = rival
 		}
@@ -128,7 +127,7 @@ func (r *Report) misses(other *Report) (share, margin float64) {
 	// A cut inside a capped AS shows only in the counts.
 	theirs := float64(max(other.LivePrefixes, 1))
 	fewer, fewerMargin := 1-(live+1)/theirs, math.Hypot(float64(r.LiveError), float64(other.LiveError))/theirs
-	if fewer-fewerMargin > max(share-margin, churnShare) {
+	if fewer > churnShare && fewer-fewerMargin > share-margin {
 		return fewer, fewerMargin
 	}
 	return share, margin
@@ -182,6 +181,10 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 	lasting := median(reports, func(r *Named) int { return r.Signals.lasting(r.LivePrefixes) })
 	verdict := floor.Judge(median(reports, func(r *Named) int { return r.MinPrefixes }), live, lasting).
 		AmongFamilies(median(reports, func(r *Named) int { return r.LiveIPv4 }), median(reports, func(r *Named) int { return r.LiveIPv6 }))
+	if strings.Contains(reports[0].Grouping, withMap) {
+		// Only a node has the map, and so knows how far a lower floor's cap would lower the count.
+		verdict.Suggested = min(verdict.Suggested, median(reports, func(r *Named) int { return r.SuggestedMinPrefixes }))
+	}
 	c.Verdict, c.Advice, c.SuggestedMinPrefixes = Agree, floorAdvice(verdict), verdict.Suggested
 	if slices.ContainsFunc(reports, func(r Named) bool { return !r.Serving || r.Pressed }) {
 		c.Verdict = Loss

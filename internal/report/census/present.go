@@ -10,9 +10,9 @@ import (
 
 const (
 	// Two runs of draws show a change of size if their counts differ by changeShare, which is more than
-	// churn does, and by changeSigmas standard errors beyond that, which chance does once in 15,000 tests.
+	// churn does, and by changeSigmas standard errors beyond that, which chance seldom does at any of a census's hundreds of steps.
 	changeShare  = 0.02
-	changeSigmas = 4
+	changeSigmas = 5
 	// A smaller change goes unseen, and leaves the mean of a run behind by about driftShare.
 	driftShare = changeShare / 2
 	// A run under shortestRun draws says too little of its own error.
@@ -65,14 +65,16 @@ func canCount(live, answered int) bool {
 	return live > 0 && live <= mostCounted && answered >= ampleDraws*live
 }
 
-// stillAnswering returns the prefixes that answered their latest draw.
+// stillAnswering returns the prefixes that have answered since they last missed a draw. A draw
+// may use an earlier answer again, so one that is answered just after a miss shows nothing.
 func stillAnswering(draws []draw) map[prefixID]bool {
-	live := map[prefixID]bool{}
+	live, missed := map[prefixID]bool{}, map[prefixID]core.Instant{}
 	for _, d := range draws {
-		if d.answered() {
-			live[d.prefix] = true
-		} else {
+		if at, found := missed[d.prefix]; !d.answered() {
 			delete(live, d.prefix)
+			missed[d.prefix] = d.began
+		} else if !found || d.began > at+settleTime {
+			live[d.prefix] = true
 		}
 	}
 	return live
@@ -83,7 +85,8 @@ func findChange(draws []draw) (change int) {
 	var before moments
 	after, clearest := sum(draws), 0.0
 	for i := range draws {
-		if before.n >= shortestRun && after.n >= shortestRun && differ(before, after) {
+		// The draws of one step are recorded answers first, so no change lies among them.
+		if before.n >= shortestRun && draws[i-1].began < draws[i].began && after.n >= shortestRun && differ(before, after) {
 			// This is the least-squares fit of one step.
 			gap := before.mean() - after.mean()
 			clarity := gap * gap * before.n * after.n

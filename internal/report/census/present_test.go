@@ -122,3 +122,33 @@ func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
 		t.Errorf("once it has answered again, %d are live", r.LivePrefixes)
 	}
 }
+
+// The step after a pause makes many draws, whose misses are known last.
+func TestTheOrderOfOneStepsDrawsIsNoChangeOfSize(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 59))
+	w.kill(40)
+	w.run(2*time.Minute, nil)
+	w.now += 7 * time.Second
+	for _, host := range slices.Concat(w.live, w.live) {
+		w.Drawn(w.now, host, 59, false)
+	}
+	for _, host := range slices.Concat(w.dead, w.dead) {
+		w.Missed(w.now, host)
+	}
+	w.now += settleTime + time.Second
+	if r := w.report(); r.LivePrefixes != 19 {
+		t.Errorf("it counts %d ± %d of 19", r.LivePrefixes, r.LiveError)
+	}
+}
+
+func TestAnAnswerThatIsUsedAgainBringsNoDeadPrefixBack(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 60))
+	w.run(time.Minute, nil)
+	w.Missed(w.now, w.live[0])
+	w.Drawn(w.now+2*time.Second, w.live[0], 60, false)
+	w.live = w.live[1:]
+	w.run(time.Minute, nil)
+	if r := w.report(); r.LivePrefixes != 59 {
+		t.Errorf("it counts %d ± %d of 59", r.LivePrefixes, r.LiveError)
+	}
+}

@@ -21,3 +21,7 @@ An answered draw counts only if it began over 6 s after the prefix's last miss.
 ## Cost
 
 A live prefix that loses a draw is left out for 6 s longer.
+
+## What failed
+
+That alone left 3 of 20 wrong, since a miss can lie before the run of draws that is counted, or be no draw at all. So an exact count also uses only the latest 14 answers for each prefix. `TestAPrefixThatIsNoLongerDrawnIsNotCounted` shows it.

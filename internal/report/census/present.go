@@ -18,8 +18,8 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// ampleDraws for each prefix miss one in 3,000.
-	ampleDraws = 8
+	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
+	ampleDraws, sureDraws = 8, 14
 	// mostCounted prefixes get ampleDraws each in 2 minutes. Over a longer time churn would spoil a count.
 	mostCounted = int(2*time.Minute/time.Second) * core.DefaultDraws / ampleDraws
 )
@@ -53,7 +53,9 @@ func presentOf(draws []draw, now core.Instant) present {
 	}
 	// A capped AS counts for fewer prefixes than are drawn.
 	if canCount(p.live, len(p.winners)) && !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
-		live := stillAnswering(draws)
+		// The memory can drop a prefix at a miss that is not among these draws, and it is then never drawn again.
+		latest := p.winners[max(len(p.winners)-sureDraws*p.live, 0)]
+		live := stillAnswering(since(draws, latest.began))
 		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
 		p.live, p.liveError, p.counted = len(live), 0, true
 	}

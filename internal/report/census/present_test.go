@@ -152,3 +152,13 @@ func TestAnAnswerThatIsUsedAgainBringsNoDeadPrefixBack(t *testing.T) {
 		t.Errorf("it counts %d ± %d of 59", r.LivePrefixes, r.LiveError)
 	}
 }
+
+func TestAPrefixThatIsNoLongerDrawnIsNotCounted(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 60))
+	w.run(time.Minute, nil)
+	w.live = w.live[1:]
+	w.run(time.Minute, nil)
+	if r := w.report(); r.LivePrefixes != 59 {
+		t.Errorf("it counts %d ± %d of 59", r.LivePrefixes, r.LiveError)
+	}
+}

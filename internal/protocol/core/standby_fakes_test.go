@@ -104,7 +104,7 @@ func TestAHostThatLeavesStandbyBesideFakesIsSampledInEveryTwoMinutes(t *testing.
 }
 
 // partBesideFakes returns a volunteer's part of its prefix's share, if its answers take so much longer.
-// It has a place, and fakes on standby have three other subnets, so a quarter of the draws are its own.
+// It has a place, and fakes on standby have three other subnets.
 // The fakes call only just after one of them was drawn, so that they are seldom found loud.
 func partBesideFakes(t *testing.T, lag time.Duration, seed uint64) float64 {
 	const prefixes = 100
@@ -121,7 +121,7 @@ func partBesideFakes(t *testing.T, lag time.Duration, seed uint64) float64 {
 	}
 	s.settle(Config{Saved: Snapshot{Hosts: subnets}})
 	var got share
-	for range 4 * time.Hour / Step {
+	for range time.Hour / Step {
 		if s.step(); calls > 0 {
 			fake := beside(subnets[1+s.random.IntN(3)], s.random.IntN(250))
 			s.victim.push(fake, wire.Announce, fake)
@@ -135,9 +135,9 @@ func partBesideFakes(t *testing.T, lag time.Duration, seed uint64) float64 {
 // One lost packet makes an answer a second late.
 func TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer(t *testing.T) {
 	t.Parallel()
-	for _, lag := range []time.Duration{0, time.Second} {
+	for _, lag := range []time.Duration{0, time.Second, 2 * time.Second} {
 		part := partBesideFakes(t, lag, 1)
-		if t.Logf("with answers %v late it has %.2f of its prefix's share", lag, part); part < 0.23 {
+		if t.Logf("with answers %v late it has %.2f of its prefix's share", lag, part); part < 0.85 {
 			t.Fail()
 		}
 	}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
@@ -42,6 +43,8 @@ type attempt struct {
 	try                  reach.Try
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
+	// idle is the first answer, if that was on standby. It wins only if no other host votes.
+	idle *exchange.Reply
 }
 
 // next returns the host to ask now, and when to ask the one after it too.
@@ -129,6 +132,8 @@ func (v *View) attend(i int) {
 		// A second choice is seated on a schedule too.
 		s.ends = max(s.ends, v.x.Now()+v.notice())
 		v.tryPrefix(i)
+	case s.search.attempt.idle != nil && v.x.Now() >= s.ends-stepLag:
+		v.award(i, s.search.attempt.idle, 0)
 	default:
 		v.tryHost(i)
 	}
@@ -186,7 +191,7 @@ func (v *View) tryHost(i int) {
 	s := v.slots[i]
 	a := s.search.attempt
 	host, alarm := a.next(v.x.Now())
-	v.alarms[i] = alarm
+	v.awaitHosts(i, alarm)
 	isOver := func() bool { return s.search == nil || s.search.attempt != a }
 	// Insisting keeps a lossy prefix its share. That takes no more once one of its hosts has answered.
 	// And in a cut, where every host is silent, it would be most of what a node sends.
@@ -203,30 +208,22 @@ func (v *View) tryHost(i int) {
 				s.search.successor, s.search.rank = new(*r), nth
 			}
 		case inTime:
-			s.search.attempt, v.alarms[i] = nil, v.x.Now()
-			if r = v.standIn(a.understudy, r); v.admits(i, r) {
-				*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: nth}, s.ends
-				v.nextChange = min(v.nextChange, s.ends)
-				v.offerAnswer(i)
+			first := a.idle == nil
+			if !onStandby(r) || !v.gate.Open() {
+				r = v.award(i, r, nth)
 			} else {
-				v.reserve(r, s.ends, s.ends+s.term)
-				v.seekUnderstudy(r.Peer.Prefix)
+				a.idle = cmp.Or(a.idle, new(*r))
+				v.passHost(i, host)
 			}
-			v.noteAnswer(a, r)
-			v.extra.noteAnswer(r)
-			v.choking.noteWinner(v.x.Now(), i, host)
 			v.memory.Prove(r.Peer.Prefix, r.Host)
-			v.hooks.Drawn(s.drawn, r)
+			if first {
+				v.noteAnswer(a, r)
+				v.extra.noteAnswer(r)
+				v.choking.noteWinner(v.x.Now(), i, host)
+				v.hooks.Drawn(s.drawn, r)
+			}
 		default:
-			a.failed++
-			if a.failed == a.count {
-				s.search.attempt = nil
-				v.owe(i)
-				v.hooks.Missed(s.drawn, host)
-			}
-			if a.failed == a.asked {
-				v.alarms[i] = v.x.Now()
-			}
+			v.passHost(i, host)
 		}
 	}
 	if r := v.recentAnswer(i, host); r != nil {
@@ -235,6 +232,54 @@ func (v *View) tryHost(i int) {
 	}
 	// Attackers could save up the answers of many extra draws, and send so many in a row that the link seems slow.
 	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
+}
+
+// awaitHosts sets an attempt's alarm. A host on standby must not miss its seat while the others are asked.
+func (v *View) awaitHosts(i int, alarm time.Duration) {
+	if s := v.slots[i]; s.search.attempt.idle != nil {
+		alarm = min(alarm, s.ends-stepLag)
+	}
+	v.alarms[i] = alarm
+}
+
+// passHost goes on from a host that is silent or on standby.
+func (v *View) passHost(i int, host prefix.Host) {
+	s := v.slots[i]
+	a := s.search.attempt
+	switch a.failed++; {
+	case a.failed < a.asked:
+		v.awaitHosts(i, v.alarms[i])
+	case a.failed < a.count:
+		v.alarms[i] = v.x.Now()
+	case a.idle != nil:
+		v.award(i, a.idle, 0)
+	default:
+		s.search.attempt, v.alarms[i] = nil, v.x.Now()
+		v.owe(i)
+		v.hooks.Missed(s.drawn, host)
+	}
+}
+
+// award ends an attempt with the answer of the host of that rank, and returns the one that has won.
+func (v *View) award(i int, r *exchange.Reply, rank uint8) *exchange.Reply {
+	s := v.slots[i]
+	a := s.search.attempt
+	s.search.attempt, v.alarms[i] = nil, v.x.Now()
+	if a.idle != nil {
+		// Other voters of the prefix are still to get the places of its hosts on standby.
+		if v.seekUnderstudy(r.Peer.Prefix); a.understudy != nil && a.understudy.answer != nil {
+			r = a.idle
+		}
+	}
+	if r = v.standIn(a.understudy, r); v.admits(i, r) {
+		*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: rank}, s.ends
+		v.nextChange = min(v.nextChange, s.ends)
+		v.offerAnswer(i)
+	} else {
+		v.reserve(r, s.ends, s.ends+s.term)
+		v.seekUnderstudy(r.Peer.Prefix)
+	}
+	return r
 }
 
 // noteAnswer tells the meter of an attempt's first answer.

@@ -73,5 +73,6 @@ func (v *View) standIn(u *understudy, drawn *exchange.Reply) *exchange.Reply {
 	if key := drawn.Peer.Prefix; v.memory.Classify(key, u.rival) >= memory.Crowded {
 		v.memory.Forget(key, drawn.Host, false)
 	}
+	v.memory.Prove(drawn.Peer.Prefix, u.rival)
 	return u.answer
 }

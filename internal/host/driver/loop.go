@@ -192,6 +192,9 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
+	if l.voting.active {
+		l.out.putLast(yields)
+	}
 	count := l.spacing.allowance(now, l.out.packets, l.voting.active)
 	if count == 0 {
 		return

@@ -11,7 +11,8 @@ import (
 // bounded by what the cores send for one batch and one Advance, and by the open polls.
 type outbox struct {
 	packets []udp.Packet
-	bytes   []byte
+	// bytes has their data. Spare takes its place at each drop, since they may be in another order by then.
+	bytes, spare []byte
 	// calls says that some packet is not a reply.
 	calls bool
 }
@@ -34,10 +35,21 @@ func (o *outbox) add(p udp.Packet) {
 // drop removes the first packets, and moves the others to the front.
 func (o *outbox) drop(count int) {
 	rest := o.packets[count:]
-	*o = outbox{packets: o.packets[:0], bytes: o.bytes[:0]}
+	*o = outbox{packets: o.packets[:0], bytes: o.spare[:0], spare: o.bytes}
 	for _, p := range rest {
 		o.add(p)
 	}
+}
+
+// putLast moves such packets behind all others, and otherwise keeps the order.
+func (o *outbox) putLast(such func(udp.Packet) bool) {
+	rank := func(p udp.Packet) int {
+		if such(p) {
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(o.packets, func(a, b udp.Packet) int { return rank(a) - rank(b) })
 }
 
 // moveTo empties the outbox into another.

@@ -85,7 +85,8 @@ func (l *loop) advancePolls(now core.Instant) {
 		l.longest = min(l.longest, core.Step)
 	}
 	l.voting.active, l.voting.due = now < p.usedUntil, p.Advance(now)
-	if p.BurstCut() {
+	// Packets that were spaced may seem lost for that alone.
+	if p.BurstCut() && now >= l.spacing.until+spacedTime {
 		l.space(now)
 	}
 	p.ring(now)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -21,21 +20,29 @@ const (
 	// A voter's bytes are always spaced, since a round of long queries is twice the burst that a token
 	// bucket of 10 Mbit/s often allows. Rounds of short ones are not held back. Bytes are counted in units.
 	byteBurst, byteRate, byteUnit = 6000, 1_000_000, 100
-	// mostHeld is the end of the sampler's largest usual burst. Any more leave at once, so that a node
-	// with more to send than sendRate is not held to it, and no packet waits for over 80 ms.
+	// mostHeld is the end of the sampler's largest usual burst, and takes 80 ms. Any more leave at once.
 	mostHeld = 64
+	// A node that holds packets means to step again within 20 ms. If that takes over lateStep, it holds none for waiverTime.
+	lateStep, waiverTime = 60 * time.Millisecond, time.Second
 	// spacingTime is how long a loss keeps a voter's spaced, since it is awake anyway. Behind a policer it costs one burst each time.
-	spacingTime = time.Minute
+	spacingTime = 45 * time.Second
+	// spacedTime is how long after that a poll may still be late for it.
+	spacedTime = 400 * time.Millisecond
 )
 
 // spacing says when the loop's packets may leave.
 type spacing struct {
 	until        core.Instant
-	sends, bytes limit.Bucket
+	sends, bytes smoother
+	// heldAt is the time of the last flush if that left packets waiting, and otherwise poll.Never.
+	heldAt, waivedUntil core.Instant
 }
 
 func newSpacing(now core.Instant) spacing {
-	return spacing{until: now, sends: limit.NewBucket(now, sendRate, sendBurst), bytes: limit.NewBucket(now, byteRate/byteUnit, byteBurst/byteUnit)}
+	return spacing{
+		until: now - spacedTime, heldAt: poll.Never, waivedUntil: now,
+		sends: newSmoother(now, sendRate, sendBurst), bytes: newSmoother(now, byteRate/byteUnit, byteBurst/byteUnit),
+	}
 }
 
 // space starts or prolongs the spacing. The caller holds mu.
@@ -49,7 +56,30 @@ func (l *loop) space(now core.Instant) {
 }
 
 // allowance returns how many of the waiting packets to send now.
-func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
+func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool) int {
+	if s.heldAt < now-lateStep {
+		s.waivedUntil = now + waiverTime
+	}
+	count := s.withinRate(now, waiting, voting)
+	if voting && now < s.waivedUntil {
+		count = len(waiting)
+	}
+	size := 0
+	for _, p := range waiting[:count] {
+		size += units(p)
+	}
+	s.sends.note(now, count)
+	s.bytes.note(now, size)
+	if s.heldAt = now; count == len(waiting) {
+		s.heldAt = poll.Never
+	}
+	return count
+}
+
+func units(p udp.Packet) int { return (len(p.Data) + byteUnit - 1) / byteUnit }
+
+// withinRate returns how many of them the buckets have room for.
+func (s *spacing) withinRate(now core.Instant, waiting []udp.Packet, voting bool) (count int) {
 	lossy := now < s.until
 	// Packets that are not spaced take tokens too. Spacing may begin within their step, when they have emptied the policer.
 	if !lossy && !voting {
@@ -59,7 +89,7 @@ func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool)
 		return len(waiting)
 	}
 	for count < len(waiting) && s.bytes.Has(now) && (s.sends.Take(now) || !lossy) {
-		for sent := 0; sent < len(waiting[count].Data); sent += byteUnit {
+		for range units(waiting[count]) {
 			s.bytes.Spend(now)
 		}
 		count++
@@ -82,13 +112,16 @@ func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool)
 
 func isPing(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Ping }
 
+// yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
+func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
+
 // shorten returns how long the loop may pause while it holds so many packets.
 func (s *spacing) shorten(now core.Instant, pause time.Duration, held int) time.Duration {
 	switch {
 	case held == 0:
 		return pause
 	case s.bytes.Has(now):
-		return min(pause, time.Duration(min(held+1, sendBurst))*time.Second/sendRate)
+		return min(pause, s.sends.timeFor(held+1))
 	}
 	return min(pause, byteBurst*time.Second/byteRate)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -22,7 +21,9 @@ func TestAChallengeDoesNotWaitBehindSpacedQueries(t *testing.T) {
 	s.out.add(udp.Packet{Data: testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge})})
 	s.flush(0, true)
 	held := !slices.ContainsFunc(s.sent, func(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Challenge })
-	knownbug.Shows(t, "spacing-holds-challenges", held, "%d queries leave before it", len(s.sent))
+	if held {
+		t.Errorf("%d queries leave before it", len(s.sent))
+	}
 }
 
 // fullSocket always overflows.
@@ -47,5 +48,45 @@ func TestInAFloodThePeersOfOpenPollsHaveQueuesOfTheirOwn(t *testing.T) {
 	lacking := !slices.Contains(socket.expected, stageHost(1).AddrPort())
 	if lacking {
 		t.Errorf("there are queues for %v", socket.expected)
+	}
+}
+
+// offer has the loop flush so many more packets of a size after a pause, and returns how many it holds.
+func (s *stage) offer(pause time.Duration, count, size int) (held int) {
+	s.time += pause
+	for range count {
+		s.out.add(udp.Packet{Data: make([]byte, size)})
+	}
+	s.flush(s.time, true)
+	s.sent = nil
+	return len(s.out.packets)
+}
+
+func TestNoQueueStandsBehindTheSpacingAtAnyLoad(t *testing.T) {
+	for _, size := range []int{100, 1100} {
+		for _, count := range []int{2, 4, 5, 6, 10, 50} {
+			s, held := newStage(t), 0
+			s.voting.active = true
+			s.space(0)
+			for range 600 {
+				held = s.offer(5*time.Millisecond, count, size)
+			}
+			if held > 0 {
+				t.Errorf("at %d packets of %d bytes a second it holds %d", 200*count, size, held)
+			}
+		}
+	}
+}
+
+func TestAVoterWhoseStepsAreLateHoldsNoPacketsUntilTheyArePrompt(t *testing.T) {
+	s := newStage(t)
+	s.voting.active = true
+	s.space(0)
+	s.offer(0, 60, 100)
+	if held := s.offer(140*time.Millisecond, 60, 100); held > 0 {
+		t.Errorf("it holds %d", held)
+	}
+	if held := s.offer(waiverTime, 60, 100); held == 0 {
+		t.Error("it has stopped spacing")
 	}
 }

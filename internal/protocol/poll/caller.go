@@ -121,6 +121,7 @@ type caller struct {
 	held   holdings
 	// trustedUntil is until when a round that is mostly silent is asked again, or Never while none has been.
 	trustedUntil time.Duration
+	tail         tail
 	burstCut     bool
 	opener       *seal.Caller
 }
@@ -188,6 +189,7 @@ func (c *Core) ask(b *Ballot) { c.send(prefix.Host{}, b.peer.Host, new(b.query()
 // onResponse handles a vote or a Retry. One that fits no open ballot changes nothing. When it is
 // read does not matter: it may have waited in the socket while the node stood still.
 func (c *Core) onResponse(now time.Duration, from prefix.Host, p *wire.PollPacket) {
+	c.tail.hear(p.Nonce)
 	b := c.asked.find(p.Nonce)
 	switch {
 	case b == nil || from != b.peer.Host:
@@ -249,10 +251,10 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 
 // Advance does what is due, and returns when it is next needed.
 func (c *Core) Advance(now time.Duration) (next time.Duration) {
-	c.burstCut = false
 	for _, p := range c.open {
 		c.advancePoll(now, p)
 	}
+	c.burstCut = c.tail.lost(c.steps.readUntil(now))
 	c.watchUplink(now)
 	c.reviewRation(now)
 	c.open = slices.DeleteFunc(c.open, (*Poll).Done)

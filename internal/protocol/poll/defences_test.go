@@ -117,5 +117,7 @@ func TestALateReplyIsNotTakenForALostOne(t *testing.T) {
 		})
 	}
 	w.finish()
-	knownbug.Shows(t, "blip-delays-for-good", cut, "replies after 120 ms start the spacing: %v", cut)
+	if cut {
+		t.Errorf("replies after 120 ms start the spacing: %v", cut)
+	}
 }

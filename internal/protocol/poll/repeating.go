@@ -3,6 +3,8 @@ package poll
 import (
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Only honest peers lose packets, so each lost vote raises the attackers' share of those counted, and
@@ -37,10 +39,33 @@ func (p *Poll) mostly(such func(*Ballot) bool) bool {
 	return count > (len(p.Ballots)+1)/2
 }
 
-// lostItsTail reports whether the peers that were asked last are all silent.
-func (p *Poll) lostItsTail() bool {
+// tail finds out whether the last queries of one poll were lost. It outlasts a short poll, whose replies may only
+// be late: spacing makes them so, and would otherwise be its own cause.
+type tail struct {
+	watched bool
+	nonces  [cutTail]wire.Nonce
+	due     time.Duration
+}
+
+// watch takes a poll whose last peers are all silent, unless it has one.
+func (t *tail) watch(p *Poll) {
 	first := len(p.Ballots) - cutTail
-	return first >= 0 && !slices.ContainsFunc(p.Settled, func(position int) bool { return position >= first })
+	if t.watched || first < 0 || slices.ContainsFunc(p.Settled, func(position int) bool { return position >= first }) {
+		return
+	}
+	t.watched, t.due = true, p.began+longestPatience
+	for i := range t.nonces {
+		t.nonces[i] = p.Ballots[first+i].nonce
+	}
+}
+
+func (t *tail) hear(nonce wire.Nonce) { t.watched = t.watched && !slices.Contains(t.nonces[:], nonce) }
+
+// lost reports, once, that none of them has been heard from for the longest round trip.
+func (t *tail) lost(now time.Duration) bool {
+	lost := t.watched && now >= t.due
+	t.watched = t.watched && !lost
+	return lost
 }
 
 // BurstCut reports whether the last Advance found a reading high, or that a poll had lost the end of its queries. The driver then spaces its packets.
@@ -48,7 +73,7 @@ func (c *Core) BurstCut() bool { return c.burstCut }
 
 // repeat asks the silent peers again if that is wise, and sets when the poll is next due.
 func (c *Core) repeat(now time.Duration, p *Poll) {
-	c.burstCut = c.burstCut || p.lostItsTail()
+	c.tail.watch(p)
 	waited := now - p.began
 	next := waited * 3 / 2
 	switch silent := p.mostly(func(b *Ballot) bool { return !b.settled }); {

@@ -113,6 +113,7 @@ func (c *caller) fits(now time.Duration, r *Request) bool {
 func (c *Core) ended(now time.Duration, p *Poll) {
 	c.Durations.add(now - p.began)
 	p.share = seal.Share{}
+	p.cohort.open--
 	h, queries := &c.held, len(p.Ballots)-len(p.Settled)
 	h.add(p.request.Owner, queries-p.request.Places)
 	if queries == 0 {

@@ -74,6 +74,7 @@ type Poll struct {
 	Settled []int
 
 	request Request
+	cohort  *cohort
 	// began is when the peers were first asked.
 	began time.Duration
 	// due is when the silent peers are next thought of, or else given up, and repeats how often they have been asked again.
@@ -152,7 +153,7 @@ func (c *Core) Start(now time.Duration, request Request) (*Poll, error) {
 	c.open = append(c.open, p)
 	c.places += request.Places
 	c.held.add(request.Owner, request.Places)
-	c.spendRation(now, request.Owner, len(request.Peers))
+	c.spendRation(now, p)
 	c.Counters.Polls++
 	return p, nil
 }
@@ -242,7 +243,7 @@ func (c *Core) settle(b *Ballot, reply []byte, err error) {
 	if errors.Is(err, ErrNotAwaited) {
 		return
 	}
-	if c.weigh(b.peer.Host, err == nil || errors.Is(err, ErrDeclined)); err == nil {
+	if c.weigh(b, err == nil || errors.Is(err, ErrDeclined)); err == nil {
 		c.Counters.Votes++
 	} else {
 		c.Counters.MissingVotes++

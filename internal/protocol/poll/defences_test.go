@@ -23,7 +23,9 @@ func TestOverloadedPeersLeaveFourPollsASecondOfAnySize(t *testing.T) {
 		w.after(time.Duration(i)*time.Second/4, func() { refused += oneIf(!w.caller.offer(w.peers[:100])) })
 	}
 	w.finish()
-	knownbug.Shows(t, "peers-slow-large-rounds", refused > 0, "%v of 40 polls are refused", refused)
+	if refused > 0 {
+		t.Errorf("%v of 40 polls are refused", refused)
+	}
 }
 
 // Two peers of 20 say that they are overloaded. They hold most of their votes until the others have settled, and withhold the rest.
@@ -55,7 +57,9 @@ func TestATenthOfThePeersSlowsNoPollsByTimingItsVotes(t *testing.T) {
 		w.after(at, w.caller.advance)
 	}
 	w.finish()
-	knownbug.Shows(t, "tenth-slows-polls", refused > 0, "%v of 200 polls are refused", refused)
+	if refused > 0 {
+		t.Errorf("%v of 200 polls are refused", refused)
+	}
 }
 
 func TestASilentRoundIsAskedAgainWhileThereIsTime(t *testing.T) {
@@ -64,7 +68,9 @@ func TestASilentRoundIsAskedAgainWhileThereIsTime(t *testing.T) {
 	w.capture()
 	w.after(420*time.Millisecond, func() { w.carry = carry })
 	got := w.vote(1, MaxTimeout, unchanged)
-	knownbug.Shows(t, "silent-round-not-repeated", got.votes < 1, "%.0f%% of the votes come", 100*got.votes)
+	if got.votes < 1 {
+		t.Errorf("%.0f%% of the votes come", 100*got.votes)
+	}
 }
 
 func TestAFarPeerThatRestartsAsItIsAskedStillVotes(t *testing.T) {

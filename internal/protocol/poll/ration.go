@@ -2,6 +2,7 @@ package poll
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -11,7 +12,8 @@ import (
 // source: a node makes fewer polls while too many of its ballots are strained, which they are if either end
 // was overloaded. Its own lateness would not do alone. The nodes that are asked most run short first, and
 // most of their callers have CPU to spare. Attackers would like to slow the node down. But a peer speaks only
-// for its own ballots, and those are compared with all that were asked for, so attackers count for no more than their share.
+// for its own ballots, and those are compared with all that were asked for at the same time, whenever they settle.
+// So attackers count for no more than their share.
 
 const (
 	strainedShare = 0.25
@@ -27,6 +29,8 @@ const (
 	leastRation, ownShare = 20, 0.25
 	// Peers alone can't take a node under the usualPace. But a review comes too late for a sudden load, so while its steps are late again and again it asks no faster.
 	usualPace = 80
+	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU. It may come owedEarly.
+	usualGap, longestGap, owedEarly = time.Second / 4, time.Second, usualGap / 2
 	// mostAhead is how many queries a client may be ahead of its share: those of the polls that a schedule makes up for.
 	mostAhead = 60
 	// mostStraining bounds the peers that are remembered as overloaded.
@@ -43,21 +47,36 @@ type ration struct {
 	// ahead has how many queries each client had sent beyond its share, at caughtUp. Those that are ahead share the rate evenly.
 	ahead    map[Owner]float64
 	caughtUp time.Duration
-	// strainedAt is the time of the last review that found strain.
-	strainedAt time.Duration
+	// owedAt is when the next poll is owed, whatever the rate.
+	owedAt time.Duration
+	// reviewed is the end of the last cohort that was reviewed, and strainedAt that of the last that was strained.
+	reviewed, strainedAt time.Duration
 	// straining has the peers whose last vote said that they were overloaded. Those that are worst off give fewest votes.
 	straining map[prefix.Host]bool
 
-	// These count from the last review.
-	reviewed time.Duration
-	queries  int
-	strained float64
-	// replies and ballots are the node's counts at that time.
-	replies, ballots uint64
+	// New polls join filling. The earlier cohorts wait for their polls to end, the oldest first.
+	filling *cohort
+	waiting []*cohort
+	// replies is the node's count when filling began.
+	replies uint64
+}
+
+// cohort is the polls that began in one span of time. They are reviewed together.
+type cohort struct {
+	from, until time.Duration
+	// open counts the polls that have not ended, queries the ballots of all, and replies those that the node has given in the span.
+	open, queries int
+	replies       uint64
+	strained      float64
+}
+
+// room returns how much more of it could be strained.
+func (c *cohort) room() float64 {
+	return strainedShare - c.strained/float64(max(c.queries, leastBallots))
 }
 
 func newRation(now time.Duration) ration {
-	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, strainedAt: now - calmTime, reviewed: now}
+	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
 }
 
 // payer counts a process's new clients as one, or a new client for each poll would never be refused.
@@ -79,7 +98,7 @@ func (c *Core) allowance(now time.Duration) float64 {
 
 // withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
-	if c.catchUp(now); c.ration.ahead[payer(o)] <= mostAhead {
+	if c.catchUp(now); c.ration.ahead[payer(o)] <= mostAhead || now >= c.ration.owedAt-owedEarly {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -91,11 +110,21 @@ func (c *Core) withinRation(now time.Duration, o Owner) error {
 	return ErrOverloaded
 }
 
-func (c *Core) spendRation(now time.Duration, o Owner, queries int) {
-	if c.ration.queries += queries; c.allowance(now) > 0 {
-		c.ration.ahead[payer(o)] += float64(queries)
+func (c *Core) spendRation(now time.Duration, p *Poll) {
+	p.cohort = c.ration.filling
+	p.cohort.open++
+	p.cohort.queries += len(p.Ballots)
+	r, o, gap := &c.ration, payer(p.request.Owner), usualGap
+	if c.shortOfCPU(now) {
+		gap = longestGap
+	}
+	r.owedAt = min(max(r.owedAt, now-usualGap)+gap, now+gap)
+	if c.allowance(now) > 0 && r.ahead[o] <= mostAhead {
+		r.ahead[o] += float64(len(p.Ballots))
 	}
 }
+
+func (c *Core) shortOfCPU(now time.Duration) bool { return c.steps.overloadedAt >= now-longestReview }
 
 // catchUp gives the clients that are ahead their shares of the time that has passed.
 func (c *Core) catchUp(now time.Duration) {
@@ -122,26 +151,36 @@ func (r *ration) hear(peer prefix.Host, overloaded bool) {
 }
 
 // weigh follows a vote that has come, or is missing.
-func (c *Core) weigh(peer prefix.Host, came bool) {
-	switch r := &c.ration; {
-	case c.steps.overloaded, r.straining[peer] && !came:
-		r.strained++
-	case r.straining[peer]:
-		r.strained += cameWeight
+func (c *Core) weigh(b *Ballot, came bool) {
+	switch straining := c.ration.straining[b.peer.Host]; {
+	case c.steps.overloaded, straining && !came:
+		b.poll.cohort.strained++
+	case straining:
+		b.poll.cohort.strained += cameWeight
 	}
 }
 
-// reviewRation sets the rate, if it is time to.
+// reviewRation begins a new cohort if it is time to, and reviews those whose polls have ended.
 func (c *Core) reviewRation(now time.Duration) {
 	c.catchUp(now)
 	r := &c.ration
-	span, ballots := now-r.reviewed, c.Counters.Votes+c.Counters.MissingVotes+c.Counters.UnawaitedVotes
-	if span < reviewTime || span < longestReview && ballots-r.ballots < leastBallots {
-		return
+	if span := now - r.filling.from; span >= longestReview || span >= reviewTime && r.filling.queries >= leastBallots {
+		r.filling.until, r.filling.replies = now, c.Counters.Replies-r.replies
+		r.waiting, r.filling, r.replies = append(r.waiting, r.filling), &cohort{from: now}, c.Counters.Replies
 	}
-	room, calm := strainedShare-r.strained/float64(max(ballots-r.ballots, leastBallots)), now-r.strainedAt
-	used, seconds := float64(r.queries)/span.Seconds(), min(span, longestReview).Seconds()
-	if r.least = max(leastRation, ownShare*float64(c.Counters.Replies-r.replies)/span.Seconds()); c.steps.overloadedAt < now-longestReview {
+	// Strain only grows, and how much there is does not matter until there is a ration.
+	for len(r.waiting) > 0 && (r.waiting[0].open == 0 || r.rate == 0 && r.waiting[0].room() < 0) {
+		r.review(r.waiting[0], c.shortOfCPU(now))
+		r.waiting = slices.Delete(r.waiting, 0, 1)
+	}
+}
+
+// review sets the rate by how a cohort has fared.
+func (r *ration) review(polls *cohort, shortOfCPU bool) {
+	span, calm := polls.until-polls.from, polls.until-r.strainedAt
+	room := polls.room()
+	used, seconds := float64(polls.queries)/span.Seconds(), min(span, longestReview).Seconds()
+	if r.least = max(leastRation, ownShare*float64(polls.replies)/span.Seconds()); !shortOfCPU {
 		r.least = max(r.least, usualPace)
 	}
 	switch {
@@ -156,9 +195,7 @@ func (c *Core) reviewRation(now time.Duration) {
 	default:
 		r.rate *= 1 + hasteGain*seconds
 	}
-	if room < 0 {
-		r.strainedAt = now
+	if r.reviewed = polls.until; room < 0 {
+		r.strainedAt = polls.until
 	}
-	r.reviewed, r.queries, r.strained = now, 0, 0
-	r.replies, r.ballots = c.Counters.Replies, ballots
 }

@@ -74,9 +74,11 @@ func (c *Core) BurstCut() bool { return c.burstCut }
 // repeat asks the silent peers again if that is wise, and sets when the poll is next due.
 func (c *Core) repeat(now time.Duration, p *Poll) {
 	c.tail.watch(p)
-	waited := now - p.began
+	waited, half := now-p.began, p.request.Timeout/2
 	next := waited * 3 / 2
-	switch silent := p.mostly(func(b *Ballot) bool { return !b.settled }); {
+	// A round that was mostly silent at half its timeout is on a slow link, whatever has come since.
+	silent := p.mostly(func(b *Ballot) bool { return !b.settled }) || p.repeats == 0 && p.due-p.began > max(half, longestPatience)
+	switch {
 	case !silent:
 		c.askSilent(p)
 		if waited <= longestPatience+GatherTime {
@@ -85,16 +87,23 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 	case p.repeats == 0 && now < c.trustedUntil && p.request.Timeout > longestPatience:
 		c.askSilent(p)
 		c.trustedUntil = min(c.trustedUntil, now+trustTime)
+	case waited < half || now+longestPatience > p.deadline():
+	case p.repeats > 0, len(p.Settled) == 0 && p == c.open[len(c.open)-1]: // no later poll can find that the link is back
+		c.askSilent(p)
 	}
-	// A later first repeat would be answered too late.
-	switch longest := p.request.Timeout / 2; {
-	case p.repeats == maxRepeats, p.repeats == 0 && waited >= longest:
+	switch {
+	case p.repeats == maxRepeats:
 		next = p.request.Timeout
+	case p.repeats == 0 && waited >= half:
+		// Another poll may yet show that the link works, while there is time for a round trip.
+		if next = waited + longestPatience; next+longestPatience > p.request.Timeout {
+			next = p.request.Timeout
+		}
 	case p.repeats == 0:
-		next = min(next, longest)
+		next = min(next, half)
 	default:
 		// A far peer ignores a repeat that has crossed its reply, so the last one waits if there is time.
-		next = max(next, p.request.Timeout/2)
+		next = max(next, half)
 	}
 	p.due = min(p.began+next, p.deadline())
 }

@@ -188,7 +188,7 @@ func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
 	})
 }
 
-func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
+func TestARestartOfAPeerCostsNoRoundTrip(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		v := harness.NewVoters(m, 150*time.Millisecond)
 		config := harness.Member()
@@ -198,10 +198,10 @@ func TestARestartOfAPeerCostsOneRoundTripOnce(t *testing.T) {
 		harness.Converge(t, append(v.Nodes, peer))
 		harness.CloseNode(t, peer.Node)
 		harness.ReplyWithAddresses(t, []*harness.Node{v.StartVoter(harness.Address(10), config)})
-		for _, trips := range []int{2, 1} {
+		for range 2 {
 			began := time.Now()
 			wantAddresses(t, harness.PollOnce(t, v.Nodes[0].Node))
-			v.WantRoundTrips(time.Since(began), trips)
+			v.WantRoundTrips(time.Since(began), 1)
 		}
 	})
 }

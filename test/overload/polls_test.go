@@ -238,11 +238,36 @@ func TestAnOverloadedScheduleSkipsPollsAndBreaksNoStreak(t *testing.T) {
 	})
 }
 
+func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
+	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+		p.PacketCost.Store(int64(time.Millisecond))
+		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
+		next, began := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large})), time.Now()
+		for range 40 {
+			if event, err := next(); err != nil || event.Refusal != nil {
+				t.Fatalf("poll %d: refusal %v, error %v", event.Number, event.Refusal, err)
+			}
+		}
+		if took := time.Since(began); took > 41*time.Second || p.Status().Counters.Polling.OverloadedPolls == 0 {
+			t.Errorf("40 polls take %v: %+v", took, p.Status().Counters.Polling)
+		}
+	})
+}
+
+// Its share of the node's polls is less than one in 3 s.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
 		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
+		for range 5 {
+			rival := p.NewClient()
+			p.Background(func(ctx context.Context) {
+				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					_, _ = rival.Poll(ctx, large) // most are refused
+				}
+			})
+		}
 		told := false
 		for range 40 {
 			began := time.Now()

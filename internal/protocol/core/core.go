@@ -53,7 +53,7 @@ func New(cfg Config, now Instant) *Core {
 	random := rand.New(&c.secrets)
 	c.x = exchange.New(exchange.Config{
 		Network: cfg.Network, Scheme: cfg.Scheme, Signer: cfg.Signer, KeySeed: cfg.KeySeed, Rules: cfg.Rules,
-		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey,
+		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey, WallClock: cfg.WallClock,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
 		Settled: c.noteSettled,

@@ -1,7 +1,9 @@
 package exchange
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -63,6 +65,27 @@ func TestCookieExpiresAtANodeThatSawNoneMeanwhile(t *testing.T) {
 		e.Begin(now, nil)
 		if e.Proves(cookie, caller) {
 			t.Errorf("it is good after %v", now)
+		}
+	}
+}
+
+func TestCookieOutlastsARestartButNotItsTimeItsKeyOrItsNetwork(t *testing.T) {
+	random, caller := rand.New(rand.NewPCG(1, 2)), hostNumber(2)
+	start := func(seed byte, network string, date time.Time) *Exchange {
+		cfg := configNumber(uint32(seed))
+		cfg.KeySeed, cfg.Network, cfg.WallClock = [32]byte{seed}, network, date
+		return New(cfg, random, time.Duration(random.Int64N(int64(time.Hour))))
+	}
+	for range 100 {
+		date, uptime := time.Unix(random.Int64N(1<<32), 0), time.Duration(random.Int64N(int64(time.Hour)))
+		first := start(1, "test", date.Add(-uptime))
+		first.Begin(first.Now()+uptime, nil)
+		cookie := first.CookieFor(caller)
+		if !start(1, "test", date.Add(time.Duration(random.Int64N(int64(cookiePeriod))))).Proves(cookie, caller) {
+			t.Fatal("a restart has voided it")
+		}
+		if start(1, "test", date.Add(2*cookiePeriod)).Proves(cookie, caller) || start(2, "test", date).Proves(cookie, caller) || start(1, "other", date).Proves(cookie, caller) {
+			t.Fatal("it proves what it should not")
 		}
 	}
 }

@@ -38,8 +38,10 @@ type Config struct {
 	Network string
 	Scheme  sign.Scheme
 	Signer  sign.Signer
-	// KeySeed is that of the Signer. Without it every Answer is signed.
-	KeySeed     [32]byte
+	// KeySeed is that of the Signer. Without it every Answer is signed, and cookies end with the run.
+	KeySeed [32]byte
+	// WallClock is the date at the start.
+	WallClock   time.Time
 	Rules       prefix.Rules
 	ServicePort uint16
 	ServiceKey  []byte
@@ -81,14 +83,15 @@ type Exchange struct {
 
 // New returns an exchange with no open request.
 func New(cfg Config, random *rand.Rand, now time.Duration) *Exchange {
-	return &Exchange{
+	x := &Exchange{
 		Config: cfg, Random: random,
 		network: wire.NewNetwork(cfg.Network), now: now, replied: [2]time.Duration{now, now}, overflowEnds: now,
-		cookies:    cookies{[2]keyed.Hash{keyed.New(random), keyed.New(random)}, uint64(now / cookiePeriod)},
 		challenges: limit.NewGate(now, openChallenges, keyed.New(random)),
 		answerer:   answerer{singles: limit.NewBucket(now, singlesPerSecond, singlesPerSecond), crowdedUntil: now},
 		buffer:     make([]byte, 0, wire.MaxPacket),
 	}
+	x.startCookies()
+	return x
 }
 
 // Begin starts a call into the node. Out may be nil if the call sends nothing.

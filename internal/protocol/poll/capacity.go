@@ -51,6 +51,9 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 	case !told:
 	case took >= least:
 		rate := safeShare * t.burst / took.Seconds()
+		if stall := t.blur - GatherTime; c.limited(now) && stall > GatherTime && rate < c.rate {
+			rate = min(safeShare*t.burst/(took-stall).Seconds(), c.rate) // what a stall can explain lowers no limit
+		}
 		c.noteTiming(now, max(rate, leastRate), filled)
 		c.burst = min(max(c.burst, burstGrowth*t.burst), rate*max(burstTime, 2*least).Seconds())
 	case c.limited(now):

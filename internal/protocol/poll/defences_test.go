@@ -3,8 +3,6 @@ package poll
 import (
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // offer starts a poll at the default timeout, and reports whether the node has let it.
@@ -73,15 +71,38 @@ func TestASilentRoundIsAskedAgainWhileThereIsTime(t *testing.T) {
 	}
 }
 
-func TestAFarPeerThatRestartsAsItIsAskedStillVotes(t *testing.T) {
-	w := newInternet(t, 200*time.Millisecond, 0)
-	peer, carry := w.peers[internetPeers-1], w.carry
+func TestALonePollIsAskedAgainThoughTheLastFoundTheLinkDown(t *testing.T) {
+	w := newInternet(t, 300*time.Millisecond, 0)
+	carry := w.carry
 	w.capture()
-	p := w.caller.poll(Request{Peers: w.caller.sampled(peer), Timeout: usualTimeout})
-	w.carry = carry
-	peer.restart()
-	w.finish()
-	knownbug.Shows(t, "restart-costs-votes", p.Ballots[0].Err != nil, "its vote is %v", p.Ballots[0].Err)
+	w.vote(1, MaxTimeout, unchanged)
+	w.after(time.Second, func() { w.carry = carry })
+	if got := w.vote(1, MaxTimeout, unchanged); got.votes < 1 {
+		t.Errorf("%.0f%% of the votes come", 100*got.votes)
+	}
+}
+
+func TestThePollsThatWaitedOutAFreezeAreNotRefusedButLastingLatenessIs(t *testing.T) {
+	w, due := newInternet(t, fastestRoundTrip, 0), time.Hour
+	w.capture()
+	refusedInALongStep := func() (refused float64) {
+		w.caller.BeginStep(w.now, due)
+		for range 30 {
+			w.now += 5 * time.Millisecond
+			w.caller.Receive(w.now, public(1), w.caller.host, nil)
+			refused += oneIf(!w.caller.offer(w.peers[:roundSize]))
+		}
+		w.caller.EndStep(w.now)
+		due = w.now
+		return refused
+	}
+	w.now += 3 * time.Second
+	if refused := refusedInALongStep() + refusedInALongStep(); refused > 0 {
+		t.Errorf("%v of 60 polls are refused", refused)
+	}
+	if refusedInALongStep()+refusedInALongStep()+refusedInALongStep() == 0 {
+		t.Error("none is refused, though the steps stay late")
+	}
 }
 
 func TestAnApplicationThatPausesOftenGetsOverAStall(t *testing.T) {

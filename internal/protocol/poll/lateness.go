@@ -18,6 +18,8 @@ const (
 	WorkTime = lateTime / 2
 	// workBatch is how many of those are answered between two looks at the clock.
 	workBatch = 32
+	// A node that kept up, and is then late by freezeTime at a stroke, has stood still. It has catchUpTime for what has piled up.
+	freezeTime, catchUpTime = time.Second, time.Second / 2
 )
 
 // lateness is how the node keeps up with its steps.
@@ -29,10 +31,12 @@ type lateness struct {
 	// late and overloaded say what the last step was. One was last overloaded at overloadedAt, and before that at earlierAt.
 	late, overloaded        bool
 	overloadedAt, earlierAt time.Duration
+	// thawedUntil ends the time for catching up.
+	thawedUntil time.Duration
 }
 
 func newLateness(now time.Duration) lateness {
-	return lateness{due: Never, began: Never, overloadedAt: now - calmTime, earlierAt: now - calmTime}
+	return lateness{due: Never, began: Never, overloadedAt: now - calmTime, earlierAt: now - calmTime, thawedUntil: now}
 }
 
 // BeginStep says that the node is about to read its packets, and when it meant to.
@@ -57,7 +61,17 @@ func (l *lateness) newlyLate(now time.Duration) bool {
 }
 
 func (l *lateness) countOverload(now time.Duration) {
-	l.overloadedAt, l.earlierAt = now, l.overloadedAt
+	if l.froze(now) {
+		l.thawedUntil = now + catchUpTime
+	}
+	if now >= l.thawedUntil {
+		l.earlierAt = l.overloadedAt
+	}
+	l.overloadedAt = now
+}
+
+func (l *lateness) froze(now time.Duration) bool {
+	return l.due <= now-freezeTime && l.overloadedAt < l.due-time.Second
 }
 
 // noteReading counts a step that goes on reading as late once in each lateTime. The votes
@@ -71,6 +85,9 @@ func (l *lateness) noteReading(now time.Duration) {
 // lateAgain reports whether the step under way is late, or the last was overloaded, within a second of another.
 // One alone is a stall, as any machine has.
 func (l *lateness) lateAgain(now time.Duration) bool {
+	if now < l.thawedUntil {
+		return false
+	}
 	return l.newlyLate(now) && now < l.overloadedAt+time.Second || (l.overloaded || l.overdue(now)) && now < l.earlierAt+time.Second
 }
 

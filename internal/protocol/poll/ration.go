@@ -2,6 +2,7 @@ package poll
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -29,7 +30,8 @@ const (
 	leastRation, ownShare = 20, 0.25
 	// Peers alone can't take a node under the usualPace. But a review comes too late for a sudden load, so while its steps are late again and again it asks no faster.
 	usualPace = 80
-	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU. It may come owedEarly.
+	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU. It may come owedEarly,
+	// and those of a second may come together.
 	usualGap, longestGap, owedEarly = time.Second / 4, time.Second, usualGap / 2
 	// mostAhead is how many queries a client may be ahead of its share: those of the polls that a schedule makes up for.
 	mostAhead = 60
@@ -47,8 +49,8 @@ type ration struct {
 	// ahead has how many queries each client had sent beyond its share, at caughtUp. Those that are ahead share the rate evenly.
 	ahead    map[Owner]float64
 	caughtUp time.Duration
-	// owedAt is when the next poll is owed, whatever the rate.
-	owedAt time.Duration
+	// owedAt is when the next poll is owed, whatever the rate. It is kept for one client until turnEnds.
+	owedAt, turnEnds time.Duration
 	// reviewed is the end of the last cohort that was reviewed, and strainedAt that of the last that was strained.
 	reviewed, strainedAt time.Duration
 	// straining has the peers whose last vote said that they were overloaded. Those that are worst off give fewest votes.
@@ -76,7 +78,7 @@ func (c *cohort) room() float64 {
 }
 
 func newRation(now time.Duration) ration {
-	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
+	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, turnEnds: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
 }
 
 // payer counts a process's new clients as one, or a new client for each poll would never be refused.
@@ -98,7 +100,10 @@ func (c *Core) allowance(now time.Duration) float64 {
 
 // withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
-	if c.catchUp(now); c.ration.ahead[payer(o)] <= mostAhead || now >= c.ration.owedAt-owedEarly {
+	if c.catchUp(now); c.ration.ahead[payer(o)] > mostAhead && now >= c.ration.owedAt-owedEarly {
+		c.ration.forgive(now)
+	}
+	if c.ration.ahead[payer(o)] <= mostAhead {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -114,14 +119,33 @@ func (c *Core) spendRation(now time.Duration, p *Poll) {
 	p.cohort = c.ration.filling
 	p.cohort.open++
 	p.cohort.queries += len(p.Ballots)
-	r, o, gap := &c.ration, payer(p.request.Owner), usualGap
+	r, gap := &c.ration, usualGap
 	if c.shortOfCPU(now) {
 		gap = longestGap
 	}
-	r.owedAt = min(max(r.owedAt, now-usualGap)+gap, now+gap)
-	if c.allowance(now) > 0 && r.ahead[o] <= mostAhead {
-		r.ahead[o] += float64(len(p.Ballots))
+	r.owedAt, r.turnEnds = min(max(r.owedAt, now+gap-time.Second)+gap, now+gap), now
+	if c.allowance(now) > 0 {
+		r.ahead[payer(p.request.Owner)] += float64(len(p.Ballots))
 	}
+}
+
+// forgive gives all clients as much as lets one more of them poll, so that they take the owed polls in turn. That one has usualGap to ask.
+func (r *ration) forgive(now time.Duration) {
+	if now < r.turnEnds {
+		return
+	}
+	least := math.Inf(1)
+	for _, ahead := range r.ahead {
+		if ahead > mostAhead {
+			least = min(least, ahead)
+		}
+	}
+	for o, ahead := range r.ahead {
+		if ahead > mostAhead {
+			r.ahead[o] = ahead - least + mostAhead
+		}
+	}
+	r.turnEnds = now + usualGap
 }
 
 func (c *Core) shortOfCPU(now time.Duration) bool { return c.steps.overloadedAt >= now-longestReview }

@@ -33,12 +33,19 @@ type Responder struct {
 func NewResponder(network *wire.Network, seed [32]byte) *Responder {
 	private := ed25519.NewKeyFromSeed(seed[:])
 	r := &Responder{agreement: newAgreement(network), id: sign.Key(private[ed25519.SeedSize:]), secret: [32]byte(convert.EdPrivateKeyToX25519(private))}
-	derive := func(label string) []byte {
-		info := network.AppendParties([]byte(label), r.id, prefix.Host{})
-		return must(hkdf.Key(sha256.New, seed[:], nil, string(info), sha256.Size))
-	}
-	r.keys, r.salts = [32]byte(derive("peersample tickets 1\x00")), [16]byte(derive("peersample salts 1\x00"))
+	salts := derive([]byte("peersample salts 1\x00"), network, r.id, seed)
+	r.keys, r.salts = derive([]byte("peersample tickets 1\x00"), network, r.id, seed), [16]byte(salts[:])
 	return r
+}
+
+// CookieSecret returns the secret behind a node's cookies in one period.
+func CookieSecret(network *wire.Network, id sign.Key, seed [32]byte, period uint64) [32]byte {
+	return derive(binary.BigEndian.AppendUint64([]byte("peersample cookies 1\x00"), period), network, id, seed)
+}
+
+func derive(label []byte, network *wire.Network, id sign.Key, seed [32]byte) [32]byte {
+	info := network.AppendParties(label, id, prefix.Host{})
+	return [32]byte(must(hkdf.Key(sha256.New, seed[:], nil, string(info), sha256.Size)))
 }
 
 // Seal returns the reply to a ShareQuery or a TicketQuery, which is good until the next call.

@@ -766,7 +766,27 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 - `TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor` counts minutes on a virtual clock, and has two more cases.
 - `TestAFirstStartOnAFullDiskLeavesNothingBehind` runs in a process of its own. Its limit on file sizes also hit the log that `go test` keeps, whenever that was flushed meanwhile.
 
+## Clocks and the usual size
+
+| Test | Change |
+|---|---|
+| UsualSizeOutlastsARestartAndFadesWhileDown, DowntimeAgesTheUsualReach | They demanded [the bug](bugs/clock-erases-usual-size.md). Their successors demand that no time off lowers the size |
+| AFadedSizeIsWonBackAtANewcomersPace | Nothing fades, so the node must learn of a doubling in the same minute |
+| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
+| NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
+| ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
+| Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |
+
 ## Revisions on every socket
 
 - `TestCallThatWasGivenUpChangesNothing` wanted the daemon to see a hang-up before each change. It no longer looks ([why](bugs/k1-late-call-wins.md)), so that test keeps only `TakeQueries`. For the changes, `TestNoLateChangeIsMadeOnTheUnixSocket` has no hang-up come at all. A call that is given up with no later change behind it may now take effect, as it always could if its hang-up was late.
 - Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by [a patch](finds/revisions.patch). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
+
+## Knocks
+
+These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.md). Each still demands that the node is sampled.
+
+- `TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork` is unchanged. `TestMappedAddressNeedsNoStrangerInASmallNetwork` wants "unknown". `TestFalseEchoDoesNotStopTheVisits` wants "unknown" after 5 s, and "reachable" two minutes later.
+- `TestKnockProvesNothingInALargeNetwork` wants "unreachable" at 4,096 prefixes, and "unknown" at 1,024.
+- `TestOpenHostAsksForNoHelp` allows a Check a minute among 30 prefixes, and has a new name.
+- Two tests of IPv6 get a knock beside their stranger.

@@ -92,7 +92,7 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 	}
 	body = bare(body)
 	if f, err := Parse(body); err == nil { // the values may yet mend a fault
-		values = f.forMoved(values)
+		values = f.forMoved(body, values)
 	}
 	return setKeys(body, values)
 }

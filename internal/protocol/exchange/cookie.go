@@ -73,6 +73,11 @@ func (x *Exchange) Proves(cookie uint64, h prefix.Host) bool {
 	return cookie != 0 && (cookie^x.cookie(h, cookie%2))&^runBits == 0
 }
 
+// made reports whether this very run of the node has made a cookie for h.
+func (x *Exchange) made(cookie uint64, h prefix.Host) bool {
+	return x.Proves(cookie, h) && cookie == x.ofThisRun(cookie)
+}
+
 // SendCookie answers a Ping, or asks for another request to be repeated with a cookie.
 func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Nonce: p.Nonce, Host: from})

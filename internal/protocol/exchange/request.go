@@ -229,7 +229,7 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 // then the node's reply to that, which has the right nonce. But it also has a cookie that the node made.
 // An Answer is told by its key.
 func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
-	return p.Kind != wire.Answer && (x.Proves(p.Cookie, from) || p.Kind == wire.Cookie && x.Proves(p.Cookie, p.Host)) && p.Cookie == x.ofThisRun(p.Cookie)
+	return p.Kind != wire.Answer && (x.made(p.Cookie, from) || p.Kind == wire.Cookie && x.made(p.Cookie, p.Host))
 }
 
 // settle ends a request with its reply. Only this moves lateness, so a peer has

@@ -138,7 +138,7 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 	if a.Peer.Key == x.Signer.Key() {
 		// A node never returns its own key. If it made the cookie too, it has called itself.
 		a.Flags |= wire.NotServing
-		if !x.Proves(a.Cookie, a.Observed) {
+		if !x.made(a.Cookie, a.Observed) {
 			x.Counters.DuplicateKey++
 		}
 	}

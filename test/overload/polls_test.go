@@ -254,17 +254,16 @@ func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
 	})
 }
 
-// Its share of the node's polls is less than one in 3 s.
+// Other calls of its client take the polls that there is room for.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
 		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
-		for range 5 {
-			rival := p.NewClient()
+		for range 2 {
 			p.Background(func(ctx context.Context) {
 				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					_, _ = rival.Poll(ctx, large) // most are refused
+					_, _ = p.Poll(ctx, large) // most are refused
 				}
 			})
 		}

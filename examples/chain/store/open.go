@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -93,6 +94,7 @@ func syncDir(path string) error {
 
 func open(path string) (*Store, error) {
 	s := &Store{path: path}
+	s.Sound, s.fail = context.WithCancelCause(context.Background())
 	err := guard(path, s.openSound)
 	if err == nil {
 		err = s.update(s.load) // this also syncs and repeats what a killed process has written last
@@ -122,11 +124,10 @@ func (s *Store) load(tx *bolt.Tx) error {
 			return err
 		}
 	}
-	if sumOf(tx, tx.ID()-1) == nil { // an earlier release executes blocks without noting it
-		if err := own.Put(executedEntry, encode(finalHeight(tx))); err != nil {
-			return err
-		}
-	}
 	s.Key = ed25519.NewKeyFromSeed(own.Get(seedEntry))
-	return nil
+	executed, err := executedHeight(tx)
+	if err != nil {
+		return damaged(s.path, err)
+	}
+	return putExecuted(tx, executed)
 }

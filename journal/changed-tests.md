@@ -790,3 +790,8 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 - `TestKnockProvesNothingInALargeNetwork` wants "unreachable" at 4,096 prefixes, and "unknown" at 1,024.
 - `TestOpenHostAsksForNoHelp` allows a Check a minute among 30 prefixes, and has a new name.
 - Two tests of IPv6 get a knock beside their stranger.
+
+## Votes
+
+- `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
+- `TestARestartOfAPeerCostsOneRoundTripOnce` is now `TestARestartOfAPeerCostsNoRoundTrip`. It replaces the expected failure `TestAFarPeerThatRestartsAsItIsAskedStillVotes`, whose stand-in made its own cookies.

@@ -1,9 +1,13 @@
-# Peers can take large rounds under four polls a second
+# Peers took large rounds under four polls a second
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-Rounds of 100 fell to 0.9 a second. The least ration is 80 queries, whatever the size of a round.
+Peers that said they were overloaded left rounds of 40 two polls a second, and rounds of 100 under one. The least ration was in queries, and fitted rounds of 20. The one poll a second of a node that is itself overloaded had the same mistake.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It charges a poll at most a quarter of a second's ration. The bug still showed, and `TestAScheduleThatOverloadLeavesNoPollSaysSo` fails.
+A node is now owed four polls a second, or that one, whatever its ration. When one is owed, all clients that are ahead are forgiven as much as lets the next of them poll, so they take turns. Real daemons make four a second at each size.
 
-`TestOverloadedPeersLeaveFourPollsASecondOfAnySize` shows the cause.
+The cost: in a real overload, large rounds shed less load.
+
+80b772e9 capped each poll's charge instead, and real daemons still fell short with it.
+
+`TestOverloadedPeersLeaveFourPollsASecondOfAnySize` failed without the fix. `TestAnOverloadedNodeMakesAPollASecondOfAnySize` covers the other floor.

@@ -1,9 +1,11 @@
-# On a busy core, challenges wait behind queries
+# On a busy core, challenges waited behind queries
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester who checked records of the wire.
 
-Challenges were held for up to 0.85 s. Spacing has one queue, and lets 16 packets go however late the step.
+Among 30 voters and 60 busy loops on one core, 460 of 38,774 challenges were held for up to 0.85 s, and 874 queries left after their polls had ended. Spacing had one queue, and let 16 packets go however late the step.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It sends the sampler's packets first, and all that are held after 100 ms. It was not tried on real daemons. That commit fails `TestAPolicerCostsAVoterFewOfItsOwnVotes` from 333 queries a second.
+A voter now sends the sampler's packets first. If it finds that it has held packets for over 60 ms without a step, it holds none for a second. In the same case none of 40,634 challenges was held, and no query was late.
 
-`TestAChallengeDoesNotWaitBehindSpacedQueries` shows the cause.
+The cost: a voter that is both starved and behind a policer loses the ends of its bursts.
+
+`TestAChallengeDoesNotWaitBehindSpacedQueries` and `TestAVoterWhoseStepsAreLateHoldsNoPacketsUntilTheyArePrompt` cover it.

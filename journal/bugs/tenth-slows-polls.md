@@ -1,9 +1,11 @@
-# Attackers in a tenth can have most of a bursty voter's polls refused
+# Attackers in a tenth had most of a bursty voter's polls refused
 
-Open. Found by a tester of the polls.
+Fixed. Found by a tester of the polls.
 
-690 of 1,000 polls were refused. Strain is compared with the ballots that settled since the last review, and attackers choose when theirs settle.
+690 of 1,000 polls were refused as `overloaded`. A review compared strain with the ballots that had settled since the last. Attackers voted late, and so had reviews to themselves.
 
-80b772e9 is an attempt at several bugs, which was left out because four tests fail with it. It reviews together the polls that began together, once all have ended. With it, the case passed on real daemons. But `TestOverloadCostsOnlyTheExcessPolls` fails with 12 slow hosts, perhaps because reviews come later.
+Polls that begin in the same span now form a cohort, and strain is compared with all of its ballots. The same daemon refuses none.
 
-`TestATenthOfThePeersSlowsNoPollsByTimingItsVotes` shows the cause.
+The cost is that a review waits for the cohort's polls to end. As 80b772e9 had it, that delayed the start of a ration, and attackers got 12.4% of the votes at twice the limit, which `TestOverloadCostsOnlyTheExcessPolls` refuses. So while there is no ration, a cohort is reviewed as soon as it is over the quarter. They then get 12.3%, and had 12.2%. Each host has 60.5 good polls a second, and had 62.4.
+
+`TestATenthOfThePeersSlowsNoPollsByTimingItsVotes` failed without the fix.

@@ -84,7 +84,10 @@ func keepPolling(p *harness.Puppets, interval, timeout time.Duration) (got func(
 	schedule.Timeout = timeout
 	p.Background(func(ctx context.Context) {
 		var last uint64
-		for event := range p.Polls(ctx, schedule) {
+		for event, err := range p.Polls(ctx, schedule) {
+			if err != nil {
+				return // the test has ended
+			}
 			votes.Add(uint64(harness.CountVotes(event.PollResult)))
 			polls.Add(event.Number - last)
 			last = event.Number

@@ -795,3 +795,7 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 
 - `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
 - `TestARestartOfAPeerCostsOneRoundTripOnce` is now `TestARestartOfAPeerCostsNoRoundTrip`. It replaces the expected failure `TestAFarPeerThatRestartsAsItIsAskedStillVotes`, whose stand-in made its own cookies.
+
+## Standby
+
+`TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/standby-takes-voters-samples.md).

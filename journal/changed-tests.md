@@ -775,6 +775,7 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 | WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
 | NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
 | ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
+| APollThatWasOpenInAPauseGivesNoOldPeers | It waits for the new proof between its two steps of the clock |
 | Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |
 
 ## Revisions on every socket
@@ -790,3 +791,12 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 - `TestKnockProvesNothingInALargeNetwork` wants "unreachable" at 4,096 prefixes, and "unknown" at 1,024.
 - `TestOpenHostAsksForNoHelp` allows a Check a minute among 30 prefixes, and has a new name.
 - Two tests of IPv6 get a knock beside their stranger.
+
+## Votes
+
+- `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
+- `TestARestartOfAPeerCostsOneRoundTripOnce` is now `TestARestartOfAPeerCostsNoRoundTrip`. It replaces the expected failure `TestAFarPeerThatRestartsAsItIsAskedStillVotes`, whose stand-in made its own cookies.
+
+## Standby
+
+`TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/standby-takes-voters-samples.md).

@@ -775,7 +775,7 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 | WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
 | NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
 | ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
-| APollThatWasOpenInAPauseGivesNoOldPeers | It waits for the new proof between its two steps of the clock |
+| APollThatWasOpenInAPauseGivesNoOldPeers | It waits for the new proof between its two steps of the clock. As after any pause, the schedule drops its old poll, so the refusal is `catching_up`. It must still hold no peer |
 | Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |
 
 ## Revisions on every socket

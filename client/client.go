@@ -26,6 +26,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -114,14 +115,14 @@ func (c *Client) SampleRound(request peersample.Request) (peersample.Round, erro
 	return c.SampleContext(ctx, request)
 }
 
-// SampleContext returns one round. If that has expired on arrival it asks once
-// more, and then fails with ErrExpired.
+// SampleContext returns one round. If that has under 3 s left on arrival it asks once
+// more, and fails with ErrExpired if the second has expired.
 func (c *Client) SampleContext(ctx context.Context, request peersample.Request) (peersample.Round, error) {
 	if err := request.Validate(); err != nil {
 		return peersample.Round{}, err
 	}
 	c.lostRounds.Add(request.Missed)
-	for range 2 {
+	for _, spare := range [...]time.Duration{fresh.Promised - fresh.Margin, 0} {
 		asked := clock.Now()
 		request.Missed = c.lostRounds.Take()
 		reply, err := call(ctx, c, c.sample, apiconv.EncodeRequest(request))
@@ -130,7 +131,7 @@ func (c *Client) SampleContext(ctx context.Context, request peersample.Request) 
 			return peersample.Round{}, err
 		}
 		round, err := apiconv.DecodeRound(reply)
-		if err != nil || c.admit(peersOf(round), asked) {
+		if err != nil || !expired(peersOf(round), asked-spare, c.WallClock()) && c.admit(peersOf(round), asked) {
 			return apiconv.RestoreRepeats(round, request.Count), err
 		}
 		c.lostRounds.Add(1)

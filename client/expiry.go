@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -35,13 +36,16 @@ func (c *Client) admit(peers iter.Seq[*peersample.Peer], since time.Duration) bo
 
 // expired reports whether any peer is too old; what is left of such a round is not a fair sample.
 func expired(peers iter.Seq[*peersample.Peer], since time.Duration, wall time.Time) bool {
-	waited := clock.Now() - since
+	return timeLeft(peers, since, wall) <= 0
+}
+
+// timeLeft returns for how much longer the peers may be handed over.
+func timeLeft(peers iter.Seq[*peersample.Peer], since time.Duration, wall time.Time) time.Duration {
+	left, waited := core.Validity, clock.Now()-since
 	for p := range peers {
-		if p.Expired(wall) || p.Age+waited >= core.Validity {
-			return true
-		}
+		left = min(left, core.Validity-p.Age-waited, p.ExpiresAt.Sub(wall))
 	}
-	return false
+	return left - fresh.Margin
 }
 
 func peersOf(round peersample.Round) iter.Seq[*peersample.Peer] {

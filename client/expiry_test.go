@@ -164,3 +164,12 @@ func TestEventIsDueByItsNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestNoPeerIsHandedOverAsItExpires(t *testing.T) {
+	for name, left := range map[string]time.Duration{"Sample": 2900 * time.Millisecond, "Rounds": 200 * time.Millisecond} {
+		d := &steppingDaemon{firstAge: core.Validity - heldFor - left}
+		if peers, err := waysToAsk[name](t, d.client(t)); !errors.Is(err, ErrExpired) && (err != nil || peers[0].Age != 0) {
+			t.Errorf("%s, with %v left: %v, %v", name, left, peers, err)
+		}
+	}
+}

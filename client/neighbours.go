@@ -11,6 +11,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -25,7 +26,7 @@ func (c *Client) Neighbours(ctx context.Context, request peersample.NeighboursRe
 		ctx, cancel := c.untilClosed(ctx)
 		defer cancel()
 
-		latest := make(chan peersample.Neighbourhood, 1)
+		latest := make(chan report, 1)
 		failed := make(chan error, 1)
 		reader.Go(func() {
 			defer close(latest)
@@ -46,29 +47,44 @@ func (c *Client) Neighbours(ctx context.Context, request peersample.NeighboursRe
 	}
 }
 
+// report is a neighbourhood, and the reading of clock.Now at which the daemon made it.
+type report struct {
+	peersample.Neighbourhood
+	made time.Duration
+}
+
+// newReport dates one that has just been read. The wall clock tells how long it lay in the socket.
+func newReport(hood peersample.Neighbourhood, now time.Duration, wall time.Time) report {
+	r := report{hood, now}
+	for _, p := range hood.Peers {
+		r.made = min(r.made, now+p.ExpiresAt.Sub(wall)+p.Age-core.Validity)
+	}
+	return r
+}
+
 // refusingExpired passes on each neighbourhood, and adds a refusal if a peer expires before the next has come.
-func (c *Client) refusingExpired(latest <-chan peersample.Neighbourhood) iter.Seq[peersample.Neighbourhood] {
+func (c *Client) refusingExpired(latest <-chan report) iter.Seq[peersample.Neighbourhood] {
 	return func(yield func(peersample.Neighbourhood) bool) {
-		for hood, open := <-latest; open; {
+		for r, open := <-latest; open; {
 			var expiry <-chan time.Time
-			expired := peersample.Neighbourhood{Peers: slices.Clone(hood.Peers), Refusal: silenceError{}}
-			if hood.Refusal == nil && len(hood.Peers) > 0 {
-				if left := timeLeft(hood.Peers, c.WallClock()); left > 0 {
-					expiry = time.After(left)
+			expired := report{Neighbourhood: peersample.Neighbourhood{Peers: slices.Clone(r.Peers), Refusal: silenceError{}}}
+			if r.Refusal == nil && len(r.Peers) > 0 {
+				if peers := peersOf(peersample.Round{Peers: r.Peers}); c.admit(peers, r.made) {
+					expiry = time.After(timeLeft(peers, r.made, c.WallClock()))
 				} else {
-					hood = expired
+					r = expired
 				}
 			}
-			if !yield(hood) {
+			if !yield(r.Neighbourhood) {
 				return
 			}
 			if len(latest) > 0 {
 				expiry = nil // it was the application that was slow
 			}
 			select {
-			case hood, open = <-latest:
+			case r, open = <-latest:
 			case <-expiry:
-				hood = expired
+				r = expired
 			}
 		}
 	}
@@ -80,32 +96,37 @@ type silenceError struct{}
 func (silenceError) Error() string { return "the daemon has not verified them again in time" }
 func (silenceError) Unwrap() error { return &peersample.Refusal{Reason: peersample.ErrCatchingUp} }
 
-func timeLeft(peers []peersample.Peer, wall time.Time) time.Duration {
-	left := core.Validity
-	for i := range peers {
-		left = min(left, core.Validity-peers[i].Age, peers[i].ExpiresAt.Sub(wall))
-	}
-	return left
-}
-
 // receiveNeighbours reads even while the application is busy, so that it is never given
 // neighbours that have waited in the socket. It returns why the stream ended.
-func (c *Client) receiveNeighbours(ctx context.Context, request peersample.NeighboursRequest, latest chan peersample.Neighbourhood) error {
+func (c *Client) receiveNeighbours(ctx context.Context, request peersample.NeighboursRequest, latest chan report) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
+	for {
+		if err := c.receiveUntilSetBack(ctx, request, latest); err != nil {
+			return err
+		}
+	}
+}
+
+// receiveUntilSetBack reads one of the daemon's streams. It returns nil once the wall clock has been set back,
+// since nothing then tells the age of a report.
+func (c *Client) receiveUntilSetBack(ctx context.Context, request peersample.NeighboursRequest, latest chan report) error {
 	var fault error
-	begun := false
+	opened := c.WallClock().Round(0)
+	asked, begun := clock.Now(), false
 	use := func(m *pb.StreamNeighboursResponse) bool {
+		now := clock.Now()
+		wall := c.WallClock().Round(0)
 		var hood peersample.Neighbourhood
-		if hood, fault = apiconv.DecodeNeighbourhood(m); fault != nil {
+		if hood, fault = apiconv.DecodeNeighbourhood(m); fault != nil || wall.Sub(opened) < now-asked-stampSlack {
 			return false
 		}
 		select {
 		case <-latest:
 		default:
 		}
-		latest <- hood
+		latest <- newReport(hood, now, wall)
 		begun = true
 		return true
 	}

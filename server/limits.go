@@ -47,7 +47,7 @@ type rooms struct {
 
 func newRooms() rooms {
 	open := min(maxConnections, spareFiles()*7/8)
-	return rooms{
+	r := rooms{
 		connections: newRoom(open, open, 500*time.Millisecond),
 		multiplexed: newRoom(320, 288, 250*time.Millisecond),
 		streams:     newRoom(maxStreams+8, maxStreams, time.Second),
@@ -58,6 +58,8 @@ func newRooms() rooms {
 		watches:     newRoom(32, 16, time.Second),
 		polled:      newRoom(maxPolled, maxPolled-1024, time.Second),
 	}
+	r.polls.graded, r.polled.graded = true, true
+	return r
 }
 
 // newScraperRoom is for the metrics port. Strangers may reach that, so it has a room of its own.

@@ -1,10 +1,15 @@
 package server
 
 import (
+	"compress/gzip"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
 	"net/http"
+	"strconv"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -30,17 +35,58 @@ func inLines[Request, Reply any](method streamMethod[Request, Reply], framed htt
 
 func (method streamMethod[Request, Reply]) callInLines(r *http.Request, lines *lineWriter) error {
 	const codec = apiconv.JSON("json")
-	request, _ := io.ReadAll(r.Body) // wholeMessages has put it in memory
-	if len(request) > maxRequestBytes {
-		return full(fmt.Sprintf("the request is over %d bytes", maxRequestBytes))
+	ctx, cancel, err := withDeadline(r)
+	if err != nil {
+		return err
 	}
-	return method.call(r.Context(), codec, request, func(reply *Reply) error {
+	defer cancel()
+	request, err := unpacked(r)
+	if err != nil {
+		return err
+	}
+	return method.call(ctx, codec, request, func(reply *Reply) error {
 		line, err := codec.Marshal(reply)
 		if err != nil {
 			return err
 		}
 		return lines.send(line)
 	})
+}
+
+// withDeadline reads the header that Connect reads for any other call.
+func withDeadline(r *http.Request) (context.Context, context.CancelFunc, error) {
+	timeout := r.Header.Get("Connect-Timeout-Ms")
+	if timeout == "" {
+		return r.Context(), func() {}, nil
+	}
+	ms, err := strconv.ParseInt(timeout, 10, 64)
+	if err != nil || len(timeout) > 10 {
+		return nil, nil, invalid("Connect-Timeout-Ms must be a number of up to ten digits")
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), time.Duration(ms)*time.Millisecond)
+	return ctx, cancel, nil
+}
+
+// unpacked returns the request's message, which wholeMessages has put in memory.
+func unpacked(r *http.Request) (request []byte, err error) {
+	body := io.Reader(r.Body)
+	switch r.Header.Get("Content-Encoding") {
+	case "", "identity":
+	case "gzip":
+		body, err = gzip.NewReader(body)
+	default:
+		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("the only compression is gzip"))
+	}
+	if err == nil {
+		request, err = io.ReadAll(io.LimitReader(body, maxRequestBytes+1))
+	}
+	switch {
+	case err != nil:
+		return nil, invalid("the request can't be unpacked: " + err.Error())
+	case len(request) > maxRequestBytes:
+		return nil, full(fmt.Sprintf("the request is over %d bytes", maxRequestBytes))
+	}
+	return request, nil
 }
 
 type lineWriter struct {

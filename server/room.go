@@ -18,6 +18,8 @@ type room struct {
 	patience    time.Duration
 	// reserve is how many places a process that holds over half must leave free.
 	reserve int
+	// graded has every process leave free the same part of what it holds as one with a whole share does. So several greedy ones leave room too.
+	graded bool
 	// haste, unless it is zero, replaces patience when a few strangers' connections would keep another's waiting.
 	// That takes a crowd that has lasted: a burst of sound clients is through within patience.
 	haste time.Duration
@@ -144,7 +146,11 @@ func (r *room) admit(g *occupant, places int) (victim *occupant, admitted bool) 
 	process := g.conn.process
 	hasMost := r.held[process] > r.size/2
 	hasShare := r.held[process]+places > r.share || hasMost && r.taken+places > r.size-r.reserve
-	if r.taken+places <= r.size && !hasShare {
+	spared := 0
+	if r.graded {
+		spared = (r.held[process] + places) * (r.size - r.share) / r.share
+	}
+	if r.taken+places+spared <= r.size && !hasShare {
 		if r.occupants[g] = places; g.stay > 0 {
 			g.until = time.Now().Add(g.stay)
 		}

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"net"
+	"strconv"
 	"testing"
 	"time"
 
@@ -110,5 +111,26 @@ func TestStreamsThatCameLaterLeaveACallItsTurn(t *testing.T) {
 	}
 	if r.leave(holder); !<-admitted {
 		t.Error("the call got no places")
+	}
+}
+
+func TestGreedyProcessesLeavePlacesForAnothersPolls(t *testing.T) {
+	enter := func(r *room, process, places int) bool {
+		return r.take(&occupant{conn: &conn{process: strconv.Itoa(process)}}, places)
+	}
+	for _, size := range []int{1, 20, 128, 512, 1000} {
+		for greedy := 1; greedy <= 2; greedy++ {
+			polled := newRooms().polled
+			for process := range greedy {
+				for enter(polled, process, size) {
+					continue
+				}
+			}
+			for range 3 {
+				if !enter(polled, -1, 20) {
+					t.Errorf("%d processes with polls of %d leave no place for a usual one", greedy, size)
+				}
+			}
+		}
 	}
 }

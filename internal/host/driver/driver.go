@@ -61,7 +61,7 @@ type Driver struct {
 	workers sync.WaitGroup
 
 	// mu guards what follows. It is never held across a system call that can
-	// wait, or a log line, and the loop holds it for one packet at a time.
+	// wait, or a log line, and the loop holds it for one batch of packets at most.
 	mu sync.Mutex
 	// callers counts the goroutines that wait for mu, other than the loop.
 	callers atomic.Int32

@@ -25,6 +25,8 @@ const (
 	strainedPause = core.Step / 16
 	// After a sleep of coldAfter, which only a resting node takes, the memory has left the processor's cache.
 	coldAfter = 2 * core.Step
+	// A step lets callers go first for up to mostCourtesy in all, and for up to mostYields at a time.
+	mostCourtesy, mostYields = 2 * time.Millisecond, 100
 )
 
 // loop drives the core: it sleeps, reads all that has arrived, runs the timers
@@ -47,6 +49,8 @@ type loop struct {
 	longest time.Duration
 	// due is when the step under way was meant to begin.
 	due core.Instant
+	// courtesy is how long that step has stood back for callers.
+	courtesy time.Duration
 }
 
 func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
@@ -90,6 +94,7 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.Wakeups.Add(1)
+	l.courtesy = 0
 	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
 	hurried := l.voting.active || len(l.out.packets) > 0
 	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-l.voting.longest()
@@ -162,30 +167,42 @@ func (l *loop) prepare(now core.Instant, samplerDue bool) {
 }
 
 func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
+	if len(packets) == 0 {
+		return
+	}
+	locked := l.lockLast(now)
+	defer l.mu.Unlock()
 	for i := range packets {
+		if i > 0 && l.standsBack() {
+			l.mu.Unlock()
+			locked = l.lockLast(now)
+		}
 		p := &packets[i]
 		if !p.Local.IsValid() {
 			p.Local = l.LocalAddr() // a custom Transport need not say
 		}
-		locked := l.lockLast(now)
 		if taken := l.receivePoll(locked, p) || keeps && l.keep(p); !taken {
 			l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
 		}
-		l.mu.Unlock()
 	}
 }
 
 // lockLast takes mu after any caller that waits for it. A sync.Mutex alone would let
 // the loop take it back, packet after packet, for a millisecond.
 func (l *loop) lockLast(now core.Instant) core.Instant {
-	// The bound keeps busy callers from starving the loop instead.
-	const maxYields = 100
-	for i := 0; i < maxYields && l.callers.Load() > 0; i++ {
-		runtime.Gosched()
+	if l.standsBack() || !l.mu.TryLock() {
+		began := l.Now()
+		for i := 0; i < mostYields && l.standsBack() && l.courtesy+l.Now()-began < mostCourtesy; i++ {
+			runtime.Gosched()
+		}
+		l.mu.Lock()
+		l.courtesy += l.Now() - began
 	}
-	l.mu.Lock()
 	return l.advanceTo(now)
 }
+
+// standsBack reports whether a caller waits and may go first. On one thread each yield can cost every busy caller's time slice.
+func (l *loop) standsBack() bool { return l.callers.Load() > 0 && l.courtesy < mostCourtesy }
 
 // flush sends what may leave now. The last flush of a step also gives up the queues of requests that have ended.
 func (l *loop) flush(now core.Instant, last bool) {

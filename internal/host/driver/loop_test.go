@@ -3,7 +3,10 @@ package driver
 import (
 	"bytes"
 	"net/netip"
+	"runtime"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -93,5 +96,30 @@ func TestAPatientVoterAnswersPingsAtOnceAndAllElseByTheSamplersStep(t *testing.T
 			t.Errorf("a ping and %d pulls got %d cookies, and %d wait", pulls, from.cookies, len(l.out.packets))
 		}
 		_ = d.Close()
+	}
+}
+
+// Callers always wait for the lock, and on one thread each yield gives one of them a time slice.
+func TestAStepStandsBackForBusyCallersOnlyBriefly(t *testing.T) {
+	const packets, slice = 10 * batchSize, 10 * time.Millisecond
+	var slices atomic.Int64
+	from := &caller{waiting: make([]udp.Packet, packets)}
+	d, err := Open(from, netip.AddrPort{}, func() core.Instant { return time.Duration(slices.Load()) * slice })
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	d.core = core.New(core.Config{Network: "test", Rules: prefix.Rules{Private: true}}, 0)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var done atomic.Bool
+	d.callers.Add(1)
+	go func() {
+		for ; !done.Load(); runtime.Gosched() {
+			slices.Add(1)
+		}
+	}()
+	newLoop(d, func(*core.Core, core.Instant) {}).step(0)
+	if done.Store(true); len(from.waiting) > 0 || slices.Load() >= packets {
+		t.Errorf("it left %d of %d packets, and gave callers %d time slices", len(from.waiting), packets, slices.Load())
 	}
 }

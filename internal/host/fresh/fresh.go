@@ -1,4 +1,4 @@
-// Package fresh says until when a poll's votes may be handed over. The node, the server and
+// Package fresh says until when peers and votes may be handed over. The node, the server and
 // the Go client each ask it just before they pass votes on, by a clock that is never set.
 package fresh
 
@@ -10,8 +10,12 @@ import (
 const (
 	// DefaultPollTimeout is documented in the root package.
 	DefaultPollTimeout = 700 * time.Millisecond
-	// Grace is how long after its poll's timeout a result may still be handed over.
+	// Grace is how long after its poll's timeout a result may still be handed over, and a streamed round after it was due.
 	Grace = time.Second
+	// Promised is how long the peers of a round that is asked for stay valid, once it has been handed over.
+	Promised = 3 * time.Second
+	// Margin is the least that is left of any peer that is handed over, however late. It covers a pause after the last look at the clock.
+	Margin = 250 * time.Millisecond
 )
 
 // PollEnd returns the reading of the clock after which a poll is stale. A timeout of zero is the default.

@@ -72,6 +72,7 @@ func (v *View) trialRound(limit int) *round {
 func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*Peer) Dealt {
 	need = max(need, 1)
 	if held := v.Distinct(now, need); held < need {
+		v.wantDistinct(need)
 		return Dealt{Distinct: held}
 	}
 	u, r, size := v.userOf(now, client), &v.round, v.seatedFor(count)
@@ -82,6 +83,11 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 		*client = Client{known: true, first: slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), samples: count}
 	}
 	v.addSpares(now, r, min(count, need))
+	if client != nil {
+		if client.distinct = len(r.peers); r.lent {
+			client.lentUpTo = v.lastNumber
+		}
+	}
 	// Where ASes share prefixes, the order of the picks decides how many fit.
 	if len(r.peers) < min(count, need) {
 		return Dealt{Distinct: len(r.peers)}
@@ -93,12 +99,18 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	return Dealt{peers, len(r.peers), r.tooSoon}
 }
 
+// wantDistinct claims twice the seats for a round that they are too few for, unless the network is.
+func (v *View) wantDistinct(need int) {
+	if need > usualRound && float64(need) <= v.memory.Population() {
+		v.peaks[0] = max(v.peaks[0], min(2*v.held.len(), mostSeats))
+	}
+}
+
 // dealSeats fills a round for a user who has asked for count samples.
 func (v *View) dealSeats(now time.Duration, u *user, r *round, count int) {
 	u.pace.moveTo(now)
-	claim, full := u.pace.claim()
-	full = max(full, count)
-	v.beginRound(&u.hand, count, full)
+	claim, _ := u.pace.claim()
+	v.beginRound(&u.hand, count)
 
 	hand, most, spentBefore := v.withSurplus(claim), mostPicks*r.size, len(u.resting)
 	v.addOwn(u, r, hand, most)
@@ -109,10 +121,7 @@ func (v *View) dealSeats(now time.Duration, u *user, r *round, count int) {
 		u.wakeNext()
 		v.addOwn(u, r, hand, most)
 	}
-	if r.picks < most || r.tooSoon > 0 {
-		r.tooSoon += r.lacks()
-	}
-	v.fillUp(r)
+	v.fillUp(u, r, r.picks >= most && r.tooSoon == 0)
 	u.endRound(count, min(r.picks, most))
 }
 
@@ -123,8 +132,8 @@ func (v *View) addOwn(u *user, r *round, hand, picks int) {
 		if !found {
 			return
 		}
+		r.offer(t.seat(), v.slots[t.slot], t.past, u.rests(t) || v.repeats(u, t.slot))
 		u.spend(t.seat(), t.past)
-		r.offer(t.seat(), v.slots[t.slot], t.past, u.rests(t))
 	}
 }
 
@@ -137,16 +146,26 @@ func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 			u.rested[k], u.rested[r.unfit] = u.rested[r.unfit], t
 			r.unfit++
 		} else if u.rested[k], u.rested = u.rested[last], u.rested[:last]; v.lasts(t.seat()) {
-			return t, true
+			if u.rests(t) || !u.hasMet(t.seat()) {
+				return t, true
+			}
+			// It has filled up a round since it woke.
+			t.due = u.due
+			u.resting = append(u.resting, t)
 		}
 	}
 	if open == 0 {
 		return turn{}, false
 	}
 	i := v.unused.pick(v.x.Random)
+	v.take(i, u)
+	return turn{number: v.numbers[i], slot: i, due: u.dealt}, true
+}
+
+// take makes an unused seat the user's own.
+func (v *View) take(i uint16, u *user) {
 	v.unused.remove(i)
 	v.give(i, u)
-	return turn{number: v.numbers[i], slot: i, due: u.dealt}, true
 }
 
 // longRested returns the place of the one that has rested longest, among a few random turns for a round of a size.
@@ -181,19 +200,6 @@ func (v *View) borrow(u *user, r *round, claim int) {
 			u.meet(s)
 		}
 		if r.lacks() == 0 || tried >= tries {
-			break
-		}
-	}
-}
-
-// fillUp completes a round with random seats.
-func (v *View) fillUp(r *round) {
-	if r.lacks() == 0 {
-		return
-	}
-	for _, i := range v.held.shuffled(v.x.Random) {
-		r.picks++
-		if r.add(&v.slots[i].holder); r.lacks() == 0 {
 			break
 		}
 	}

@@ -97,9 +97,12 @@ func (d *demand) shareOut(seats int) {
 		seats -= u.share
 	}
 	gain := d.level(seats, func(u *user) int { return due(u) - u.share })
-	d.promised = 0
 	for _, u := range d.users {
 		u.share = min(u.share+gain, due(u))
+	}
+	d.yieldShares(due)
+	d.promised = 0
+	for _, u := range d.users {
 		d.promised += u.untaken()
 	}
 }

@@ -26,14 +26,14 @@ func (v *View) reserve(r *exchange.Reply, from, until time.Duration) {
 
 func (s *spare) sits(now time.Duration) bool { return s.from <= now && now < s.Peer.Until }
 
-// addSpares adds random spares, as far as a round is short of need.
+// addSpares adds random spares, as far as a round is short of need. They have no rests.
 func (v *View) addSpares(now time.Duration, r *round, need int) {
 	if len(r.peers) >= need || len(v.spares) == 0 {
 		return
 	}
 	for _, i := range v.x.Random.Perm(len(v.spares)) {
-		if s := &v.spares[i]; len(r.peers) < need && s.sits(now) {
-			r.add(&s.Peer)
+		if s := &v.spares[i]; len(r.peers) < need && s.sits(now) && r.add(&s.Peer) {
+			r.tooSoon++
 		}
 	}
 }

@@ -33,6 +33,8 @@ type round struct {
 	unfit int
 	// lostStandby is set once it has had no room for a peer on standby.
 	lostStandby bool
+	// lent is set if it has a seat that stays unused.
+	lent bool
 }
 
 // begin empties the round.

@@ -97,6 +97,10 @@ func (v *View) endSeat(i int) {
 	}
 	v.held.remove(uint16(i))
 	v.unlink(uint16(i))
+	for _, u := range v.users {
+		u.forget(i)
+	}
+	delete(v.lent, uint16(i))
 	s.user, v.until[i] = nil, vacant
 }
 

@@ -6,12 +6,12 @@ import (
 )
 
 const (
-	// A seat rests while its user is dealt restRounds full rounds. A full round is the user's largest of late, and at least usualRound.
+	// A seat rests while its user is dealt restRounds rounds. One of under usualRound samples counts only in part.
 	restRounds = 19
 	usualRound = 20
 	// Beyond mostUsers that have asked within a tenure, a caller counts as unstated.
 	mostUsers = 1024
-	// In a view of over metPlaces seats, a user may take a seat for one that it has met. It then borrows another.
+	// In a view of over metPlaces seats, a user may take a borrowed seat's past for another's.
 	metPlaces = 2048
 )
 
@@ -25,6 +25,9 @@ type Client struct {
 	known   bool
 	first   []seat
 	samples int
+	// distinct counts the peers of its latest round. It may have been lent any seat up to the number lentUpTo.
+	distinct int
+	lentUpTo uint32
 }
 
 // user is what the view knows of a Client, or of all unstated callers together.
@@ -39,15 +42,16 @@ type user struct {
 
 // hand has the seats that a user may be dealt again. Some may have ended.
 type hand struct {
-	// dealt counts the user's samples, less those that it has missed, and may wrap. Seats of the present round will have rested when that is due.
-	dealt, due uint32
+	// dealt adds up the rest that the user's rounds have given, less those that it has missed, and may wrap.
+	// Seats of the present round will have rested when that is due. No round has given more than mostRest.
+	dealt, due, mostRest uint32
 	// round numbers the present one. It wraps, and is never zero.
 	round uint8
 	// resting is a queue, of which the first woken have left.
 	resting, rested []turn
 	woken           int
-	// met has the low bits of each seat's due, by its number, for borrowed seats too, and metIn its last round.
-	met   [metPlaces]uint16
+	// met has the low bits of each seat's due, by its slot, or zero if the user has not met it. metIn has its last round, by its number.
+	met   []uint16
 	metIn [metPlaces]uint8
 }
 
@@ -70,6 +74,9 @@ func (p past) then(round uint8) past {
 
 func (t turn) seat() seat { return seat{t.number, t.slot} }
 
+// restOf returns the rest that a round gives the seats of earlier ones. However large, it is one round.
+func restOf(count int) uint32 { return uint32(min(count, usualRound)) }
+
 func (h *hand) rests(t turn) bool { return int32(t.due-h.dealt) > 0 }
 
 // userOf returns a client's user, and enters it among those whose demand counts.
@@ -81,6 +88,7 @@ func (v *View) userOf(now time.Duration, c *Client) *user {
 		c.user = &user{client: c, stated: c != &v.unstated, pace: pace{began: now}}
 		v.users = append(v.users, c.user)
 		v.adoptFirst(c)
+		v.recallLent(c)
 	}
 	return c.user
 }
@@ -91,7 +99,7 @@ func (v *View) adoptFirst(c *Client) {
 	if c.first = nil; unstated == nil || !slices.ContainsFunc(first, v.lasts) {
 		return
 	}
-	v.beginRound(&u.hand, c.samples, max(c.samples, usualRound))
+	v.beginRound(&u.hand, c.samples)
 	for _, s := range first {
 		if !v.lasts(s) || v.slots[s.slot].user != unstated {
 			u.meet(s)
@@ -112,9 +120,9 @@ func (v *View) give(i uint16, u *user) {
 }
 
 // beginRound wakes the seats that have rested, for a round of count samples.
-func (v *View) beginRound(h *hand, count, full int) {
+func (v *View) beginRound(h *hand, count int) {
 	h.round = max(h.round+1, 1)
-	h.due = h.dealt + uint32(count+restRounds*full)
+	h.due, h.mostRest = h.dealt+restOf(count)+restRounds*usualRound, max(h.mostRest, restOf(count))
 	for ; h.woken < len(h.resting); h.woken++ {
 		if t := h.resting[h.woken]; v.lasts(t.seat()) {
 			if h.rests(t) {
@@ -146,22 +154,28 @@ func (u *user) spend(s seat, p past) {
 }
 
 func (h *hand) meet(s seat) {
-	h.met[s.number%metPlaces], h.metIn[s.number%metPlaces] = uint16(h.due), h.round
+	h.met = append(h.met, make([]uint16, max(int(s.slot)+1-len(h.met), 0))...)
+	h.met[s.slot], h.metIn[s.number%metPlaces] = max(uint16(h.due), 1), h.round
 }
 
 // lastMet is what the user knows of a borrowed seat's past.
 func (h *hand) lastMet(s seat) past { return past{h.metIn[s.number%metPlaces]} }
 
-// hasMet reports whether the user has picked a seat too lately for it to have rested.
+// hasMet reports whether the user has met a seat too lately for it to have rested.
 func (h *hand) hasMet(s seat) bool {
-	left := uint32(h.met[s.number%metPlaces] - uint16(h.dealt))
-	// Missed rounds lengthen a rest.
-	return left > 0 && left <= 2*(h.due-h.dealt)
+	return int(s.slot) < len(h.met) && h.met[s.slot] != 0 && int16(h.met[s.slot]-uint16(h.dealt)) > 0
+}
+
+// forget follows the end of a slot's seat.
+func (h *hand) forget(slot int) {
+	if slot < len(h.met) {
+		h.met[slot] = 0
+	}
 }
 
 // endRound counts a round of count samples, for which so many seats were picked.
 func (u *user) endRound(count, picks int) {
-	u.dealt += uint32(count)
+	u.dealt += restOf(count)
 	if u.stated {
 		u.pace.note(count, picks, count)
 	} else {
@@ -176,7 +190,8 @@ func (v *View) Discount(c *Client, samples int) {
 		return
 	}
 	u := c.user
-	u.dealt -= uint32(samples)
+	// They are reported in rounds like the latest, but any of those may have been larger.
+	u.dealt -= uint32((samples+c.distinct-1)/max(c.distinct, 1)) * u.mostRest
 	// Rounds that are dropped for a refusal say nothing of how many the user misses while it is served.
 	if v.gate.Open() {
 		u.pace.discount(0, samples)

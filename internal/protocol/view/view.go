@@ -64,6 +64,8 @@ type View struct {
 	nextChange time.Duration
 	// held are the slots that have a seat, and unused those whose seat no user has taken.
 	held, unused slotSet
+	// lent are those whose seat has filled up a round while it was unused.
+	lent map[uint16]bool
 	// seated gives the latest slot that a prefix holds, and siblings the one before each. Among
 	// few prefixes those lists are long, so they are kept apart from the slots, in few cache lines.
 	seated   map[prefix.Key]uint16
@@ -150,7 +152,7 @@ func (s *slot) answer() *exchange.Reply {
 func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDraws int, hooks Hooks) *View {
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
-		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{},
+		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, lent: map[uint16]bool{},
 		tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
 		need: need{askedAt: x.Now() - idleTime}, choking: choking{excused: x.Now()},

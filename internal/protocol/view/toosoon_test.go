@@ -1,0 +1,109 @@
+package view
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// shown is what one caller has had: the seats of each round that it has used.
+type shown struct {
+	client *Client
+	rounds []map[uint32]bool
+}
+
+func (s *shown) lately(number uint32) bool {
+	for _, round := range s.rounds[max(len(s.rounds)-restRounds, 0):] {
+		if round[number] {
+			return true
+		}
+	}
+	return false
+}
+
+// Named, new and nameless callers change their sizes and paces, miss rounds and pause, while seats come and go, also in outages.
+func TestEverySeatThatComesAgainEarlyIsCountedTooSoon(t *testing.T) {
+	var clean, early int
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 63))
+		of := func(choices ...int) int { return choices[random.IntN(len(choices))] }
+		prefixes := of(12, 21, 24, 60, 150, 3000)
+		v, given, now := filled(prefixes), map[uint32]bool{}, time.Duration(0)
+		for range of(0, 400, 2500) {
+			v.addSlot(new(slot))
+		}
+		slotOf := map[*Peer]int{}
+		for i, s := range v.slots {
+			slotOf[&s.holder] = i
+		}
+		callers := []*shown{{}, {client: new(Client)}, {client: new(Client)}, {client: new(Client)}}
+		size, draws, active := 20, 20, callers
+		for step := range 1000 {
+			switch random.IntN(150) {
+			case 0, 1, 2:
+				size, draws, active = of(1, 7, 20, 20, 20, 25, 40), of(0, 5, 20, 80), callers[random.IntN(len(callers)):]
+			case 3:
+				for _, i := range random.Perm(len(v.slots))[100:] {
+					v.endSeat(i)
+				}
+			case 4:
+				*callers[1+random.IntN(3)] = shown{client: new(Client)}
+			case 5:
+				now += tenure
+			}
+			now += 50 * time.Millisecond
+			for range draws {
+				p := peer(1+random.IntN(prefixes), 0)
+				p.Challenged = now
+				v.hold(random.IntN(len(v.slots)), p)
+			}
+			v.x.Begin(now, nil)
+			v.catchUp(now)
+			v.weighDemand()
+
+			caller, count := active[random.IntN(len(active))], size
+			if random.IntN(40) == 0 {
+				count = of(1, 100, 400)
+			}
+			nameless := caller.client == nil || !caller.client.known
+			dealt := v.Deal(now, caller.client, count, 8, nil)
+			if dealt.Peers == nil {
+				continue
+			}
+			round, again := map[uint32]bool{}, 0
+			for _, p := range dealt.Peers[:dealt.Distinct] {
+				number := v.numbers[slotOf[p]]
+				if nameless && given[number] || caller.lately(number) {
+					again++
+				}
+				round[number], given[number] = true, true
+			}
+			if early += again; again > dealt.TooSoon {
+				t.Fatalf("seed %d, step %d: %d seats of %d came again, and %d are said to", seed, step, again, count, dealt.TooSoon)
+			} else if dealt.TooSoon == 0 {
+				clean++
+			}
+			if random.IntN(10) == 0 {
+				v.Discount(caller.client, dealt.Distinct)
+			} else {
+				caller.rounds = append(caller.rounds, round)
+			}
+		}
+	}
+	if clean < 5000 || early < 5000 {
+		t.Errorf("only %d rounds were called independent, and %d seats came early", clean, early)
+	}
+}
+
+// The link gives 700 seats, of the 1,890 that a nameless caller claims.
+func TestAUsualUserGetsItsShareBesideAGreedyOneInEitherOrder(t *testing.T) {
+	for first := range 2 {
+		users := []*user{{claim: standingSlots}, {claim: 1890}}
+		d := demand{users: users[first : first+1]}
+		d.shareOut(700)
+		d.users = users
+		if d.shareOut(700); users[0].share != standingSlots || users[1].share != 700-standingSlots {
+			t.Errorf("if user %d comes first, the shares are %d and %d", first, users[0].share, users[1].share)
+		}
+	}
+}

@@ -37,11 +37,13 @@ type Settings struct {
 	MinSignatures int      `toml:"min-signatures" reload:"yes"`
 	Seeds         []string `toml:"seeds" reload:"yes"`
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
-	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes whose local file names this one's Family.
+	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes that count in this file's Unit.
 	MovedMinPrefixes int `toml:"moved-min-prefixes" reload:"yes"`
 	// Confirmed is when the publishers last found MinPrefixes right.
 	Confirmed Date `toml:"confirmed" reload:"yes"`
-	// ShrunkAt is the serial at which they last accepted a loss. Only releases that know no Confirmed go by it.
+	// UnmovedConfirmed takes its place at the other nodes, if there is a MovedMinPrefixes.
+	UnmovedConfirmed Date `toml:"unmoved-confirmed" reload:"yes"`
+	// ShrunkAt is the serial at which they last accepted a loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.
 	Rotation int `toml:"rotation" reload:"yes"`
@@ -86,6 +88,11 @@ type File struct {
 	Counted prefix.Family
 
 	signers, timers, proposer quorum
+	// origins says which file set each topic. Version is zero unless the file is a merger of several.
+	origins [len(topics)]origin
+	version wire.Edition
+	// amends says that the file tells which topics it has kept.
+	amends bool
 	// proof holds the signatures of its rank.
 	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
@@ -137,6 +144,7 @@ func parse(body, signed []byte) (*File, error) {
 	if err := errors.Join(faults...); err != nil {
 		return nil, err
 	}
+	f.readOrigins(body)
 	return f, nil
 }
 

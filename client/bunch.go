@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -46,14 +47,15 @@ func (t turn) lostWithBunch(overtaken bool) bool {
 	return lost
 }
 
-// spaceOut holds an event that has come early in a bunch, until an interval after the last.
+// spaceOut holds an event that has come early in a bunch, until an interval after the last. If that was late, it is held
+// only until its own time since the stream began, or the delays would add up.
 // The wall clock may be stepped meanwhile, and then the event's times are moved with it.
-func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest, last *arrival, event *Event) error {
+func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest, began time.Duration, last *arrival, event *Event) error {
 	if request.Early(event.Number) == 0 || event.Number != last.Number+1 {
 		return nil
 	}
 	due := last.due + request.Interval
-	if err := c.sleep(ctx, due-request.Ahead-clock.Now()); err != nil {
+	if err := c.sleep(ctx, min(due-request.Ahead, began+time.Duration(last.Number)*request.Interval)-clock.Now()); err != nil {
 		return err
 	}
 	step := c.WallClock().Add(due - clock.Now()).Sub(event.DueAt)

@@ -98,9 +98,31 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 			return nil, err
 		}
 	}
-	reply, err := call(ctx, c, c.takeQueries, apiconv.EncodeAnswers(answers))
-	if err != nil {
-		return nil, err
+	// A daemon of an earlier release may give queries for each part.
+	taken := new(pb.TakeQueriesResponse)
+	for {
+		part := fitting(answers)
+		request := apiconv.EncodeAnswers(answers[:part])
+		answers = answers[part:]
+		request.AnswersOnly = len(answers) > 0
+		reply, err := call(ctx, c, c.takeQueries, request)
+		if err != nil {
+			return nil, err
+		}
+		if taken.Queries = append(taken.Queries, reply.GetQueries()...); len(answers) == 0 {
+			return apiconv.DecodeQueries(taken)
+		}
 	}
-	return apiconv.DecodeQueries(reply)
+}
+
+// fitting returns how many of the answers fit in one request.
+func fitting(answers []peersample.Answer) int {
+	const mostFraming = 24
+	room := endpoint.MaxRequestBytes - mostFraming
+	for i, answer := range answers {
+		if room -= len(answer.Reply) + mostFraming; room < 0 {
+			return i
+		}
+	}
+	return len(answers)
 }

@@ -8,14 +8,13 @@ import (
 )
 
 const (
-	maxConnections = 448
-	maxScrapers    = 32
+	maxConnections  = 448
+	maxRequestBytes = endpoint.MaxRequestBytes
+	maxScrapers     = 32
 	// scraperHaste lets the metrics port's places turn over about as fast as its door takes connections.
 	scraperHaste = 10 * time.Millisecond
 	// maxStreams is for one process.
 	maxStreams = 64
-	// maxRequestBytes has room for the largest valid request: the longest answers to a batch of queries, as JSON.
-	maxRequestBytes = 16 << 10
 	// smallRound is the most peers that cost about as much as the call itself.
 	smallRound = 32
 	// leastLarge is how many peers a large reply counts for at least.

@@ -169,14 +169,16 @@ func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*p
 	if err := c.givenUp(ctx); err != nil {
 		return nil, err
 	}
-	if !s.rooms.takes.enter(&c.occupant) {
-		// Enough callers wait for queries already. This one's answers go out, and it takes none.
+	if m.GetAnswersOnly() || !s.rooms.takes.enter(&c.occupant) {
+		// It wants no queries, or enough callers wait for them already. Its answers go out.
 		impatient, cancel := context.WithCancel(ctx)
 		cancel()
 		if _, err := s.node.TakeQueries(impatient, apiconv.DecodeAnswers(m)); errors.Is(err, peersample.ErrInvalidRequest) {
 			return nil, apiconv.EncodeError(err)
 		}
-		c.turnAway(ctx)
+		if !m.GetAnswersOnly() {
+			c.turnAway(ctx)
+		}
 		return &pb.TakeQueriesResponse{}, nil
 	}
 	defer s.rooms.takes.leave(&c.occupant)

@@ -2,6 +2,8 @@ package server
 
 import (
 	"errors"
+	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,6 +50,16 @@ func TestNoVoteIsSentOverASecondAfterItsPollsTimeout(t *testing.T) {
 			if strings.Contains(reply, peersample.ErrExpired.Error()) != stale || strings.Contains(reply, `"votes"`) == stale {
 				t.Errorf("%s with a timeout of %s: %.80s", method, timeout, reply)
 			}
+		}
+	}
+}
+
+func TestTheClientSendsAnyNumberOfAnswers(t *testing.T) {
+	for size, count := range map[int]int{0: 3000, 100: 200, peersample.MaxPollBytes: 40} {
+		r := newRig(t)
+		answers := slices.Repeat([]peersample.Answer{{ID: math.MaxUint64, Reply: make([]byte, size)}}, count)
+		if _, err := r.client.TakeQueries(t.Context(), answers); err != nil || int(r.fake.answers.Load()) != count {
+			t.Errorf("the node got %d of %d answers of %d bytes: %v", r.fake.answers.Load(), count, size, err)
 		}
 	}
 }

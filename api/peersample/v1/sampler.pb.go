@@ -1591,8 +1591,10 @@ func (x *SetReplyResponse) GetRevision() uint64 {
 }
 
 type TakeQueriesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Answers       []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	// Take no queries, and return at once: for answers that do not fit in one request.
+	AnswersOnly   bool `protobuf:"varint,2,opt,name=answers_only,json=answersOnly,proto3" json:"answers_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1632,6 +1634,13 @@ func (x *TakeQueriesRequest) GetAnswers() []*Answer {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *TakeQueriesRequest) GetAnswersOnly() bool {
+	if x != nil {
+		return x.AnswersOnly
+	}
+	return false
 }
 
 type TakeQueriesResponse struct {
@@ -4103,9 +4112,10 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\f_if_revision\"@\n" +
 	"\x10SetReplyResponse\x12\x1f\n" +
 	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"E\n" +
+	"\t_revision\"h\n" +
 	"\x12TakeQueriesRequest\x12/\n" +
-	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\"E\n" +
+	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\x12!\n" +
+	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\"E\n" +
 	"\x13TakeQueriesResponse\x12.\n" +
 	"\aqueries\x18\x01 \x03(\v2\x14.peersample.v1.QueryR\aqueries\"G\n" +
 	"\x05Query\x12\x0e\n" +

@@ -62,3 +62,6 @@ func checkTCP(address string) (problem string) {
 
 // String returns the form that Parse reads.
 func (e Endpoint) String() string { return e.Network + ":" + e.Address }
+
+// MaxRequestBytes has room for the longest answers to a batch of queries, as JSON.
+const MaxRequestBytes = 16 << 10

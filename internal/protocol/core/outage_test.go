@@ -147,7 +147,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 		"one round a second, beside requests that can't be met": {limit: func(o *outage) {
 			o.ask = func() {
 				if o.serving() {
-					_, _ = o.victim.Sample(o.now, Request{Count: 2000, MinDistinct: 2000}, nil)
+					_, _ = o.victim.Sample(o.now, Request{Count: 4000, MinDistinct: 4000}, nil)
 				}
 				if len(o.steps)%4 == 0 {
 					o.round(&o.victim.client)

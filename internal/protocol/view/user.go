@@ -101,7 +101,10 @@ func (v *View) adoptFirst(c *Client) {
 	}
 	v.beginRound(&u.hand, c.samples)
 	for _, s := range first {
-		if !v.lasts(s) || v.slots[s.slot].user != unstated {
+		if !v.lasts(s) {
+			continue
+		}
+		if v.slots[s.slot].user != unstated {
 			u.meet(s)
 			continue
 		}

@@ -66,11 +66,11 @@ func (c *client) Call(method, request string, reply any) error {
 	return json.Unmarshal(body, reply)
 }
 
-var staleRevision = regexp.MustCompile(`^409 .* (\d+)"`)
+var staleRevision = regexp.MustCompile(`^40[09] .*(?:send|ifRevision) (\d+)`)
 
-// Change makes a call that needs the present revision.
+// Change makes a call again with the revision that the daemon asks for. Early releases know of none.
 func (c *client) Change(method, request string) error {
-	fields := map[string]any{"ifRevision": "0"}
+	fields := map[string]any{}
 	if err := json.Unmarshal([]byte(request), &fields); err != nil {
 		return err
 	}

@@ -44,7 +44,7 @@ func (v *View) isNewTo(u *user, i uint16) bool {
 	if v.slots[i].user == nil {
 		return v.openTo(u) > 0 && !v.repeats(u, i)
 	}
-	return u.stated && !v.repeats(u, i)
+	return u.stated && v.slots[i].user == u && !v.repeats(u, i)
 }
 
 // repeats reports whether a user may lately have been shown a seat that it is free to take. An unstated caller can be anyone.

@@ -795,3 +795,7 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 
 - `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
 - `TestARestartOfAPeerCostsOneRoundTripOnce` is now `TestARestartOfAPeerCostsNoRoundTrip`. It replaces the expected failure `TestAFarPeerThatRestartsAsItIsAskedStillVotes`, whose stand-in made its own cookies.
+
+## Requests that can't be met
+
+In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 prefixes, which [is now served](bugs/min-distinct-never-served.md). They ask for 4,000.

@@ -1,0 +1,23 @@
+# On one core, a few goroutines in `Sample` halt an embedded node
+
+Fixed. Found by a tester of the callers.
+
+## How it showed
+
+With four of them the node's loop stood still for 8.2 s, and another user got 115 of 3,600 votes.
+
+## Cause
+
+Before each packet the loop yielded up to 100 times to waiting callers, and each yield cost their time slices.
+
+## Fix
+
+A step stands back for 2 ms in all. After that, and while nobody waits, it keeps the lock for a batch of packets.
+
+## Tests
+
+`TestAStepStandsBackForBusyCallersOnlyBriefly`.
+
+## Cost
+
+Late in such a step a call can wait for 32 packets, where it waited for one.

@@ -799,3 +799,7 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 ## Requests that can't be met
 
 In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 prefixes, which [is now served](bugs/min-distinct-never-served.md). They ask for 4,000.
+
+## Standby
+
+`TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/standby-takes-voters-samples.md).

@@ -139,7 +139,7 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		s.Now = c.WallClock()
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
-		if floor > status.Required { // no draw shows what a higher cap would add
+		if factor == 0 || floor > status.Required { // no draw shows what a higher cap would add
 			factor = c.CountFactor(floor)
 		}
 	})

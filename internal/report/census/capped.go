@@ -48,7 +48,11 @@ func (all providers) excess(floor int) (over float64) {
 }
 
 // LeftUnder returns the share of a census's count that would be left under a lower floor, at a node with these rules.
+// It is zero if the census has too few draws to tell.
 func LeftUnder(r *Report, rules *prefix.Rules, floor int) float64 {
+	if !r.firm() {
+		return 0
+	}
 	return 1 - providersOf(r, rules).excess(floor)/float64(max(r.LivePrefixes, 1))
 }
 

@@ -12,12 +12,16 @@ Each wait for the next host began at the step that ended the last. A resting nod
 
 ## Fix
 
-The times count from the start of the draw, and the third and fourth hosts are asked together. The better-ranked one still gets the seat.
+Once the best host has had its time, all the others are asked together. The best-ranked one still gets the seat.
 
 ## Tests
 
-`TestTheLastHostOfAPrefixIsAskedInTimeWhateverTheStep`.
+`TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost`.
 
 ## Cost
 
-One more challenge, where the first two of four hosts are dead.
+Up to two more challenges, where the best of four hosts is dead.
+
+## What failed
+
+Asking the third and fourth together after 2.25 s changed nothing on real daemons, since their peers rest too.

@@ -88,3 +88,19 @@ func TestANodeThatHasSleptWhileEveryHostWasReplacedIsBackInAMinute(t *testing.T)
 	s.neighbours = nil
 	s.wantBackInAMinute()
 }
+
+// Peers rest as the node does, so an answer can take two of its steps.
+func TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, Rest, 2 * Rest} {
+		s := newSiege(t, 10_000, 1)
+		s.lag, s.neighbours = lag, func(int) int { return 3 }
+		s.settle(Config{})
+		s.pass(10 * time.Minute)
+		s.neighbours, s.blocked = nil, 1000
+		s.passWhile(true, time.Minute)
+		if s.victim.status().Live < 8500 {
+			t.Errorf("with a lag of %v: %s", lag, s.describe())
+		}
+	}
+}

@@ -27,8 +27,8 @@ const (
 	slowNotice = 2 * time.Second
 	// A draw may be stepLag late without moving its seat, since it waits for a step.
 	stepLag = time.Second
-	// hedge is how long a prefix's best host has before the next is tried too. The second has
-	// half of that, and the rest are asked together, so that dead hosts can't make a live prefix look silent.
+	// hedge is how long a prefix's best host has before the others are tried too.
+	// They are asked together, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
@@ -41,7 +41,7 @@ type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
 	try                  reach.Try
-	// due is when the next host is to be asked. A step that comes later does not put off the one after it.
+	// due is when all hosts that are left are asked.
 	due time.Duration
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
@@ -55,15 +55,9 @@ func (a *attempt) next(now time.Duration) (host prefix.Host, alarm time.Duration
 	if a.asked++; a.asked >= a.count {
 		return host, never
 	}
-	rank := a.asked
-	if a.understudy != nil {
-		rank = max(rank-1, 1) // or fakes could cut the drawn host's time by entering one
-	}
-	if a.asked == 1 || now < a.due {
-		a.due = now
-	}
-	if rank <= 2 {
-		a.due += hedge / time.Duration(rank)
+	// An understudy has a time of its own, or fakes could cut the drawn host's by entering one.
+	if a.asked == 1 || a.asked == 2 && a.understudy != nil {
+		a.due = now + hedge
 	}
 	return host, a.due
 }

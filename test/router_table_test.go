@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/internal/rig"
@@ -36,6 +37,7 @@ func TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt(t *testing.T) {
 	d := w.join(h.inside, "home")
 	d.AwaitAdvice(rig.Exposure, "router's connection table", "2 seconds")
 	t.Logf("named after %v, with %d entries", time.Since(d.Started).Round(time.Second), h.flows(t))
+	knownbug.Shows(t, "k55-small-router", h.flows(t) >= table*9/10, "without a rule in its router, the node fills the table and refuses")
 
 	h.Firewall("%s", manualsRouterRule(t))
 	h.Shell(`conntrack -F`)

@@ -88,6 +88,17 @@ func (d *daemon) commandLine() []string {
 	return append(line, d.flags...)
 }
 
+// savedPrefixes counts the /16s in the memory's file. That ends with its hosts, of seven bytes each in IPv4, and a checksum.
+func (d *daemon) savedPrefixes() int {
+	const host, checksum = 7, 4
+	file, _ := os.ReadFile(d.state("memory")) // a new node has none
+	seen := map[byte]bool{}
+	for at := len(file) - checksum - host; at >= 0 && file[at] == 4 && file[at+1] == 127; at -= host {
+		seen[file[at+2]] = true
+	}
+	return len(seen)
+}
+
 func (d *daemon) start(ctx context.Context, disk string) error {
 	if err := errors.Join(d.prepare(disk), d.writeFile(d.minPrefixes, "")); err != nil {
 		return err
@@ -102,7 +113,7 @@ func (d *daemon) start(ctx context.Context, disk string) error {
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	d.trace.Write(record.Event{
-		Kind: record.Up, Node: d.address, Also: d.also, Release: d.release, Disk: disk,
+		Kind: record.Up, Node: d.address, Also: d.also, Release: d.release, Disk: disk, Saved: d.savedPrefixes(),
 		Serial: d.serial, Seeds: d.seeds, MinPrefixes: d.minPrefixes,
 	})
 	if err := p.cmd.Start(); err != nil {

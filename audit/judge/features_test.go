@@ -51,7 +51,7 @@ func smallWorld(trial string) *world {
 	}
 	w.add(95, record.Down, upgraded)
 	again := w.up(100, upgraded, "good", 0)
-	again.Serial, again.MinPrefixes = 2, lowFloor+1
+	again.Serial, again.MinPrefixes, again.Saved = 2, lowFloor+1, 25
 	w.add(10, record.Cut, 0).Peers = []string{host(cutAway)}
 	w.add(publishedAt, record.Publish, 0).Call = &record.Call{Status: http.StatusOK}
 	forged := w.add(publishedAt, record.Publish, 1)

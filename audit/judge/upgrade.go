@@ -2,7 +2,7 @@ package judge
 
 import "github.com/tessellate/peersample/audit/record"
 
-// upgrades compares the last status of an earlier release with the first one of the code that
+// upgrades compares the disk and the last status of an earlier release with the first one of the code that
 // replaces it. That comes within a round trip or two of the start, so it shows what the disk held.
 func (r *run) upgrades() *Verdict {
 	v := newVerdict("old disks open whole")
@@ -10,9 +10,10 @@ func (r *run) upgrades() *Verdict {
 	for _, n := range r.nodes {
 		var release, lastRelease string
 		var last record.Answer
+		var saved int
 		for _, e := range n.events {
 			if e.Kind == record.Up {
-				release = e.Release
+				release, saved = e.Release, e.Saved
 			}
 			if e.Kind != record.Status {
 				continue
@@ -21,9 +22,9 @@ func (r *run) upgrades() *Verdict {
 			if lastRelease != "" && release == "" {
 				v.Checked++
 				opened[lastRelease]++
-				if now.RememberedPrefixes < last.RememberedPrefixes || now.UsualPrefixes < last.UsualPrefixes-1 || now.DiskError != "" {
+				if saved == 0 || int(now.RememberedPrefixes) < saved || now.UsualPrefixes < last.UsualPrefixes-1 || now.DiskError != "" {
 					v.fail(n, e.T, "remembers %d prefixes and a usual size of %d, where %s had %d and %d; disk error %q",
-						now.RememberedPrefixes, now.UsualPrefixes, lastRelease, last.RememberedPrefixes, last.UsualPrefixes, now.DiskError)
+						now.RememberedPrefixes, now.UsualPrefixes, lastRelease, saved, last.UsualPrefixes, now.DiskError)
 				}
 			}
 			last, lastRelease = now, release

@@ -129,6 +129,8 @@ type Event struct {
 	Also string `json:"also,omitempty"`
 	// Release is the commit that an Up runs, if that is an earlier one.
 	Release string `json:"release,omitempty"`
+	// Saved is the number of IPv4 prefixes on the disk before an Up.
+	Saved int `json:"saved,omitempty"`
 	Query   string `json:"query,omitempty"`
 	Reply   string `json:"reply,omitempty"`
 	Quorum  int    `json:"quorum,omitempty"`

@@ -8,6 +8,8 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/libp2p/go-libp2p/core/host"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 var (
@@ -56,4 +58,10 @@ func TestAttackersWhoDialInNeitherEclipseAHostNorSlowItsBlocks(t *testing.T) {
 			t.Error("the attack does not work on plain gossipsub either, so it shows nothing")
 		}
 	}
+}
+
+func TestCallersWhoAskForEveryBlockTakeLittleOfAHostsLink(t *testing.T) {
+	s := scene{crowds: slices.Repeat([]int{1}, 9), attackers: 20, greedy: true, slots: 4, blocks: 3, blockSize: 2048, warmUp: 10 * time.Second, seed: 1, join: joinOurs}
+	copies := s.run(t).copies
+	knownbug.Shows(t, "gossip-callers-fill-link", copies > 2*float64(s.slots), "a host sends each block %.0f times, and has %d neighbours", copies, s.slots)
 }

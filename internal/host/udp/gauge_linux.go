@@ -27,14 +27,15 @@ func (s *Socket) Inspect() (full float64) {
 
 type meminfo [unix.SK_MEMINFO_VARS]uint32
 
-func (g *gauge) read() float64 {
-	var memory meminfo
+func (g *gauge) read() float64 { return g.judge(readMeminfo(g.fd)) }
+
+func readMeminfo(fd int) (memory meminfo, filled int) {
 	size := uint32(unsafe.Sizeof(memory))
-	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(g.fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		size = 0
 	}
-	return g.judge(memory, int(size))
+	return memory, int(size)
 }
 
 // judge takes a reading of which size bytes were filled. One that is short tells nothing.

@@ -26,6 +26,7 @@ type Socket struct {
 
 	queues peerQueues
 	gauges []gauge
+	absent absentees
 }
 
 // Listen binds a socket. Either wildcard address serves both IPv4 and IPv6
@@ -160,11 +161,14 @@ func (s *Socket) WriteBatch(packets []Packet) (sent int, err error) {
 	for len(packets) > 0 {
 		n := 0
 		for ; n < maxWrite && len(packets) > 0; packets = packets[1:] {
-			if p := &packets[0]; s.inet6 || p.Remote.Addr().Is4() {
+			switch p := &packets[0]; {
+			case !s.inet6 && !p.Remote.Addr().Is4():
+				err = unix.EAFNOSUPPORT
+			case s.absent.has(s.fd, p.Remote.Addr()):
+				err = unix.EHOSTUNREACH
+			default:
 				s.out.prepare(n, p, s.inet6, s.wildcard())
 				n++
-			} else {
-				err = unix.EAFNOSUPPORT
 			}
 		}
 		for rest := s.out.headers[:n]; len(rest) > 0; {

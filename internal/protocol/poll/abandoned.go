@@ -21,6 +21,8 @@ const (
 	// sharedPlaces are divided evenly among the processes that hold any, and then among each one's clients.
 	// The rest are left to polls that wait for their replies.
 	sharedPlaces = maxPlaces - mostAbandoned
+	// While some of those are free, a client may hold spareShares.
+	spareShares = 8
 	// mostHeld bounds them all, since those who come first take their shares before the rest are counted.
 	mostHeld = 2 * maxPlaces
 )
@@ -84,8 +86,8 @@ func (h *holdings) expire(now time.Duration) {
 	}
 }
 
-// withinShare reports whether an owner's even share has room for so many more places.
-func (h *holdings) withinShare(o Owner, places int) bool {
+// withinShare reports whether an owner would hold at most so many even shares with some more places.
+func (h *holdings) withinShare(o Owner, places, shares int) bool {
 	p, known := h.byProcess[o.Process]
 	own := p.rivalsOf(o)
 	processes, clients := len(h.byProcess), len(own)
@@ -95,7 +97,7 @@ func (h *holdings) withinShare(o Owner, places int) bool {
 	if own[o.Client] == 0 {
 		clients++
 	}
-	return own[o.Client]+places <= min(sharedPlaces/processes/clients, mostAbandoned)
+	return own[o.Client]+places <= min(shares*(sharedPlaces/processes/clients), mostAbandoned)
 }
 
 // fits reports whether a poll may start.
@@ -106,7 +108,7 @@ func (c *caller) fits(now time.Duration, r *Request) bool {
 		return false
 	}
 	crowded := open+abandoned > maxPlaces || r.Timeout < longestPatience && abandoned >= mostAbandoned
-	return !crowded || c.held.withinShare(r.Owner, r.Places)
+	return !crowded || c.held.withinShare(r.Owner, r.Places, 1) || open+abandoned <= sharedPlaces && c.held.withinShare(r.Owner, r.Places, spareShares)
 }
 
 // ended times a poll and frees its places, but for its queries that have had no reply.

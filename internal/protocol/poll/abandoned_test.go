@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // hurry has polls given up as soon as they start.
@@ -81,7 +79,9 @@ func TestHundredsOfSuchProcessesLeaveAVoterItsShortPolls(t *testing.T) {
 	if refused > polls/2 {
 		t.Errorf("%d of %d polls are refused", refused, polls)
 	}
-	knownbug.Shows(t, "many-hasty-processes", refused > 0, "%d of %d polls are refused", refused, polls)
+	if refused > 0 {
+		t.Errorf("%d of %d polls are refused", refused, polls)
+	}
 }
 
 // voteBesideCrowd counts 20 s of a voter's polls, from a second after it and a crowd of processes have begun.

@@ -133,6 +133,9 @@ func (c *Core) HasRoom(now time.Duration, r Request) error {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
+	if now < c.uplink.restUntil {
+		return ErrOverloaded
+	}
 	return c.withinRation(now, r.Owner)
 }
 

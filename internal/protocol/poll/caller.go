@@ -133,9 +133,6 @@ func (c *Core) HasRoom(now time.Duration, r Request) error {
 		c.strain.openPolls = now + bottleneckTime
 		return ErrBusy
 	}
-	if now < c.uplink.restUntil {
-		return ErrOverloaded
-	}
 	return c.withinRation(now, r.Owner)
 }
 

@@ -27,9 +27,6 @@ const (
 	longestRetrial = 2 * calmPause
 	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
-	// Repeated challenges can fill most of what the usual pause drains, so that no burst fits. After mostVain such trials the
-	// node neither asks nor answers until its queue has gone, for up to restTime.
-	mostVain, restTime = 3, 10 * time.Second
 )
 
 // uplink decides how many replies the node's link can carry.
@@ -56,9 +53,6 @@ type uplink struct {
 	// Of the last: delay is what it took beyond the usual, standing says that its pause drained only part of that, and futile that it timed nothing.
 	delay            time.Duration
 	standing, futile bool
-	// vain counts those that have drained part of a standing queue and set no limit, since a reading was last usual.
-	vain      int
-	restUntil time.Duration
 }
 
 func newUplink(now time.Duration) uplink {
@@ -107,10 +101,6 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 // linkAdmits reports whether there is room for the reply to a query.
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
-	if now < u.restUntil {
-		u.shortAt = now
-		return false
-	}
 	limited := u.limited(now)
 	if queue := u.queue(now); queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
@@ -182,9 +172,6 @@ func (c *Core) watchUplink(now time.Duration) {
 			u.retrial = alertPause
 		}
 	}
-	if !u.gauge.high {
-		u.vain, u.restUntil = 0, now
-	}
 	if u.stepped = now; now-u.asked >= quietTime {
 		return
 	}
@@ -201,7 +188,7 @@ func (c *Core) watchUplink(now time.Duration) {
 func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	u, wait := &c.uplink, c.uplink.retrial
 	switch {
-	case u.gathering != nil, now < u.restUntil, !loaded && (!u.gauge.high || u.gauge.open != nil):
+	case u.gathering != nil, !loaded && (!u.gauge.high || u.gauge.open != nil):
 		return
 	case loaded && u.limited(now):
 		wait = min(wait, calmPause)
@@ -258,13 +245,6 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
 	u.futile = !u.weigh(now, t, u.filled(now))
-	if u.limited(now) {
-		u.vain = 0
-	} else if u.standing && t.overflowed() {
-		if u.vain++; u.vain == mostVain {
-			u.vain, u.restUntil = 0, now+restTime
-		}
-	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()
 	}

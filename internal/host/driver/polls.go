@@ -187,7 +187,8 @@ func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries
 		select {
 		case <-queriesWait:
 		case <-giveUp.C:
-			return nil, nil
+			err := d.usePolls(exchange) // the lease runs from now
+			return queries, err
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-d.done.Done():

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
@@ -89,4 +90,14 @@ func TestAVoterWhoseStepsAreLateHoldsNoPacketsUntilTheyArePrompt(t *testing.T) {
 	if held := s.offer(waiverTime, 60, 100); held == 0 {
 		t.Error("it has stopped spacing")
 	}
+}
+
+func TestATakeThatWaitsInVainLeavesAWholeLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStage(t)
+		s.interrupt = func() { s.time = longestTake } // after the call has first read the clock
+		if _, err := s.TakeQueries(t.Context(), nil); err != nil || s.polls.AnswersUntil() < longestTake+poll.TakerLease {
+			t.Errorf("the lease ends at %v, error %v", s.polls.AnswersUntil(), err)
+		}
+	})
 }

@@ -359,8 +359,12 @@ type Refusal struct {
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The prefixes that the node has and needs: verified ones for too few peers,
 	// live ones when cut off. A node that is catching up gives those it knows.
-	Have          int32 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
-	Need          int32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
+	Have int32 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
+	Need int32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
+	// Zero unless the node serves under its floor, and refuses only this caller, as
+	// cut off. It is then the samples a second that keep a caller's share fair.
+	// A caller that asks for so many is served after a few seconds.
+	Pace          int32 `protobuf:"varint,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +423,13 @@ func (x *Refusal) GetHave() int32 {
 func (x *Refusal) GetNeed() int32 {
 	if x != nil {
 		return x.Need
+	}
+	return 0
+}
+
+func (x *Refusal) GetPace() int32 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -4017,12 +4028,13 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
 	"keep_until\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\tkeepUntilB\x12\n" +
 	"\x10_service_addressB\x0e\n" +
-	"\f_service_key\"\x81\x01\n" +
+	"\f_service_key\"\x95\x01\n" +
 	"\aRefusal\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.peersample.v1.RefusalReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x05R\x04have\x12\x12\n" +
-	"\x04need\x18\x04 \x01(\x05R\x04need\"\xc7\x01\n" +
+	"\x04need\x18\x04 \x01(\x05R\x04need\x12\x12\n" +
+	"\x04pace\x18\x05 \x01(\x05R\x04pace\"\xc7\x01\n" +
 	"\x13StreamRoundsRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1c.peersample.v1.SampleRequestR\x05round\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12/\n" +

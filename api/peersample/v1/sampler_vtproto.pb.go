@@ -287,6 +287,11 @@ func (m *Refusal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Pace != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Need != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Need))
 		i--
@@ -3662,6 +3667,9 @@ func (m *Refusal) SizeVT() (n int) {
 	if m.Need != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Need))
 	}
+	if m.Pace != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5695,6 +5703,25 @@ func (m *Refusal) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Need |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pace", wireType)
+			}
+			m.Pace = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Pace |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,7 +33,7 @@ func EncodeRefusal(r *peersample.Refusal) *pb.Refusal {
 	if r == nil {
 		return nil
 	}
-	m := &pb.Refusal{Message: r.Error(), Have: int32(r.Have), Need: int32(r.Need)}
+	m := &pb.Refusal{Message: r.Error(), Have: int32(r.Have), Need: int32(r.Need), Pace: int32(r.Pace)}
 	for reason, err := range reasons {
 		if errors.Is(r, err) {
 			m.Reason = reason
@@ -49,7 +49,7 @@ func DecodeRefusal(m *pb.Refusal) error {
 	if !known {
 		return errors.New(m.GetMessage())
 	}
-	return &peersample.Refusal{Reason: reason, Have: int(m.GetHave()), Need: int(m.GetNeed())}
+	return &peersample.Refusal{Reason: reason, Have: int(m.GetHave()), Need: int(m.GetNeed()), Pace: int(m.GetPace())}
 }
 
 // EncodeError gives an error of the library its API code and details.

@@ -182,6 +182,8 @@ type Status struct {
 	DrawsPerSecond int
 	// Pressed says that it has found fewer prefixes than it requires, and serves on by drawing more.
 	Pressed bool
+	// Choked says that more draws have lately filled its router or link, so that it keeps to its floor for now.
+	Choked bool
 	// Live, Usual and Required count prefixes that answer.
 	Live, Usual, Required int
 	Reach                 float64

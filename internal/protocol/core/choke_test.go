@@ -85,6 +85,7 @@ func TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed(t *testin
 					sum = sum.plus(o.during(3*time.Minute-c.silence), 1)
 				}
 			}
+			t.Logf("%.1f%% are served", 100*sum.all/sum.asked)
 			sum.wantServed(t, c.leastServed, 100)
 		})
 	}

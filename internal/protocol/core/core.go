@@ -144,7 +144,13 @@ func (c *Core) appeared(host prefix.Host) {
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
-	partial := req.AllowPartial && c.cutOff()
+	pace, keepsUp := c.view.KeepsUp(now, req.Client, req.Count)
+	tooSlow := !keepsUp && c.proven(now)
+	partial := req.AllowPartial && (c.cutOff() || tooSlow)
+	if tooSlow && !partial {
+		c.x.Counters.Refusals++
+		return Round{}, c.tooSlow(pace)
+	}
 	if !c.proven(now) && !partial {
 		c.view.NoteAsked(now, req.Count)
 		c.x.Counters.Refusals++
@@ -155,13 +161,14 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	}
 	if c.view.Keys(now, MinPeers) < MinPeers {
 		c.x.Counters.Refusals++
-		return Round{}, &Refusal{ErrTooFewPeers, c.verified(now), MinPeers}
+		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: c.verified(now), Need: MinPeers}
 	}
 	need := max(MinPeers, req.MinDistinct)
 	dealt := c.view.Deal(now, req.Client, req.Count, need, buf)
 	if dealt.Peers == nil {
+		c.view.NoteUnused(req.Client, req.Count)
 		c.x.Counters.Refusals++
-		return Round{}, &Refusal{ErrTooFewPeers, dealt.Distinct, need}
+		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}
 	c.view.NoteAsked(now, dealt.Distinct)
 	c.x.Counters.Samples += uint64(len(dealt.Peers))

@@ -48,7 +48,7 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	if c.learn.Wants(from, p.Flags) {
 		flags |= wire.Wanted
 	}
-	if c.gate.Warns() {
+	if c.gate.Warns(p.Flags&wire.Braced != 0) {
 		flags |= wire.Warning
 	}
 	c.x.Answer(from, local, p, flags)

@@ -15,12 +15,17 @@ type Refusal struct {
 	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
 	// whose peers warn it of a cut can have all that it needs.
 	Have, Need int
+	// Pace is zero unless the node serves under its floor, and refuses only this caller, with ErrCutOff. It is then the samples
+	// a second that keep a caller's share fair. One that asks for so many is served after a few seconds. Refused requests count.
+	Pace int
 }
 
 func (r *Refusal) Error() string {
 	switch {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
+	case r.Pace > 0:
+		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at %d a second; keep asking at that pace", r.Reason, r.Have, r.Pace)
 	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
 		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
 	case errors.Is(r.Reason, ErrCutOff):
@@ -34,7 +39,11 @@ func (r *Refusal) Unwrap() error { return r.Reason }
 
 // MarshalJSON writes the reason as its word, such as "cut_off".
 func (r *Refusal) MarshalJSON() ([]byte, error) {
-	return json.Marshal(map[string]any{"reason": fmt.Sprint(r.Reason), "message": r.Error(), "have": r.Have, "need": r.Need})
+	fields := map[string]any{"reason": fmt.Sprint(r.Reason), "message": r.Error(), "have": r.Have, "need": r.Need}
+	if r.Pace > 0 {
+		fields["pace"] = r.Pace
+	}
+	return json.Marshal(fields)
 }
 
 // cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
@@ -43,17 +52,22 @@ func (c *Core) cutOff() bool {
 	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
+// tooSlow explains why a pressed node refuses one caller.
+func (c *Core) tooSlow(pace int) *Refusal {
+	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: pace}
+}
+
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
 	required, cutOff := int(math.Ceil(c.gate.Size.Required())), c.cutOff()
 	switch {
 	case c.gate.Warned():
-		return &Refusal{ErrCutOff, int(c.gate.Meter.Live()), required}
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: required}
 	case cutOff && required > MinPeers:
-		return &Refusal{ErrCutOff, int(c.gate.Meter.Short()), required}
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Short()), Need: required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:
-		return &Refusal{ErrTooFewPeers, min(c.verified(now), MinPeers-1), MinPeers}
+		return &Refusal{Reason: ErrTooFewPeers, Have: min(c.verified(now), MinPeers-1), Need: MinPeers}
 	default:
-		return &Refusal{ErrCatchingUp, c.memory.Len(), required}
+		return &Refusal{Reason: ErrCatchingUp, Have: c.memory.Len(), Need: required}
 	}
 }

@@ -12,6 +12,7 @@ func (c *Core) Status(now Instant) Status {
 		Verified:       c.view.Distinct(now, c.view.Slots()),
 		DrawsPerSecond: c.view.DrawsPerSecond(),
 		Pressed:        c.gate.Pressed(),
+		Choked:         c.gate.Choked(),
 		Remembered:     c.remembered(),
 		Live:           int(math.Round(c.gate.Meter.Live())),
 		Usual:          int(math.Round(c.gate.Size.Usual())),

@@ -191,8 +191,8 @@ func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
 	if refusal := stale.status().Refusal; !strings.Contains(refusal.Error(), "say that they are cut off") {
 		t.Errorf("the one with a stale size says %v", refusal)
 	}
-	if round, err := informed.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err != nil || !round.Partial || !informed.gate.Warns() {
-		t.Errorf("the one that knows of the cut gives %+v, %v, and warns: %v", round, err, informed.gate.Warns())
+	if round, err := informed.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err != nil || !round.Partial || !informed.gate.Warns(true) {
+		t.Errorf("the one that knows of the cut gives %+v, %v, and warns: %v", round, err, informed.gate.Warns(true))
 	}
 	w.filter = nil
 	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })

@@ -50,9 +50,10 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
 }
 
-// Left returns the prompt answers as a part of those before a collapse, and whether the very latest prove that it goes on.
-func (g *Gate) Left(c Collapse) (left float64, goesOn bool) {
-	latest, recent := g.Meter.latest(promptAge, latestTicks).promptly(), g.Meter.latest(promptAge, recentTicks).promptly()
+// Left returns the prompt answers as a part of those before a collapse, and whether the tries up to some time ago prove that it goes on.
+func (g *Gate) Left(c Collapse, ago time.Duration) (left float64, goesOn bool) {
+	age := int64(ago / tick)
+	latest, recent := g.Meter.latest(age, latestTicks).promptly(), g.Meter.latest(age, recentTicks).promptly()
 	left = max(latest.live()/c.due(latest), recent.live()/c.due(recent))
 	return left, left < CollapsedShare && latest.surprise(c.due(latest)) >= math.Log(goesOnOdds)
 }
@@ -69,7 +70,12 @@ func (t tally) late() float32 { return 1 - t.prompt/t.answered }
 func (t tally) promptly() tally { return tally{tries: t.tries, tried: t.tried, answered: t.prompt} }
 
 // Choke holds the node to its usual draws for a time.
-func (g *Gate) Choke(lasts time.Duration) { g.chokedUntil = g.advanced + lasts }
+func (g *Gate) Choke(lasts time.Duration) {
+	if g.chokedUntil = g.advanced + lasts; lasts > 0 {
+		// It may now draw with its soundings' seeds, which must not count twice in a proof.
+		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
+	}
+}
 
 // Choked reports whether it is so held.
 func (g *Gate) Choked() bool { return g.advanced < g.chokedUntil }

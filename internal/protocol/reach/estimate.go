@@ -98,7 +98,7 @@ func (m *Meter) steady(age int64) (run tally) {
 		run = sum
 		share := run.share()
 		precise := 1-share <= steadyError*steadyError*share*float64(run.tries)
-		lags := m.verdict != enough && m.newest-age-first >= longestLag
+		lags := !m.verdict.serves() && m.newest-age-first >= longestLag
 		if lags || run.tries >= mostTries || run.tries >= leastTries && precise {
 			break
 		}

@@ -55,6 +55,10 @@ type Gate struct {
 	advanced time.Duration
 	// opened is the meter's count of answers when the node last began to serve.
 	opened uint64
+	// began is the tick of that start.
+	began int64
+	// far is the last step at which the node served, or had no hope of a start under its floor.
+	far time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
@@ -71,22 +75,20 @@ type Gate struct {
 	cutOff bool
 	// warned is set while a newcomer's peers tell it of a cut.
 	warned bool
+	heard  heard
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, need: need{startsFrom: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{learning: now + joinTime}}
 	g.Meter.moveTo(now)
-	g.Meter.barred = g.Meter.newest - 1
+	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
 
 // Restart forgets the proof, and every draw so far.
-func (g *Gate) Restart(now time.Duration) {
-	g.Meter.restart(now)
-	g.need.pressed = false
-}
+func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
@@ -100,12 +102,8 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	m, needed := &g.Meter, g.Needed()
 	wasOpen := g.Open()
-	mayLack := float64(allowance)
-	if g.wary {
-		mayLack = waryAllowance
-	}
 	m.observe(now, population, slow)
-	g.judge(mayLack)
+	g.judge()
 	g.heedWarnings()
 	if wasOpen {
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
@@ -115,17 +113,20 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		stock.Winners = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
+		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
 	}
 	g.aim()
 	g.planSoundings(elapsed)
 	m.estimate(needed)
+	if !g.isNear() {
+		g.far = now
+	}
 	g.hopeful = g.Open() || !g.warned && m.seemsEnough(g.neededToStart())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	// A node that is warned has counted no cut itself, so it passes no warning on.
 	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)
 
-	if recent := m.latest(m.patience, recentTicks); g.Open() && !g.need.pressed && recent.tries > 0 {
+	if recent := m.latest(m.patience, recentTicks); m.verdict == enough && recent.tries > 0 {
 		g.Size.see(elapsed, recent.count().all)
 	}
 	return begins, proofFrom
@@ -135,7 +136,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 func (g *Gate) Needed() float64 { return threshold(g.Size.Required()) }
 
 // Open reports whether the node had its proof at the last step.
-func (g *Gate) Open() bool { return g.Meter.verdict == enough }
+func (g *Gate) Open() bool { return g.Meter.verdict.serves() }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
 func (g *Gate) Serving(now time.Duration) bool { return g.Open() && now-g.advanced <= longestStall }

@@ -25,6 +25,8 @@ type Meter struct {
 	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
 	sounded   [soundedTicks]tally
 	withdrawn int64
+	// lastSounded is the tick of the latest.
+	lastSounded int64
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -37,6 +39,9 @@ type Meter struct {
 
 	// answers counts all but those of extra draws, so that demand does not shorten a short spell.
 	answers uint64
+
+	// While bracing, every other try is braced, and braced says whether the latest was.
+	bracing, braced bool
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
@@ -55,12 +60,15 @@ type Meter struct {
 type count struct{ all, ipv6 float64 }
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-type tally struct{ tries, tried, answered, answered6, warned, prompt float32 }
+// Plain and braced are the answers that could hold a warning, and warned and bracedWarned those that did.
+// Unseated counts the soundings among the tries.
+type tally struct{ tries, unseated, tried, answered, answered6, plain, warned, braced, bracedWarned, prompt float32 }
 
 func (t tally) plus(u tally, times float32) tally {
 	return tally{
-		t.tries + times*u.tries, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.warned + times*u.warned, t.prompt + times*u.prompt,
+		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
+		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.plain + times*u.plain, t.warned + times*u.warned,
+		t.braced + times*u.braced, t.bracedWarned + times*u.bracedWarned, t.prompt + times*u.prompt,
 	}
 }
 
@@ -69,18 +77,23 @@ func (t tally) live() float64 { return float64(t.answered / t.tries) }
 
 func (t tally) count() count { return count{t.live(), float64(t.answered6 / t.tries)} }
 
+// draws are the tries that were for seats.
+func (t tally) draws() float32 { return t.tries - t.unseated }
+
 // population is the mean size of the memory.
 func (t tally) population() float64 { return float64(t.tried / t.tries) }
 
 // share is the part of the tries that were answered.
 func (t tally) share() float64 { return float64(t.answered / t.tried) }
 
-// Try is one asking of a uniformly chosen prefix.
+// Try is one asking of a uniformly chosen prefix. The zero value is one that is not counted.
 type Try struct {
 	tick       int64
 	population float32
 	// At most one of these is set.
 	sounding, extra bool
+	// Braced says that its challenges must have that flag: see warning.go.
+	Braced bool
 }
 
 // Try records a draw from the given number of prefixes.
@@ -88,22 +101,30 @@ func (m *Meter) Try(now time.Duration, population float64) Try {
 	return m.begin(now, Try{population: float32(population)})
 }
 
-// Sound is Try for a draw whose winner gets no seat. It can be no part of a proof, whose winners are the first view.
+// Sound is Try for a draw whose winner gets no seat. It adds nothing to the stock of a proof, whose winners are the first view.
 func (m *Meter) Sound(now time.Duration, population float64) Try {
 	return m.begin(now, Try{population: float32(population), sounding: true})
 }
 
-// Extra is Try for a draw beyond the usual rate. It can be no part of a proof either.
+// Extra is Try for a draw beyond the usual rate. It can be no part of a proof.
 func (m *Meter) Extra(now time.Duration, population float64) Try {
 	return m.begin(now, Try{population: float32(population), extra: true})
 }
 
 func (m *Meter) begin(now time.Duration, try Try) Try {
 	m.moveTo(now)
-	if try.tick = m.newest; try.sounding || try.extra {
+	if try.tick = m.newest; try.extra || try.sounding && m.verdict.serves() {
 		m.barred = try.tick
 	}
-	m.enter(try, tally{tries: 1, tried: try.population})
+	if !try.extra {
+		m.braced = m.bracing && !m.braced
+		try.Braced = m.braced
+	}
+	made := tally{tries: 1, tried: try.population}
+	if try.sounding {
+		made.unseated, m.lastSounded = 1, try.tick
+	}
+	m.enter(try, made)
 	return try
 }
 
@@ -117,7 +138,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
@@ -171,6 +192,9 @@ func (m *Meter) latest(age, ticks int64) (run tally) {
 	}
 	return run
 }
+
+// since sums the tries from a tick on that are at least age ticks old.
+func (m *Meter) since(first, age int64) tally { return m.latest(age, m.newest-age-first+1) }
 
 // moveTo clears the ticks that have begun since the newest.
 func (m *Meter) moveTo(now time.Duration) {

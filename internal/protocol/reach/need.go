@@ -13,29 +13,28 @@ import (
 //
 //	z = (0.15 − p) / √(p(1−p)/300n)
 //
-// standard errors away. At the floor, r = 0.8 and n = 20 give z = 5.86. Keeping that z gives
-// n = 32 at 77%, 48 at 75% and 80 at 73%. A client of four rounds a second takes no more,
-// and n has no bound at two thirds, so there it ends.
-//
-// A sliding window passes 15% about z·φ(z) times in 5 minutes, where φ is the normal density, and the skew of
-// the draws makes that up to 2.6 times more. So if 50,000 nodes all have just what they need, one of them does with a chance of up to 1%.
+// standard errors away. A sliding window passes 15% about z·φ(z) times in 5 minutes, where φ is the normal density, and
+// the skew of the draws makes that up to 3.4 times more. So with z = 6.7, one of 50,000 nodes does with a chance of under one
+// in 10,000. That takes n = 20 at 82%, 26 at the floor, 42 at 77%, 62 at 75% and 80 at 74%. A client of four rounds
+// a second takes no more, and n has no bound at two thirds, so there it ends.
 // The reach is that of the prefixes which answer this node. Those that it has yet to hear of count as lost, here and in its count alike.
 //
-// Nothing of this applies until a node would have to stop, so it costs nothing where the floor is met. The node is then
-// pressed: it wants the samples that its measured reach calls for, and needs the reach that its actual samples call for.
+// A node wants the samples that its measured reach calls for. Once it has fallen short of its
+// requirement it is pressed, and then also needs the reach that its actual draws call for.
 // Only the second is a verdict, and Page's sum holds the node to it over any span. So whoever moves the
 // measure, or slows the draws, can make a node work or refuse, but can't make it unfair.
 
-// LeastShare is the part of a network with which mostSamples are as safe as the floor.
-const LeastShare = 0.73
+// LeastShare is the part of a network with which mostSamples keep the margin.
+const LeastShare = 0.74
 
 const (
 	attackerShare, promisedShare = 0.1, 0.15
+	// margin is z.
+	margin = 6.7
 	// window is that of the promise.
 	window = 5 * time.Minute
-	// The floor allows for usualSamples independent ones a second, and a node counts on at most mostSamples.
-	// Under fewestSamples it would gain less than the noise of its count.
-	usualSamples, fewestSamples, mostSamples = 20, 25, 80
+	// The usual draws give usualSamples independent ones a second, and a node counts on at most mostSamples.
+	usualSamples, mostSamples = 20, 80
 
 	// A pressed node measures its reach by aimTries, to within a point, and provides for aimUnder less.
 	aimTries = 2500
@@ -47,8 +46,11 @@ const (
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
-	// Among the dead that takes thousands of tries, so a node hastens for closeTime.
-	closeTime = 45 * time.Second
+
+	// A caller is never held to over mostPace, which leaves one of four rounds a second room for an uneven clock.
+	// To be admitted it needs admitOver times what keeps it served, so that the noise of the count makes no short spells.
+	mostPace  = 0.95 * mostSamples
+	admitOver = 1.1
 )
 
 // luck is the variance of a draw at a reach, over the square of what is left under the promise. So z² = 300n/luck.
@@ -57,95 +59,95 @@ func luck(reach float64) float64 {
 	return p * (1 - p) / ((promisedShare - p) * (promisedShare - p))
 }
 
-// samplesFor returns the independent samples a second that make a reach as safe as the floor.
-func samplesFor(reach float64) float64 { return usualSamples * luck(reach) / luck(FloorShare) }
+// samplesFor returns the independent samples a second that give a reach its margin.
+func samplesFor(reach float64) float64 { return margin * margin * luck(reach) / window.Seconds() }
 
 // reachFor is the inverse of samplesFor, by the smaller root of (0.15 − p)² = k·p(1−p).
 func reachFor(samples float64) float64 {
-	k := usualSamples / (samples * luck(FloorShare))
+	k := margin * margin / (samples * window.Seconds())
 	p := (2*promisedShare + k - math.Sqrt(k*k+4*k*promisedShare*(1-promisedShare))) / (2 + 2*k)
 	return attackerShare / p
 }
 
-// need is what a node knows of its own samples.
+// need is what a node knows of its own draws.
 type need struct {
-	// asked and drawn are as in SetPace, and wanted is as in Wanted.
-	asked, drawn, wanted float64
-	pressed              bool
-	// startsFrom is the soonest that the node may start under its floor. A node that joins first has time to learn the
-	// network. And short spells have few samples whatever it draws, so a window gets only one such start.
-	startsFrom time.Duration
+	// drawn is as in SetDrawn, and wanted as in Wanted.
+	drawn, wanted float64
+	// short is set while a pressed node's own count is why it is pressed.
+	short bool
+	// A node makes no start under its floor until learning, since it may not yet know the whole network.
+	learning time.Duration
 }
 
-// SetPace gives the samples a second that the node is asked for, and how many independent ones its draws give.
-func (g *Gate) SetPace(asked, drawn float64) {
-	if g.need.asked, g.need.drawn = asked, drawn; asked < fewestSamples || g.Choked() {
-		g.need.asked = 0
-	}
-}
+// SetDrawn gives the part of the wanted draws that the node has lately made. If none are wanted, it is the part that it could make.
+func (g *Gate) SetDrawn(part float64) { g.need.drawn = part }
 
-// Wanted returns the independent samples a second that the node's reach calls for, or zero if the usual ones do.
+// Wanted returns the independent samples a second that the node's reach calls for, or zero if it refuses.
 func (g *Gate) Wanted() float64 { return g.need.wanted }
 
-// Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
-func (g *Gate) Pressed() bool { return g.need.pressed }
-
-// Close reports whether a start under the floor may lack only tries.
-func (g *Gate) Close() bool {
-	m, least := &g.Meter, g.neededToStart()
-	live := m.Share() * m.population
-	return g.advanced < g.need.startsFrom+closeTime && least <= m.population && pressedMiss*least < live && max(live, least) < g.Needed()
+// Pace returns the samples a second that a caller must take to be admitted by a pressed node, or to stay so.
+func (g *Gate) Pace(admitted bool) float64 {
+	pace := max(g.need.wanted, samplesFor(FloorShare))
+	if !g.Open() {
+		pace = mostPace // nobody knows yet at what reach it will start
+	} else if !admitted {
+		pace *= admitOver
+	}
+	return min(pace, mostPace)
 }
+
+// Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
+func (g *Gate) Pressed() bool { return g.Meter.verdict == pressed }
 
 // neededWith is Needed for a node with so many independent samples a second.
 func (g *Gate) neededWith(samples float64) float64 {
 	if samples <= usualSamples {
 		return g.Needed()
 	}
-	return min(threshold(max(g.Size.known()*reachFor(min(samples, mostSamples)), g.Size.insisted())), g.Needed())
+	return min(threshold(max(g.Size.known()*max(reachFor(samples), LeastShare), g.Size.insisted())), g.Needed())
 }
 
-// neededNow is what a node that serves is held to.
-func (g *Gate) neededNow() float64 {
-	if !g.need.pressed {
+// least is what the node needs with all the draws that it may make.
+func (g *Gate) least() float64 {
+	if g.Choked() {
 		return g.Needed()
 	}
-	return g.neededWith(min(g.need.asked, g.need.drawn))
+	return g.neededWith(mostSamples)
 }
 
 // neededToStart is the least that a node that refuses may prove.
 func (g *Gate) neededToStart() float64 {
-	if g.advanced < g.need.startsFrom {
+	if g.advanced < g.need.learning || g.need.drawn == 0 {
 		return g.Needed()
 	}
-	return g.neededWith(g.need.asked)
+	return g.least()
 }
 
 // judge looks for a shortfall, and stops the node unless more draws can make up for it.
-func (g *Gate) judge(mayLack float64) {
-	m, least := &g.Meter, g.neededWith(g.need.asked)
-	m.settle(g.neededNow())
-	if !g.need.pressed {
+func (g *Gate) judge() {
+	m, mayLack := &g.Meter, float64(allowance)
+	m.settle(max(g.neededWith(g.need.wanted*g.need.drawn), g.least()))
+	if !g.Pressed() {
+		if g.wary {
+			mayLack = waryAllowance
+		}
 		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack})
 		if !short {
 			return
 		}
-		if !g.Open() || least >= g.Needed() || g.isHopeless(found) {
+		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) || g.startedInVain() {
 			m.stop(found)
 			return
 		}
-		g.need.pressed, m.oldest = true, max(m.oldest, found.first)
+		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
 	}
 	// The answers that a node may lack cost the same part of its margin if they grow as the root of its samples.
 	// Draws that are held back cut that in proportion, or a few good seconds would pay for a minute of reused seats.
-	samples := min(g.need.asked, mostSamples)
-	if g.need.wanted > 0 {
-		samples *= g.need.drawn / g.need.wanted
+	if mayLack = allowance; !g.wary {
+		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
 	}
-	mayLack *= math.Sqrt(max(samples/usualSamples, 1))
-	if found, short := m.findShortfall(bar{least, 1, pressedOdds, mayLack}); short {
+	if found, short := m.findShortfall(bar{g.least(), 1, pressedOdds, mayLack}); short {
 		m.stop(found)
-		g.need.startsFrom = max(g.need.startsFrom, g.advanced)
 	}
 }
 
@@ -155,24 +157,24 @@ func (g *Gate) isHopeless(found finding) bool {
 	return found.live < hopeless*g.Needed() && (open.tries == 0 || open.live() < hopeless*g.Needed())
 }
 
+// startedInVain reports whether the tries of the whole spell give no good hope of bearing the loss. The node has then been cut as it
+// started, so its callers have no earlier samples to make up for those that it would deal while it finds out. It stops, and proves its reach first.
+func (g *Gate) startedInVain() bool {
+	m, hoped := &g.Meter, g.least()+(g.Needed()-g.least())/4
+	return m.since(g.began, hopeAge).live() < hoped && !(m.since(g.began, m.patience).live() >= hoped && m.patience == slowPatience)
+}
+
 // seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, needed, least := &g.Meter, g.Needed(), g.neededToStart()
-	if m.seekProof(claim{needed, nearMiss * needed, 0}, stock) {
-		return true
-	}
-	if least >= needed || m.seemsEnough(needed) || !m.seekProof(claim{least, pressedMiss * least, pressedDoubt}, stock) {
-		return false
-	}
-	g.need.pressed, g.wary = true, false
-	g.need.startsFrom = g.advanced + window
-	return true
+	return m.seekProof(claim{needed, nearMiss * needed, 0, enough}, stock) ||
+		least < needed && !m.seemsEnough(needed) && m.seekProof(claim{least, pressedMiss * least, pressedDoubt, pressed}, stock)
 }
 
-// aim works out the samples that a pressed node wants, and ends that state once the usual ones will do.
+// aim works out the samples that a node wants, and ends its being pressed once its requirement is met.
 func (g *Gate) aim() {
 	m, n := &g.Meter, &g.need
-	if n.wanted, n.pressed = 0, n.pressed && g.Open(); !n.pressed {
+	if n.wanted = 0; !g.Open() {
 		return
 	}
 	live, since := m.population, m.first()
@@ -183,9 +185,12 @@ func (g *Gate) aim() {
 	}
 	// The answers that it has lacked are to be made up within as many tries.
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
-	if live >= g.Size.Required()*(1+aimUnder/FloorShare) {
-		n.pressed, m.oldest = false, since
-		return
+	n.wanted = min(samplesFor(max(live/g.Size.known()-aimUnder, reachFor(mostSamples))), mostSamples)
+	switch n.short = live < g.Size.Required()*(1+aimUnder/FloorShare); {
+	case g.hearsOfLoss():
+		// Its own size may be stale, so it knows only that its peers can bear the loss.
+		m.verdict, n.wanted = pressed, mostSamples
+	case g.Pressed() && !n.short:
+		m.verdict, m.oldest = enough, since
 	}
-	n.wanted = min(samplesFor(max(live/g.Size.known()-aimUnder, LeastShare)), max(n.asked, usualSamples))
 }

@@ -10,12 +10,12 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 	r := newRig(t, 1, 800, 1000, 1000)
 	r.until(true, ordinaryJoin)
 	r.while(true, time.Minute)
-	r.SetPace(mostSamples, 0)
+	r.SetDrawn(1)
 	for r.live = 750; !r.Pressed(); {
 		r.step()
 	}
 	for range 2 * time.Minute / step {
-		if r.SetPace(mostSamples, r.Wanted()/5); r.Open() && r.Meter.shortfall > 1.1*allowance {
+		if r.SetDrawn(0.2); r.Open() && r.Meter.shortfall > 1.1*allowance {
 			t.Fatalf("it serves while it lacks %.0f answers", r.Meter.shortfall)
 		}
 		r.step()
@@ -35,7 +35,7 @@ func TestLossThatCanBeBorneIsSeldomTakenForAHopelessOne(t *testing.T) {
 			r.until(true, ordinaryJoin)
 			r.while(true, 35*time.Second)
 			for r.live = live; r.Open() && !r.Pressed(); r.step() {
-				r.SetPace(mostSamples, 0)
+				r.SetDrawn(1)
 			}
 			if !r.Open() {
 				stopped++

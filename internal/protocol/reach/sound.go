@@ -17,6 +17,8 @@ const (
 	// The shortfall that sets them off rises from the first number to the second as they are spent.
 	// So chance, among many dead or near the floor, never uses up those that a cut would need.
 	leastSuspicion, mostSuspicion = 1.0, 16
+	// Beyond both they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
+	urgency = 3
 	// A shortfall that ends within suspicionLasts was only a few late answers.
 	suspicionLasts = time.Second
 	// Soundings that may have filled the link are not tried again for soundingBreak.
@@ -28,14 +30,23 @@ const (
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	pace := g.soundingPace()
 	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned/pace*elapsed.Seconds())
-	if !g.Open() || g.Choked() || g.Meter.shortfall <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings {
+	suspects := g.Open() && !g.Choked() && g.Meter.shortfall > leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings
+	if !suspects && !g.Close() {
 		g.calm = max(g.calm, g.advanced)
 	}
-	if g.advanced-g.calm >= suspicionLasts {
-		beats := g.advanced.Truncate(soundingBeat) - (g.advanced - elapsed).Truncate(soundingBeat)
-		g.soundings = int(pace * min(soundingsPerSecond*min(beats, time.Second).Seconds(), mostSoundings-g.spent))
-		g.spent += float64(g.soundings) / pace
+	if g.advanced-g.calm < suspicionLasts {
+		return
 	}
+	seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
+	if !g.Open() {
+		g.soundings = int(hastySoundings * seconds)
+		return
+	}
+	if g.Meter.shortfall > mostSuspicion {
+		seconds *= urgency
+	}
+	g.soundings = int(pace * min(soundingsPerSecond*seconds, mostSoundings-g.spent))
+	g.spent += float64(g.soundings) / pace
 }
 
 // soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a
@@ -51,7 +62,9 @@ func (g *Gate) Soundings() int { return g.soundings }
 // are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
-	g.spent -= float64(g.soundings) / g.soundingPace()
+	if g.Open() {
+		g.spent -= float64(g.soundings) / g.soundingPace()
+	}
 	g.soundings, g.calm = 0, max(g.calm, g.advanced)
 	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {

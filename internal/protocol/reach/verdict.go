@@ -29,14 +29,26 @@ const (
 	leadTicks = 2
 )
 
-// verdict is what the tries have last shown.
+// verdict is what the tries have last shown, and the gate's one state:
+//
+//	undecided, tooFew -> enough, pressed   a proof (seekStart)
+//	enough -> pressed                      a shortfall that more draws can make up for, or peers' word of one (judge)
+//	pressed -> enough                      the count is back over the requirement (aim)
+//	enough, pressed -> tooFew              any other shortfall (judge)
+//	any -> undecided                       a stall, a fresh memory, or peers' word of a cut
+//
+// Nothing that a caller does is among the causes, and a stop leaves no ban behind.
 type verdict uint8
 
 const (
 	undecided verdict = iota
-	enough
 	tooFew
+	enough
+	// A pressed node serves under its requirement, with more draws: see need.go.
+	pressed
 )
+
+func (v verdict) serves() bool { return v >= enough }
 
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
@@ -47,7 +59,10 @@ type bar struct{ least, bearable, odds, mayLack float64 }
 
 // claim is what tries must prove: so many prefixes, and that a network with ruledOut would seldom answer
 // so well. Doubt is the least surprise that they must be in one with just those needed.
-type claim struct{ needed, ruledOut, doubt float64 }
+type claim struct {
+	needed, ruledOut, doubt float64
+	gives                   verdict
+}
 
 // finding is the count of live prefixes that has fallen short, from the tick first on.
 type finding struct {
@@ -90,7 +105,7 @@ func (m *Meter) findShortfall(b bar) (found finding, short bool) {
 
 // stop accepts a shortfall. A memory that is still too small says nothing against the tries so far.
 func (m *Meter) stop(found finding) {
-	if m.verdict == enough || !found.ofMemory {
+	if m.verdict.serves() || !found.ofMemory {
 		m.decide(tooFew, found.first)
 	}
 	m.verdict, m.short = tooFew, found.live
@@ -111,22 +126,22 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 		return false
 	}
 	// The very latest tries count toward the stock, as if they had answered like the others.
-	latest, fresh := m.latest(0, usualAnswer).tries, m.latest(age, int64(stock.Keeps/tick)-age).tries
+	latest, fresh := m.latest(0, usualAnswer).draws(), m.latest(age, int64(stock.Keeps/tick)-age).draws()
 	// A proof that has waited for settled tries has seconds of open ones too, and half a second more of those counts toward its winners.
-	earlier := float64(m.latest(0, min(age, usualAnswer+2)).tries - latest)
+	earlier := float64(m.latest(0, min(age, usualAnswer+2)).draws() - latest)
 	smallest := max(c.needed, upToDate*m.population)
 	for first, run := range m.runs(age) {
 		if first <= m.barred || m.at(first).population() < smallest {
 			break
 		}
-		tries := float64(min(run.tries, fresh) + latest)
+		tries := float64(min(run.draws(), fresh) + latest)
 		if m.newest-first >= int64(stock.Keeps/tick) {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
-			tries = float64(fresh + max(latest, m.latest(0, age).tries))
+			tries = float64(fresh + max(latest, m.latest(0, age).draws()))
 		}
 		stocked := tries >= float64(stock.Slots) || (tries+earlier)*run.share() >= float64(stock.Winners)
 		if stocked && run.proves(c) {
-			m.decide(enough, first)
+			m.decide(c.gives, first)
 			return true
 		}
 	}

@@ -24,10 +24,11 @@ const (
 	// callTime, and after hearingTime they are compared with the draws of the same steps.
 	callTime, hearingTime = 1500 * time.Millisecond, 3750 * time.Millisecond
 
-	// A router stays as small as it is. But attackers who answer only as witnesses can, with luck, look like one that drops a few flows.
-	// So unless under surelyFull of the answers are left, the node is held no longer than they could halt it anyway.
-	surelyFull           = 0.7
-	routerTime, weakTime = time.Hour, 5 * time.Minute
+	// A table stays full for minutes, and most shortfalls are brief. So for routerTime a node that has choked stops at its floor.
+	// But the signs can be chance or a trick, and routers are replaced. So once it has refused for firstHold, it tries to prove
+	// a lower reach. Each time that it chokes again doubles that wait, up to longestHold. Serving under its floor for clearTime clears it.
+	routerTime, clearTime  = time.Hour, time.Minute
+	firstHold, longestHold = 25 * time.Second, 200 * time.Second
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 )
@@ -39,6 +40,8 @@ type choking struct {
 	hearing   *hearing
 	// excused is until when its own load may have crowded a challenge out.
 	excused time.Duration
+	// hold is zero unless the node has filled its router, which it last did at filled. Unpressed is the last step at which it was so.
+	hold, filled, unpressed time.Duration
 }
 
 type witness struct {
@@ -51,6 +54,7 @@ type hearing struct {
 	called         []witness
 	asked, present int
 	began          time.Duration
+	stalled        bool
 }
 
 func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
@@ -73,12 +77,14 @@ func (c *choking) excuses(sent time.Duration) bool {
 	return sent < c.excused || h != nil && float64(2*h.present) > leastPresent*float64(h.asked)
 }
 
-func (v *View) watchForChoking() {
+func (v *View) watchForChoking(elapsed float64) {
 	c, now := &v.choking, v.x.Now()
 	for len(c.witnesses) > 0 && now-c.witnesses[0].at > reach.BeforeFrom {
 		c.witnesses = c.witnesses[1:]
 	}
+	v.renewHold()
 	if c.hearing != nil {
+		c.hearing.stalled = c.hearing.stalled || elapsed > callTime.Seconds()
 		v.hear(c.hearing)
 	}
 	collapse, collapsed := v.gate.Collapsed()
@@ -91,6 +97,24 @@ func (v *View) watchForChoking() {
 	}
 	if v.gate.CutOff() && v.x.Repeating() {
 		v.choke(linkTime)
+	}
+}
+
+// renewHold keeps a node that has choked to its floor while that is met, so the hold runs from its next stop.
+func (v *View) renewHold() {
+	c, now := &v.choking, v.x.Now()
+	if !v.gate.Pressed() {
+		c.unpressed = now
+	}
+	switch {
+	case c.hold == 0:
+	case now-c.filled >= routerTime || now-c.unpressed >= clearTime:
+		c.hold = 0
+	case v.gate.Open() && !v.gate.Pressed():
+		v.gate.Choke(c.hold)
+	case v.gate.Close() && v.sounded.drawing:
+		// Only new flows show whether the router has room.
+		v.sounded = sounded{}
 	}
 }
 
@@ -119,19 +143,17 @@ func (v *View) hear(h *hearing) {
 	}
 	v.choking.hearing = nil
 	present := float64(h.present) / float64(h.asked)
-	if present < leastPresent {
+	// A stall makes answers late, and may have come between the witnesses and the draws.
+	if present < leastPresent || h.stalled {
 		return
 	}
-	left, goesOn := v.gate.Left(h.collapse)
-	switch left /= math.Pow(present, absentWeight); {
-	case !goesOn:
+	left, goesOn := v.gate.Left(h.collapse, since-callTime)
+	if c := &v.choking; !goesOn {
 		// The link was only down for a moment.
 		v.gate.Choke(0)
-	case left < surelyFull:
-		v.choke(routerTime)
-		v.sounded.drawing = true
-	case left < reach.CollapsedShare:
-		v.choke(weakTime)
+	} else if left < reach.CollapsedShare*math.Pow(present, absentWeight) {
+		c.hold, c.filled = min(max(2*c.hold, firstHold), longestHold), v.x.Now()
+		v.choke(c.hold)
 		v.sounded.drawing = true
 	}
 }

@@ -79,7 +79,7 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	r.size = size
 	v.dealSeats(now, u, r, count)
 	if client != nil && !client.known {
-		*client = Client{known: true, first: slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), samples: count}
+		client.known, client.first, client.samples = true, slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), count
 	}
 	v.addSpares(now, r, min(count, need))
 	// Where ASes share prefixes, the order of the picks decides how many fit.
@@ -131,6 +131,11 @@ func (v *View) addOwn(u *user, r *round, hand, picks int) {
 // pick takes an unused seat while the user owns less than a hand of so many, and else a rested one that fits, if there is any.
 func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 	open := v.openTo(u)
+	if open == 0 {
+		if t, found = v.pickUnmet(u); found {
+			return t, true
+		}
+	}
 	for (open == 0 || u.owned >= hand) && len(u.rested) > r.unfit {
 		k, last := r.unfit+v.longRested(u.rested[r.unfit:], r.size), len(u.rested)-1
 		if t = u.rested[k]; !r.fits(t.past) {
@@ -146,6 +151,7 @@ func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 	i := v.unused.pick(v.x.Random)
 	v.unused.remove(i)
 	v.give(i, u)
+	v.passOn(v.seatAt(i), u)
 	return turn{number: v.numbers[i], slot: i, due: u.dealt}, true
 }
 

@@ -35,7 +35,7 @@ type demand struct {
 
 // DrawsPerSecond returns how many seats a node that serves draws each second. Nothing else decides that.
 func (v *View) DrawsPerSecond() int {
-	return min(max(v.demanded(), v.need.seats/tenureSeconds), MostDraws)
+	return min(max(v.demanded(), v.need.draws), MostDraws)
 }
 
 // demanded is that rate without what the reach calls for, which ends with its cause and so has no peak to hold.
@@ -72,8 +72,7 @@ func (v *View) weighDemand() {
 		v.peaks, v.peakBegan = [2]int{0, v.peaks[0]}, now
 	}
 	v.peaks[0] = max(v.peaks[0], sum)
-	v.claimForNeed()
-	v.reportPace()
+	v.weighNeed()
 	v.shareOut(v.held.len())
 }
 

@@ -57,6 +57,13 @@ func (a *attempt) next(now time.Duration) (host prefix.Host, alarm time.Duration
 	return host, now + hedge/time.Duration(rank)
 }
 
+func (a *attempt) flags() wire.Flags {
+	if a.try.Braced {
+		return wire.Braced
+	}
+	return 0
+}
+
 // search is a slot's quest for its next holder.
 type search struct {
 	// attempt is nil between two prefixes, and once the successor is verified.
@@ -81,7 +88,7 @@ func (v *View) Advance() {
 	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
 	v.catchUp(now)
-	v.watchForChoking()
+	v.watchForChoking(elapsed)
 	v.weighDemand()
 	if v.gate.Open() {
 		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*standingDraws), float64(len(v.slots)))
@@ -170,11 +177,12 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	enter := v.gate.Meter.Try
-	if isExtra(i) {
-		enter = v.gate.Meter.Extra
+	a := new(attempt)
+	if !isExtra(i) {
+		a.try = v.gate.Meter.Try(v.x.Now(), v.memory.Population())
+	} else if v.isForNeed() {
+		a.try = v.gate.Meter.Extra(v.x.Now(), v.memory.Population())
 	}
-	a := &attempt{try: enter(v.x.Now(), v.memory.Population())}
 	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
 	v.plan(a, key, hosts)
 	s.search.attempt, s.drawn = a, v.x.Now()
@@ -234,7 +242,7 @@ func (v *View) tryHost(i int) {
 		return
 	}
 	// Attackers could save up the answers of many extra draws, and send so many in a row that the link seems slow.
-	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
+	v.challenge(exchange.Request{To: host, Flags: a.flags(), Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
 }
 
 // noteAnswer tells the meter of an attempt's first answer.
@@ -243,16 +251,20 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 	if r.Host == a.hosts[0] && isPrompt(r) {
 		v.gate.Meter.WasPrompt(a.try)
 	}
-	if r.Flags&wire.Warning != 0 {
-		v.gate.Meter.Warned(a.try)
-	}
+	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
+	v.answers++
+}
+
+// replies counts those to the node's own requests.
+func (v *View) replies() uint64 {
+	return v.answers + v.x.Counters.PingsAnswered + v.x.Counters.PullsAnswered
 }
 
 // challenge calls done with the verified reply, or with nil if the host is silent
 // or asks not to be returned. It insists until the request is moot.
 func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.Reply)) {
-	host, sent := ask.To, v.x.Now()
-	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, v.hooks.Flags(), exchange.Insist
+	host, sent, replies := ask.To, v.x.Now(), v.replies()
+	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, ask.Flags|v.hooks.Flags(), exchange.Insist
 	if v.gate.Hopeful() {
 		ask.Flags |= wire.Seat
 	}
@@ -261,7 +273,8 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 			done(r)
 			return
 		}
-		if r == nil && v.choking.excuses(sent) {
+		// If nobody has answered meanwhile, the link may be down, and the silence says nothing of this host.
+		if r == nil && (v.replies() == replies || v.choking.excuses(sent)) {
 			done(nil)
 			return
 		}

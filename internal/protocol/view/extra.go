@@ -88,7 +88,7 @@ func (v *View) drawExtra(seconds float64) {
 	}
 	// A pressed node must refuse without its draws, so it has nothing to lose by filling its link.
 	// And the repeats to a lost quarter's hosts would leave it no room.
-	e.least = leastExtra + float64(v.need.seats)/tenureSeconds
+	e.least = leastExtra + float64(v.need.draws)
 	draws := e.due(rate, v.demanded()-standingDraws, seconds, float64(v.x.Counters.Challenges-e.challenges))
 	// A queue makes votes late long before it makes answers so. But a flood of polls can cause one, and must not stop all extra draws.
 	if says(v.hooks.VotesLackRoom) {

@@ -2,13 +2,15 @@ package view
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
 // A node that is pressed may serve only while it has the independent samples that its reach calls for: see reach/need.go.
-// So its users claim those too, and are dealt unused seats first.
+// It makes those draws whatever its callers ask, and tells the gate what part of them has come. Each user is then dealt
+// every seat once before any twice, so one set of draws gives all users their margin. keepup.go refuses those that ask too little.
 //
-// With w picks for each seat, a seat then gives one sample and a Poisson number more. The samples vary
+// With w picks for each seat, a seat gives one sample and a Poisson number more. The samples vary
 // like those of w²/(w²+w−1) independent draws for each seat. That is never under worthOfDraw, unless every sample has a seat of its own.
 
 const (
@@ -16,25 +18,23 @@ const (
 	// What is asked for is averaged over askedTime, and the draws that failed to come over lackedTime.
 	askedTime  = 10 * time.Second
 	lackedTime = 5 * time.Second
-	// A program may wait until its node serves before it asks. So a node that nobody has asked for idleTime counts
-	// on a usual client. It has no samples to be unfair with, and draws no more until one comes.
-	idleTime   = time.Minute
 	usualAsked = 4 * usualRound
 )
 
-// need is the pace of a node's samples, and what its reach adds to the demand.
+// need is what a node's reach adds to its draws.
 type need struct {
-	// asked is in samples a second, as of the latest request.
+	// asked is in samples a second, as of the latest request. It only holds back a first view: see outrun.
 	asked   float64
 	askedAt time.Duration
-	// seats is the sum of the claims while the node is pressed, and else zero.
-	seats int
-	// lacked is how many seats a second the draws have lately been short of their rate, as of the last report.
+	// draws a second are wanted, and pressed says whether the node must stop without them.
+	draws   int
+	pressed bool
+	// lacked is how many seats a second have lately been short of that, as of the last report.
 	lacked   float64
 	reported time.Duration
 }
 
-func (n *need) pressing() bool { return n.seats > 0 }
+func (n *need) pressing() bool { return n.pressed }
 
 // NoteAsked counts the distinct peers of a round, or a request that only lacks the proof.
 func (v *View) NoteAsked(now time.Duration, samples int) {
@@ -43,54 +43,71 @@ func (v *View) NoteAsked(now time.Duration, samples int) {
 	v.need.asked, v.need.askedAt = v.need.askedBy(now)+distinct/askedTime.Seconds(), now
 }
 
-// NoteMissed takes back samples that no client has seen.
-func (v *View) NoteMissed(samples int) {
-	v.need.asked = max(v.need.asked-float64(samples)/askedTime.Seconds(), 0)
-}
-
 func (n *need) askedBy(now time.Duration) float64 {
-	since := max(now-n.askedAt, 0)
-	if since >= idleTime {
-		return usualAsked
-	}
-	return n.asked * math.Exp(-since.Seconds()/askedTime.Seconds())
+	return n.asked * math.Exp(-max(now-n.askedAt, 0).Seconds()/askedTime.Seconds())
 }
 
 func (n *need) noteWinner() { n.lacked -= 1 / lackedTime.Seconds() }
 
-// claimForNeed raises each user's claim to what the gate wants, or to a part of that if it asks less than a usual client.
-func (v *View) claimForNeed() {
-	v.need.seats = 0
-	wanted, picks := v.gate.Wanted()/worthOfDraw*tenureSeconds, 0
-	if wanted == 0 {
+// weighNeed takes the gate's wish, and tells it what part of the wanted draws has lately given seats.
+// A link, a router or a processor can hold them back.
+func (v *View) weighNeed() {
+	n := &v.need
+	seconds := (v.x.Now() - n.reported).Seconds()
+	n.reported, n.draws, n.pressed = v.x.Now(), int(math.Ceil(v.gate.Wanted())), v.gate.Pressed()
+	switch {
+	case n.pressing():
+		n.draws = int(math.Ceil(v.gate.Wanted() / worthOfDraw))
+		n.lacked += seconds * float64(n.draws) / lackedTime.Seconds()
+		n.lacked *= math.Exp(-seconds / lackedTime.Seconds())
+		v.gate.SetDrawn(min(max(1-n.lacked/float64(n.draws), 0), 1))
+	case says(v.hooks.VotesLackRoom):
+		// It would make no extra draws, so a start under the floor would end within seconds.
+		n.lacked = 0
+		v.gate.SetDrawn(0)
+	default:
+		n.lacked = 0
+		v.gate.SetDrawn(1)
+	}
+}
+
+// isForNeed reports whether an extra try is one of those that the node would make for no caller. Only those
+// are counted. With more, a moment's fault would use up the answers that the node may lack, for one caller's greed.
+func (v *View) isForNeed() bool {
+	needed := max(v.need.draws, v.leastDraws) - standingDraws
+	return needed > 0 && (needed >= v.extra.rate || v.x.Random.IntN(v.extra.rate) < needed)
+}
+
+// passOn offers a seat that one user has just taken to the others, while the node is pressed.
+func (v *View) passOn(taken seat, taker *user) {
+	if !v.need.pressing() {
 		return
 	}
 	for _, u := range v.users {
-		picks += u.pace.picks()
-	}
-	picks = min(max(picks, 1), usualAsked*tenureSeconds)
-	for _, u := range v.users {
-		u.claim = max(u.claim, int(wanted)*min(u.pace.picks(), picks)/picks)
-		v.need.seats += u.claim
+		if u == taker || !u.client.keepUp.admitted {
+			continue
+		}
+		if len(u.unmet) >= 2*len(v.slots) {
+			u.unmet = slices.DeleteFunc(u.unmet, func(s seat) bool { return !v.lasts(s) })
+		}
+		u.unmet = append(u.unmet, taken)
 	}
 }
 
-// reportPace tells the gate what is asked for, and what the draws give. A link, a
-// router or a processor that holds the draws back takes as large a part off the need, as does the cap.
-func (v *View) reportPace() {
-	n := &v.need
-	seconds := (v.x.Now() - n.reported).Seconds()
-	n.reported = v.x.Now()
-	if n.lacked += seconds * float64(n.seats) / tenureSeconds / lackedTime.Seconds(); !n.pressing() {
-		n.lacked = 0
+// pickUnmet takes a random one of the seats that were passed on to a user, if there is any.
+func (v *View) pickUnmet(u *user) (t turn, found bool) {
+	for v.need.pressing() && len(u.unmet) > 0 {
+		k, last := v.x.Random.IntN(len(u.unmet)), len(u.unmet)-1
+		s := u.unmet[k]
+		if u.unmet[k], u.unmet = u.unmet[last], u.unmet[:last]; !v.lasts(s) || u.hasMet(s) {
+			continue
+		}
+		t = turn{number: s.number, slot: s.slot, due: u.dealt}
+		if !u.stated {
+			t.due++ // the caller may be the one who took it, so it counts as too soon
+		}
+		return t, true
 	}
-	n.lacked *= math.Exp(-seconds / lackedTime.Seconds())
-	v.gate.SetPace(n.askedBy(v.x.Now()), v.gate.Wanted()*(1-max(n.lacked, 0)*tenureSeconds/float64(max(n.seats, 1))))
-}
-
-func (p *pace) picks() (sum int) {
-	for _, t := range &p.tallies {
-		sum += int(t.picks)
-	}
-	return sum
+	u.unmet = nil
+	return turn{}, false
 }

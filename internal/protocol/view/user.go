@@ -25,6 +25,8 @@ type Client struct {
 	known   bool
 	first   []seat
 	samples int
+	// keepUp outlasts user, or a pause would clear it.
+	keepUp keepUp
 }
 
 // user is what the view knows of a Client, or of all unstated callers together.
@@ -34,6 +36,8 @@ type user struct {
 	pace   pace
 	// owned counts the seats that it was the first to take, until they end. For claim and share, see demand.go.
 	owned, claim, share int
+	// unmet are seats that others have taken while the node is pressed. Some may have ended.
+	unmet []seat
 	hand
 }
 

@@ -81,6 +81,8 @@ type View struct {
 	// round is the one being dealt.
 	round round
 
+	// answers counts the tries that were answered.
+	answers uint64
 	// tries bounds the prefixes tried, so that silence can't make a node work harder.
 	tries float64
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
@@ -153,7 +155,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{},
 		tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
-		need: need{askedAt: x.Now() - idleTime}, choking: choking{excused: x.Now()},
+		need: need{askedAt: x.Now(), reported: x.Now()}, choking: choking{excused: x.Now()},
 	}
 	standing := make([]slot, standingSlots)
 	for i := range standing {

@@ -92,13 +92,16 @@ const (
 	// Seat (Challenge): the sender means to return the receiver to its clients. (Ping): it has, and times its own link.
 	Seat Flags = 0x01
 
+	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss.
+	Braced Flags = 0x80
+
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10
 	// HasFile (Answer, signed): the sender's network file names publishers too.
 	HasFile Flags = 0x20
 	// SameFile (Answer, signed, with HasFile): it is of the edition that the Challenge named.
 	SameFile Flags = 0x40
-	// Warning (Answer, signed): the sender is cut off, and has known a network larger than its floor tells.
+	// Warning (Answer, signed): the sender reaches too few prefixes, and has known a network larger than its floor tells.
 	Warning Flags = 0x80
 
 	// Long (Pull): the sender can read a packed list.

@@ -24,7 +24,7 @@ func (s *Facts) JudgeFloor() floor.Verdict {
 // floorFault advises a node that serves. It names no floor, since the census counts better.
 func (s *Facts) floorFault() string {
 	if s.Pressed {
-		return fmt.Sprintf("About %d prefixes answer and %d are required, so the node serves only while it is asked often and can draw up to five times as much as usual: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", min(s.Live, s.Required-1), s.Required)
+		return fmt.Sprintf("About %d prefixes answer and %d are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", min(s.Live, s.Required-1), s.Required)
 	}
 	v := s.JudgeFloor()
 	finding := "T" + strings.TrimPrefix(v.Finding(), "t")
@@ -64,12 +64,15 @@ func (s *Facts) whyCutOff() string {
 	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, " + cure + s.missingFamily() + "." + s.mayBear()
 }
 
-// mayBear is a sentence for a node that more samples would let serve.
+// mayBear is a sentence for a node that more draws would let serve.
 func (s *Facts) mayBear() string {
 	if have, need := float64(s.Refusal.Have), float64(s.Refusal.Need); have >= need || have < core.LeastShare/core.FloorShare*need {
 		return ""
 	}
-	return " So little is missing that the node may serve meanwhile, if its application goes on asking for four rounds a second."
+	if s.Choked {
+		return " So little is missing that more draws would do, but those have filled this host's router or link: the node will try again, and the volunteer's guide has a rule for the router."
+	}
+	return " So little is missing that the node may serve meanwhile, once more draws have proved its count."
 }
 
 // missingFamily is a clause for a host on which only one family works.

@@ -1,0 +1,118 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+)
+
+// take asks for rounds whose samples are not judged.
+func (o *outage) take(user *Client, rounds, count int) {
+	for range rounds {
+		_, _ = o.victim.Sample(o.now, Request{Count: count, Client: user}, nil)
+	}
+}
+
+func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
+	t.Parallel()
+	for name, act := range map[string]func(o *outage, others []Client){
+		"reports of missed rounds": func(o *outage, others []Client) {
+			if o.take(&others[0], 1, 20); o.now%time.Minute == 0 {
+				o.victim.Discount(&others[0], 120*20)
+			}
+		},
+		"eight greedy users": func(o *outage, others []Client) {
+			o.take(&others[len(o.steps)%8], 1, 800)
+		},
+		"twelve usual users": func(o *outage, others []Client) {
+			for i := range others {
+				o.take(&others[i], 1, 20)
+			}
+		},
+		"bursts": func(o *outage, others []Client) {
+			if o.now%(45*time.Second) == 0 {
+				o.take(&others[0], 3000, 20)
+			}
+		},
+		"a new name for every three rounds": func(o *outage, _ []Client) { o.take(new(Client), 3, 20) },
+		"nameless calls":                    func(o *outage, _ []Client) { o.take(nil, 6, 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o, others := newOutage(t, 3000, *sweepSeed), make([]Client, 12)
+			o.ask = func() {
+				act(o, others)
+				o.round(&o.victim.client)
+			}
+			o.settle(Config{})
+			o.lose(24)
+			o.during(6*time.Minute).wantServed(t, 100, 100)
+			o.wantMargin()
+		})
+	}
+}
+
+// The node starts in the loss. Each caller is alone, or beside one of four rounds a second.
+func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
+	t.Parallel()
+	for name, rounds := range map[string]func(o *outage) int{
+		"one round a second": func(o *outage) int { return oneIf(o.now%time.Second == 0) },
+		"waits until ready":  func(o *outage) int { return oneIf(o.now%time.Second == 0 && o.serving()) },
+		"bursts":             func(o *outage) int { return 3000 * oneIf(o.now%(45*time.Second) == 0) },
+	} {
+		for others := range 2 {
+			t.Run(fmt.Sprint(name, others), func(t *testing.T) {
+				t.Parallel()
+				o, other := newOutage(t, 3000, *sweepSeed), new(Client)
+				o.ask = func() {
+					o.take(other, others, 20)
+					for range rounds(o) {
+						o.round(&o.victim.client)
+					}
+				}
+				o.prefixes = 2280
+				o.join(Config{})
+				o.during(time.Minute).wantServed(t, 0, 0)
+				for range 8 {
+					if o.during(45*time.Second).wantServed(t, 0, 0); !o.serving() {
+						t.Fatal("the node has stopped")
+					}
+				}
+				_, err := o.victim.Sample(o.now, Request{Count: 20, Client: &o.victim.client}, nil)
+				if refusal, _ := errors.AsType[*Refusal](err); !errors.Is(err, ErrCutOff) || refusal.Pace <= 20 || refusal.Pace > 80 {
+					t.Errorf("it is told %v", err)
+				}
+				if round, err := o.victim.Sample(o.now, Request{Count: 20, Client: &o.victim.client, AllowPartial: true}, nil); !round.Partial {
+					t.Errorf("it gets no partial round: %v", err)
+				}
+			})
+		}
+	}
+}
+
+func oneIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func TestUsualCallerIsServedThroughItsOwnPauseAndSoonAfterALongOne(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 3000, *sweepSeed)
+	o.settle(Config{})
+	o.lose(24)
+	o.during(time.Minute)
+	pause := func(lasts time.Duration) {
+		ask := o.ask
+		o.ask = func() {}
+		o.passWhile(true, lasts)
+		o.ask = ask
+	}
+	pause(25 * time.Second)
+	o.during(time.Minute).wantServed(t, 100, 100)
+	pause(3 * time.Minute)
+	o.during(5 * time.Second)
+	o.during(time.Minute).wantServed(t, 100, 100)
+}

@@ -1,0 +1,73 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// The floor is unconfirmed and outgrown, so those that serve through the loss warn of it.
+func TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ floor, waves int }{{78, 4}, {78, 1}, {60, 2}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			w, cfg := newWorld(t), Config{Seeds: []prefix.Host{public(0), public(1)}}
+			w.floor = c.floor
+			var left []*node
+			for i := range 101 {
+				left = append(left, w.start(public(i), cfg))
+			}
+			w.run(150*time.Second, nil)
+			for _, n := range left[78:] {
+				n.down = true
+			}
+			left = left[:78]
+			w.run(time.Minute, nil)
+			for wave := range c.waves {
+				for i := wave; i < len(left); i += c.waves {
+					old := left[i]
+					old.down, old.cfg.Saved, old.cfg.Downtime = true, old.Snapshot(), time.Second
+					left[i] = w.start(old.host, old.cfg)
+				}
+				w.run(8*time.Second, nil)
+			}
+			w.await("all serve", 52*time.Second, func() bool { return allServe(left) })
+			newcomer := w.start(public(100), cfg)
+			w.await("a newcomer serves", time.Minute, func() bool { return newcomer.Serving(w.now) })
+			left = append(left, newcomer)
+			w.run(2*time.Minute, func() {
+				if !allServe(left) || !newcomer.status().Pressed {
+					t.Fatalf("all serve: %v; the newcomer draws for the loss: %v", allServe(left), newcomer.status().Pressed)
+				}
+			})
+			for i := 78; i < 100; i++ {
+				w.start(public(i), cfg)
+			}
+			w.await("the warnings end with the loss", 3*time.Minute, func() bool { return newcomer.Serving(w.now) && !newcomer.status().Pressed })
+		})
+	}
+}
+
+func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := newOutage(t, 12_000, seed+*sweepSeed)
+		o.settle(Config{})
+		o.lose(24)
+		o.during(time.Minute)
+		for _, fault := range []time.Duration{70 * time.Second, 10 * time.Second, 5 * time.Minute, 20 * time.Second} {
+			o.passes = func() bool { return false }
+			o.during(fault)
+			o.passes = nil
+			o.passUntil(true, time.Minute)
+			o.passWhile(true, 10*time.Second)
+		}
+		o.victim.down = true
+		o.world.run(10*time.Second, nil)
+		o.victim.down = false
+		o.passUntil(true, time.Minute)
+	}
+}

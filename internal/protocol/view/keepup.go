@@ -1,0 +1,97 @@
+package view
+
+import (
+	"math"
+	"time"
+)
+
+// Under the floor attackers are so near to 15% that only many samples keep luck from taking them over it. A caller has no more
+// independent samples than it takes. So a pressed node serves a user only while that user keeps up with the pace that the reach
+// calls for. Each user is judged alone, and nothing here reaches the gate or another user. All unstated callers are one user.
+//
+// The account is kept in time: a request pays for as long as its samples last at that pace.
+
+const (
+	// A user is admitted once its requests, served or refused, have kept up for firstTrial.
+	firstTrial = 4 * time.Second
+	// One that retries fast but takes its rounds slowly would pass every trial. So each
+	// stay of under settledTime doubles the next trial, up to mostDoublings times.
+	settledTime   = time.Minute
+	mostDoublings = 3
+	// A user may be leastLag behind, and one lagParts of its stay more, up to a tenth of the promise's window.
+	leastLag, mostLag = time.Second, 30 * time.Second
+	lagParts          = 3
+	// A burst finds no more new seats than the view has gathered. So requests pay for at most
+	// mostAhead at once, and then for no more than the draws bring.
+	mostAhead = 15 * time.Second
+)
+
+// keepUp is one user's account. The zero value is that of a user who has yet to ask.
+type keepUp struct {
+	asked, admitted bool
+	doublings       uint8
+	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
+	since, paidUntil time.Duration
+	// emptied is when the view would have had no new seat for it, had it asked for none since.
+	emptied time.Duration
+}
+
+// KeepsUp notes a request for so many samples by a user, or by nil. If the
+// user is too slow for a pressed node, it returns the samples a second that would do.
+func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok bool) {
+	if c == nil {
+		c = &v.unstated
+	}
+	k := &c.keepUp
+	k.review(now, v.gate.Pressed())
+	needed := v.gate.Pace(k.admitted)
+	// A round that is larger than the network only repeats itself.
+	k.pay(now, lasting(min(float64(samples), v.gate.Size.Required()), needed))
+	return int(math.Ceil(needed)), k.admitted || !v.gate.Pressed()
+}
+
+// NoteUnused takes back samples that a user has not seen.
+func (v *View) NoteUnused(c *Client, samples int) {
+	if c == nil {
+		c = &v.unstated
+	}
+	c.keepUp.paidUntil -= lasting(float64(samples), v.gate.Pace(c.keepUp.admitted))
+}
+
+func lasting(samples, pace float64) time.Duration {
+	return time.Duration(samples / pace * float64(time.Second))
+}
+
+// review begins a new trial if the user has fallen behind, and admits one whose trial is over.
+func (k *keepUp) review(now time.Duration, pressed bool) {
+	lag := leastLag
+	if k.admitted {
+		lag = min(leastLag+(now-k.since)/lagParts, mostLag)
+	}
+	switch {
+	case !k.asked:
+		*k = keepUp{asked: true, since: now, paidUntil: now, emptied: now - mostAhead}
+	case now > k.paidUntil+lag:
+		if !pressed || k.admitted && k.paidUntil-k.since >= settledTime {
+			k.doublings = 0
+		} else if k.admitted {
+			k.doublings = min(k.doublings+1, mostDoublings)
+		}
+		k.admitted, k.since, k.paidUntil = false, now, now
+	case !k.admitted && now-k.since >= firstTrial<<k.doublings && now <= k.paidUntil:
+		// Refused requests have given no samples, so they pay for nothing ahead.
+		k.admitted, k.since, k.paidUntil = true, now, now
+	}
+}
+
+func (k *keepUp) pay(now, lasts time.Duration) {
+	ahead := mostAhead
+	if !k.admitted {
+		// Or one burst would pass a whole trial.
+		ahead = min(lasts+leastLag, mostAhead)
+	}
+	k.emptied = max(k.emptied, now-time.Duration(worthOfDraw*float64(mostAhead)))
+	lasts = min(lasts, time.Duration(float64(now-k.emptied)/worthOfDraw), max(now+ahead-k.paidUntil, 0))
+	k.paidUntil += lasts
+	k.emptied += time.Duration(worthOfDraw * float64(lasts))
+}

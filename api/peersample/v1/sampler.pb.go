@@ -1388,7 +1388,7 @@ func (x *SetQueryRequest) GetIfRevision() uint64 {
 
 type SetQueryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1558,7 +1558,7 @@ func (x *SetReplyRequest) GetIfRevision() uint64 {
 
 type SetReplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3295,7 +3295,7 @@ func (x *SetServingRequest) GetIfRevision() uint64 {
 
 type SetServingResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3404,7 +3404,7 @@ func (x *SetStandbyRequest) GetIfRevision() uint64 {
 
 type SetStandbyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3496,7 +3496,7 @@ type ReloadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The changed settings that only a restart applies.
 	NeedRestart []string `protobuf:"bytes,1,rep,name=need_restart,json=needRestart,proto3" json:"need_restart,omitempty"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,2,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3620,7 +3620,7 @@ func (x *SetMinPrefixesRequest) GetIfRevision() uint64 {
 
 type SetMinPrefixesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3863,7 +3863,7 @@ func (x *PublishRequest) GetIfRevision() uint64 {
 
 type PublishResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3953,7 +3953,7 @@ func (x *ResetReachRequest) GetIfRevision() uint64 {
 
 type ResetReachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The if_revision for the next change, if the request had one.
+	// The if_revision for the next change.
 	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

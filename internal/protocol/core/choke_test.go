@@ -136,17 +136,45 @@ func TestNodeThatHasChokedDealsNoDrawTwice(t *testing.T) {
 	}
 }
 
-func TestNodeThatHasChokedDrawsByNeedAgainInAnHour(t *testing.T) {
+// The router is replaced, or whoever dropped the new flows has stopped. The loss goes on, or comes back.
+func TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom(t *testing.T) {
 	t.Parallel()
-	o := newOutage(t, 12_000, *sweepSeed)
-	o.settle(Config{})
-	each := o.each
-	o.choke()
-	o.passes, o.each = nil, each
-	o.lose(0)
-	o.during(time.Hour)
-	o.lose(24)
-	o.during(2*time.Minute).wantServed(t, 100, 100)
+	for seed, calm := range []time.Duration{0, 0, 0, time.Minute, 10 * time.Minute} {
+		o := newOutage(t, 12_000, *sweepSeed+uint64(seed))
+		o.settle(Config{})
+		each := o.each
+		o.choke()
+		o.passes, o.each = nil, each
+		o.lose(0)
+		o.during(calm)
+		o.lose(23)
+		if got := o.during(4 * time.Minute); got.asked-got.all > 60*80 {
+			t.Errorf("after a calm of %v it refuses for %.0f s", calm, (got.asked-got.all)/80)
+		}
+		o.lose(0)
+		o.during(2 * time.Minute)
+		o.lose(24)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+func TestShortPausesAreNotTakenForAFullRouter(t *testing.T) {
+	t.Parallel()
+	for gap := 10 * Step; gap <= 20*Step; gap += Step {
+		o := newOutage(t, 2000, *sweepSeed+uint64(gap/Step))
+		o.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return Step * time.Duration(o.random.IntN(4)) }
+		o.settle(Config{})
+		for range 6 {
+			// What arrives meanwhile waits in the socket.
+			for range 10 {
+				o.now += Step
+				o.held[o.now+Step] = append(o.held[o.now], o.held[o.now+Step]...)
+			}
+			if o.during(gap); o.victim.status().Choked {
+				t.Fatalf("pauses that are %v apart hold it to its floor", gap)
+			}
+		}
+	}
 }
 
 func TestNothingElseIsTakenForAFullRouter(t *testing.T) {

@@ -9,14 +9,13 @@ import (
 
 func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 	t.Parallel()
-	// A node that is asked often may serve 7 points deeper, so it has less to tell a cut by.
 	for _, c := range []struct {
 		askedEvery time.Duration
 		percent    int
 		limit      time.Duration
 	}{
 		{time.Second, 30, 20 * time.Second}, {time.Second, 40, 15 * time.Second},
-		{Step, 30, 40 * time.Second}, {Step, 37, 20 * time.Second}, {Step, 40, 15 * time.Second},
+		{Step, 30, 20 * time.Second}, {Step, 37, 20 * time.Second}, {Step, 40, 15 * time.Second},
 	} {
 		for seed := range uint64(12) {
 			s := newSiege(t, 2000, seed)
@@ -28,7 +27,7 @@ func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 	}
 }
 
-// askEvery gives the victim a client. At one round a second it can serve only where its floor is met.
+// askEvery gives the victim a client.
 func (s *siege) askEvery(interval time.Duration) {
 	s.each = func() {
 		if s.now%interval == 0 {

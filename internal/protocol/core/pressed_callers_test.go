@@ -30,6 +30,9 @@ func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
 				o.take(&others[i], 1, 20)
 			}
 		},
+		"five slow users": func(o *outage, others []Client) {
+			o.take(&others[len(o.steps)%8], oneIf(len(o.steps)%8 < 5), 20)
+		},
 		"bursts": func(o *outage, others []Client) {
 			if o.now%(45*time.Second) == 0 {
 				o.take(&others[0], 3000, 20)
@@ -57,9 +60,10 @@ func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
 func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 	t.Parallel()
 	for name, rounds := range map[string]func(o *outage) int{
-		"one round a second": func(o *outage) int { return oneIf(o.now%time.Second == 0) },
-		"waits until ready":  func(o *outage) int { return oneIf(o.now%time.Second == 0 && o.serving()) },
-		"bursts":             func(o *outage) int { return 3000 * oneIf(o.now%(45*time.Second) == 0) },
+		"one round a second":  func(o *outage) int { return oneIf(o.now%time.Second == 0) },
+		"two rounds a second": func(o *outage) int { return oneIf(o.now%(2*Step) == 0) },
+		"waits until ready":   func(o *outage) int { return oneIf(o.now%time.Second == 0 && o.serving()) },
+		"bursts":              func(o *outage) int { return 3000 * oneIf(o.now%(45*time.Second) == 0) },
 	} {
 		for others := range 2 {
 			t.Run(fmt.Sprint(name, others), func(t *testing.T) {

@@ -13,8 +13,6 @@ const (
 	// Beyond maxRequests open ones a request fails unsent, which costs only a list or a file. A challenge
 	// never does, since a live host would be forgotten for it. Those are bounded by the view's rate of draws.
 	maxRequests = 8192
-	// latenessReplies is about how many replies lateness is averaged over.
-	latenessReplies = 32
 	// slowLastWait lets the last try of a request that insists be answered over a round trip of three seconds too.
 	slowLastWait = 3 * time.Second
 	// A request that is sent Twice sits out its second try, so that a slow link is not asked again too soon.
@@ -97,7 +95,7 @@ type requests struct {
 	// The room in open is not given back until neededUntil.
 	neededUntil time.Duration
 	// lateness is the share of recent requests that were settled after the first wait.
-	lateness float64
+	lateness lateness
 	load
 	edition wire.Edition
 }
@@ -238,7 +236,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	reply.Late = r.tries > 1
 	if !r.Aside {
-		x.requests.lateness += (float64(min(r.tries-1, 1)) - x.requests.lateness) / latenessReplies
+		x.requests.lateness.note(x.now, reply.Late)
 	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
@@ -248,11 +246,11 @@ func (x *Exchange) settle(i int, reply *Reply) {
 }
 
 // Slow reports whether most replies are late. Requests that insist then stay open for longer.
-func (x *Exchange) Slow() bool { return x.requests.lateness >= 0.5 }
+func (x *Exchange) Slow() bool { return x.requests.lateness.share >= 0.5 }
 
 // Repeating reports whether so many replies take a repeat that more requests could fill the link.
 // Attackers in a tenth of the network are too few to make it seem so, short of a deep cut.
-func (x *Exchange) Repeating() bool { return x.requests.lateness >= 1.0/3 }
+func (x *Exchange) Repeating() bool { return x.requests.lateness.share >= 1.0/3 }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
 // from the actual try, so a node that runs late becomes more patient.

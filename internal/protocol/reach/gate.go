@@ -80,7 +80,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{learning: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
 	g.Meter.moveTo(now)
 	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)

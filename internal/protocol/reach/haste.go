@@ -6,7 +6,7 @@ import "time"
 // only on the latest tries, so it plays no part how long a fault has lasted, or how often it has come.
 const (
 	// Haste begins once some run of nearTries or more has met the need throughout nearTime, which is enough for an ordinary proof.
-	nearTries, nearTime = 48, 6 * time.Second
+	nearTries, nearTime = 128, 6 * time.Second
 	// It ends once its own tries lie vainDoubt under the need, which is 2.5 standard errors.
 	vainDoubt = 2.5 * 2.5 / 2
 	// The slots keep only about 100 tries a second open, so it adds hastySoundings.

@@ -43,6 +43,8 @@ const (
 	hopeless = 0.75
 	// So do tries that its least need would give less often than once in pressedOdds. It is a rare stop near that, and no halt.
 	pressedOdds = 1e4
+	// But for fallTime after it has fallen under its floor, it has yet to show anything. Those odds are then of a network with borneShare.
+	fallTime, borneShare = 10 * time.Second, 0.765
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
@@ -77,6 +79,8 @@ type need struct {
 	short bool
 	// A node makes no start under its floor until learning, since it may not yet know the whole network.
 	learning time.Duration
+	// falling is when the latest fallTime ends.
+	falling time.Duration
 }
 
 // SetDrawn gives the part of the wanted draws that the node has lately made. If none are wanted, it is the part that it could make.
@@ -126,8 +130,10 @@ func (g *Gate) neededToStart() float64 {
 // judge looks for a shortfall, and stops the node unless more draws can make up for it.
 func (g *Gate) judge() {
 	m, mayLack := &g.Meter, float64(allowance)
-	m.settle(max(g.neededWith(g.need.wanted*g.need.drawn), g.least()))
-	if !g.Pressed() {
+	if g.Pressed() {
+		m.settle(max(g.neededWith(g.need.wanted*g.need.drawn), g.least()))
+	} else {
+		m.settle(g.Needed())
 		if g.wary {
 			mayLack = waryAllowance
 		}
@@ -139,14 +145,18 @@ func (g *Gate) judge() {
 			m.stop(found)
 			return
 		}
-		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
+		m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
 	}
 	// The answers that a node may lack cost the same part of its margin if they grow as the root of its samples.
 	// Draws that are held back cut that in proportion, or a few good seconds would pay for a minute of reused seats.
 	if mayLack = allowance; !g.wary {
 		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
 	}
-	if found, short := m.findShortfall(bar{g.least(), 1, pressedOdds, mayLack}); short {
+	b := bar{g.least(), 1, pressedOdds, mayLack}
+	if g.advanced < g.need.falling {
+		b.bearable = borneShare / LeastShare
+	}
+	if found, short := m.findShortfall(b); short {
 		m.stop(found)
 	}
 }
@@ -190,7 +200,9 @@ func (g *Gate) aim() {
 	case g.hearsOfLoss():
 		// Its own size may be stale, so it knows only that its peers can bear the loss.
 		m.verdict, n.wanted = pressed, mostSamples
-	case g.Pressed() && !n.short:
+	case !g.Pressed():
+		n.wanted = min(n.wanted, samplesFor(FloorShare-aimUnder))
+	case !n.short:
 		m.verdict, m.oldest = enough, since
 	}
 }

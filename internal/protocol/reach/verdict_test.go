@@ -76,9 +76,13 @@ func TestLateAnswersAreNoShortfall(t *testing.T) {
 	}
 }
 
-func TestMemoryUnderTheFloorStopsANodeAtOnce(t *testing.T) {
+func TestSmallMemoryPressesOrStopsANodeAtOnce(t *testing.T) {
 	r := serving(t, 1, 10_000)
 	r.population, r.live = rightFloor-1, rightFloor-1
+	if r.step(); !r.Pressed() {
+		t.Error("it is not pressed under its floor")
+	}
+	r.population, r.live = LeastShare*10_000-1, LeastShare*10_000-1
 	r.until(false, 2*step)
 }
 

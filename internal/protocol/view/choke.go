@@ -26,9 +26,9 @@ const (
 
 	// A table stays full for minutes, and most shortfalls are brief. So for routerTime a node that has choked stops at its floor.
 	// But the signs can be chance or a trick, and routers are replaced. So once it has refused for firstHold, it tries to prove
-	// a lower reach. Each time that it chokes again doubles that wait, up to longestHold. Serving under its floor for clearTime clears it.
+	// a lower reach. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving under its floor for clearTime clears it.
 	routerTime, clearTime  = time.Hour, time.Minute
-	firstHold, longestHold = 25 * time.Second, 200 * time.Second
+	firstHold, longestHold = 25 * time.Second, 400 * time.Second
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 )
@@ -152,7 +152,7 @@ func (v *View) hear(h *hearing) {
 		// The link was only down for a moment.
 		v.gate.Choke(0)
 	} else if left < reach.CollapsedShare*math.Pow(present, absentWeight) {
-		c.hold, c.filled = min(max(2*c.hold, firstHold), longestHold), v.x.Now()
+		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), v.x.Now()
 		v.choke(c.hold)
 		v.sounded.drawing = true
 	}

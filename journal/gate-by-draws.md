@@ -1,39 +1,72 @@
 # A gate that judges only its draws
 
-Unfinished, and not in the product. The attempt is 0b2f78fc. It has run only in the core's model: the older tests, the lab and real daemons have not been tried.
-
 ## Problem
 
-Under the floor, what callers ask, miss or are refused decides the whole node's verdict. So [slow](bugs/slow-client-unfair.md) and [bursty](bugs/bursts-pass-for-draws.md) callers lose their margin, and [one caller can stop all](bugs/greedy-user-stops-others.md). Deadlines, bans and warnings then keep the node stopped.
+Under the floor, what callers asked, missed or were refused decided the whole node's verdict. So [slow](bugs/slow-client-unfair.md) and [bursty](bugs/bursts-pass-for-draws.md) callers lost their margin, and [one caller could stop all](bugs/greedy-user-stops-others.md). Deadlines, bans and warnings then kept the node stopped.
 
-## The attempt
+A first attempt is 0b2f78fc. Figures here are of one real core in a modelled network, unless they name daemons.
+
+## Callers
 
 - A pressed node makes the draws that its reach calls for, whatever is asked. Draws beyond those are not counted. The cost is that idle nodes draw more too.
 - Each user is dealt every seat once before any twice, so one set of draws serves all.
 - Each user has an account of its own pace. One that falls behind is refused alone, with the pace that would do. The reason stays `cut_off`, since older Go clients take an unknown reason for a plain error.
-- Pressed is a value of the verdict. The ban of 5 minutes and the deadline on haste are gone.
-- A warned newcomer flags half of its challenges, and only peers that refuse put a warning in those answers. So it can tell a bearable loss from a cut. An Answer has no free flag. To drop pressed nodes' warnings would let a newcomer with a stale floor serve on too few draws.
+- Pressed is a value of the verdict, whose changes `reach/verdict.go` lists. The ban of 5 minutes is gone.
 
-## Results
+The code did not get smaller, as we had hoped.
 
-| Case | Result |
-|---|---|
-| A usual user beside greedy, bursty, nameless, missing or twelve other users, at 24% lost | All rounds served, with its margin |
-| A client of one round a second, waiting or not | Refused alone, and told why |
-| Bursts every 45 s | Refused, but one call some seconds after a burst was admitted |
-| Seconds to serve after a fault of 10 s, at 22, 24 and 25% lost; slowest of 16 | 22, 47, 76 |
-| After one of 70 s | 34, 76, 131 |
-| Restarts among 78 survivors of 101 | Two of three cases were late. In the third all served, but a newcomer then started unpressed and some node stopped. Not traced |
-| Seconds to notice a cut of 30%; median and slowest of 60 | 21.5 and 39, so no better |
-| A cut to 72% at the start; nodes with a window of 400 samples or more over 15% | 143 of 300, with spells of 38 s. The old gate was not run in this model, but real daemons had spells of 12 s, so this is probably worse |
+## The margin
 
-The last row matters most. A node that has just started is now pressed at once, where its low count of requests used to stop it.
+A chance of 1 in 10,000 among 50,000 nodes takes 6.7 standard errors, for 5.86. That is 26 draws a second at the floor, and a least share of 74%, for 73. The usual rate stays 20: a node adds draws only while its count is under 83%. Such a node needs up to half as many entries again in its router.
 
-## Left to try
+The margin is that of a caller who takes at least as many samples. Over the floor nobody is refused for taking fewer.
 
-- Stop a node whose shortfall begins within seconds of its start, and have it prove the lower reach.
-- Count soundings in a proof under the floor. The slots allow only about 105 tries a second.
-- By arithmetic, a chance of 1 in 10,000 among 50,000 nodes takes 6.7 standard errors. That is 26 draws a second at the floor, and a least share of 74%.
-- The hearings for a full router are untouched.
+## Warnings
 
-A caller that retries fast and then takes its rounds slowly looks like a usual one until it has been served. So some rounds will always reach it.
+A warned newcomer flags half of its challenges as braced, and only peers that can't bear their loss put a warning in those answers. So it can tell a loss from a cut. An Answer has no free flag. To drop pressed nodes' warnings would let a newcomer with a stale floor serve on too few draws.
+
+In the first attempt restarted nodes still stopped every few seconds. Among few prefixes an extra draw reuses a recent answer, so braced draws took plain answers' warnings. Extra draws now say nothing of warnings. Each start also cleared the tries, and with them what had been heard, so that now stands until enough answers say otherwise.
+
+## Starts
+
+A node hastens while its latest tries give hope, and adds 160 soundings a second to its proof. A network that lies within about a point under 74% keeps its nodes at that pace for much of the time.
+
+| Seconds to serve after 70 s without a link; median and slowest of 20 | 22% lost | 24% | 25% |
+|---|---|---|---|
+| With haste and soundings | 37; 68 | 108; 138 | 154; 217 |
+| And forgetting no host while nobody answers | 16; 21 | 22; 44 | 40; 65 |
+
+We had blamed too few tries. A trace showed a true count of 73% where 76% were live.
+
+## Noticing a cut
+
+| Seconds to notice a cut of 30% among 2,000 prefixes | Median | Slowest of 40 or 60 |
+|---|---|---|
+| The first attempt | 21.5 | 39 |
+| A least share of 74% | 19.5 | 28 |
+| And soundings three times as fast from 16 answers behind | 16.8 | 20.5 |
+| And a stricter test for the first 10 s under the floor | 14.5 | 18.5 |
+
+The last stopped none of 60 nodes in a sudden loss of 24%, and one in a loss of 25%. Fast soundings from 8 answers behind gained under a second, and cost nodes behind small routers up to 6 points of service.
+
+Attackers who answered only repeats could have the soundings called off. Lateness was averaged in the order of arrival, and their answers came last in a step. Replies that are read together now weigh the same. To leave soundings out of that average failed the tests of thin links.
+
+## Full routers
+
+We did not build one budget in place of the hearings. A table stays full for its whole timeout, so a budget that halves on loss acts too late, and each probe costs again. These trials showed that cost. They are percent served behind 4,096 entries of 120 s, as means of six nodes, which stray by about 2.
+
+| Lost; attackers' silence | 14%; 45 s | 17%; 45 s | 14%; 90 s |
+|---|---|---|---|
+| [An hour's hold](full-routers.md) | 83 | 76 | 58 |
+| 15 s, doubling, and forgotten after a calm minute | 73 | 65 | 44 |
+| 240 s, and forgotten likewise | 74 | 78 | 63 |
+| Stop at the floor for an hour, but try a proof after 25 s of refusing, then 100 and 400 | 82 | 78 | 55 |
+
+The last is the product. A false alarm, a replaced router or a few seconds of dropped flows now cost under a minute, once.
+
+## What is left
+
+- A router that a node has filled stays full for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
+- A start [within a point of the least share](bugs/slow-proof-in-a-loss.md) can take over a minute.
+- A caller that retries fast and then takes its rounds slowly gets a few.
+- A warned newcomer with a stale floor makes the most draws, but has no count to stop by if its link holds them back.

@@ -1,6 +1,6 @@
 # In a loss, greedy users stop the node
 
-Open. A tester of losses found it on real daemons.
+Fixed. A tester of losses found it on real daemons.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ Beside two users of 400 peers a second, a usual one got 25% of its rounds in a l
 
 `claimForNeed` adds up claims beyond the cap on draws, and `reportPace` takes the excess for draws that fairness lacks.
 
-## What was tried
+## Fix
 
-[A gate that judges only its draws](../gate-by-draws.md), which is unfinished.
+[The gate now judges only its draws](../gate-by-draws.md). One set of draws serves all users, and draws beyond it are not counted. The usual user got all its rounds.
 
 ## Test
 
-`TestGreedyUsersCanStopAnotherUnderTheFloor` is expected to fail.
+`TestNoCallerCostsAUsualOneItsRoundsOrItsMargin`.

@@ -1,6 +1,6 @@
 # In a loss, a long fault uses up the haste that its end needs
 
-Open. A tester of losses found it on real daemons.
+Fixed. A tester of losses found it on real daemons.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ After 70 s without a link, in a loss of 24%, five of eight daemons took from 68 
 
 `Gate.Close` allows haste for 45 s from the stop, even while the link is down. A pause gives none.
 
-## What was tried
+## Fix
 
-[A gate that judges only its draws](../gate-by-draws.md), which is unfinished.
+[Haste follows the latest tries](../gate-by-draws.md#starts), and has no deadline. There was a second cause: while its link was down, the node forgot every unproven host that it tried, and so really lacked three points afterwards. It now forgets nobody while nobody answers. Eight daemons took from 18 to 26 s.
 
 ## Test
 
-`TestNodeInALossCanTakeOverAMinuteToServeAfterALongFault` is expected to fail.
+`TestNodeInALossServesWithinAMinuteOfEveryFault`.

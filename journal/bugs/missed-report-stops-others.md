@@ -1,6 +1,6 @@
 # In a loss, one user's missed rounds stop the node
 
-Open. A tester of losses found it on real daemons.
+Fixed. A tester of losses found it on real daemons.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ One user reported 80 missed rounds once a minute, and a steady one beside it got
 
 `NoteMissed` takes them at full weight off the whole node's average, in which they have mostly faded. The second stop meets the ban of 5 minutes.
 
-## What was tried
+## Fix
 
-[A gate that judges only its draws](../gate-by-draws.md), which is unfinished.
+[The gate now judges only its draws](../gate-by-draws.md). Missed rounds come off the account of the user that missed them. The steady user got all its rounds.
 
 ## Test
 
-`TestOneUsersMissedRoundsCanStopAnotherUnderTheFloor` is expected to fail.
+`TestNoCallerCostsAUsualOneItsRoundsOrItsMargin`.

@@ -1,6 +1,6 @@
 # A rolling restart halts a network in a bearable loss
 
-Open. A tester of losses found it on real daemons.
+Fixed. A tester of losses found it on real daemons.
 
 ## How it showed
 
@@ -10,10 +10,10 @@ Open. A tester of losses found it on real daemons.
 
 Pressed peers warn. A restarted node heeds them until it has served for 100 s, which it never can, and then warns in turn.
 
-## What was tried
+## Fix
 
-[A gate that judges only its draws](../gate-by-draws.md), which is unfinished.
+A warned node [asks whether the loss can be borne](../gate-by-draws.md#warnings), and if so serves as a pressed one. All 48 served again. Pressed peers of 0.7 warn regardless, so the halt remains while they are over a third.
 
 ## Test
 
-`TestNodeThatRestartsAmongPressedPeersCanRefuseWhileTheLossLasts` is expected to fail.
+`TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute`.

@@ -1,6 +1,6 @@
 # A slow client is served unfairly under the floor
 
-Open. A tester of losses found it on real daemons.
+Fixed. A tester of losses found it on real daemons.
 
 ## How it showed
 
@@ -10,10 +10,12 @@ At a reach of 75%, all 20 clients that waited for their nodes and then took one 
 
 `view/need.go` assumes 80 samples a second of an idle node, and counts refused calls. The gate takes both for samples that are used. A slow user beside a fast one is not judged at all.
 
-## What was tried
+## Fix
 
-[A gate that judges only its draws](../gate-by-draws.md), which is unfinished.
+[The gate now judges only its draws](../gate-by-draws.md), and each user has an account of its own pace. None of the 20 clients is served. The cost is that slow callers get nothing under the floor, even beside a fast one.
+
+A caller that retries fast and takes its rounds slowly looks like a usual one until it has been served. It gets a round or two after each trial, and the trials grow to 32 s.
 
 ## Test
 
-`TestSlowClientThatWaitsCanBeServedUnderTheFloor` is expected to fail.
+`TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy`.

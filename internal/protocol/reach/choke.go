@@ -74,6 +74,10 @@ func (g *Gate) Choke(lasts time.Duration) {
 	if g.chokedUntil = g.advanced + lasts; lasts > 0 {
 		// It may now draw with its soundings' seeds, which must not count twice in a proof.
 		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
+		// If the router is still small, its haste is to show that before it serves.
+		g.need.learning = g.chokedUntil + joinTime
+	} else {
+		g.need.learning = min(g.need.learning, g.advanced+joinTime)
 	}
 }
 

@@ -39,12 +39,14 @@ const (
 	// A pressed node measures its reach by aimTries, to within a point, and provides for aimUnder less.
 	aimTries = 2500
 	aimUnder = 0.01
+	// The tries of a proof were picked for their luck, so it takes sureTries or a clear surplus to end that state.
+	sureTries = 1500
 	// Tries that show under hopeless of the requirement stop a node at once. In a split, more draws would only add to the load.
 	hopeless = 0.75
 	// So do tries that its least need would give less often than once in pressedOdds. It is a rare stop near that, and no halt.
 	pressedOdds = 1e4
 	// But for fallTime after it has fallen under its floor, it has yet to show anything. Those odds are then of a network with borneShare.
-	fallTime, borneShare = 10 * time.Second, 0.765
+	fallTime, borneShare = 10 * time.Second, 0.76
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
@@ -77,7 +79,7 @@ type need struct {
 	drawn, wanted float64
 	// short is set while a pressed node's own count is why it is pressed.
 	short bool
-	// A node makes no start under its floor until learning, since it may not yet know the whole network.
+	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
 	learning time.Duration
 	// falling is when the latest fallTime ends.
 	falling time.Duration
@@ -187,9 +189,9 @@ func (g *Gate) aim() {
 	if n.wanted = 0; !g.Open() {
 		return
 	}
-	live, since := m.population, m.first()
-	for first, run := range m.runs(m.patience) {
-		if live, since = run.live(), first; run.tries >= aimTries {
+	live, since, run := m.population, m.first(), tally{}
+	for since, run = range m.runs(m.patience) {
+		if live = run.live(); run.tries >= aimTries {
 			break
 		}
 	}
@@ -202,7 +204,7 @@ func (g *Gate) aim() {
 		m.verdict, n.wanted = pressed, mostSamples
 	case !g.Pressed():
 		n.wanted = min(n.wanted, samplesFor(FloorShare-aimUnder))
-	case !n.short:
+	case !n.short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
 }

@@ -112,6 +112,7 @@ func (v *View) renewHold() {
 		c.hold = 0
 	case v.gate.Open() && !v.gate.Pressed():
 		v.gate.Choke(c.hold)
+		v.sounded.drawing = true
 	case v.gate.Close() && v.sounded.drawing:
 		// Only new flows show whether the router has room.
 		v.sounded = sounded{}

@@ -27,7 +27,8 @@ func TestAdviceNamesTheCause(t *testing.T) {
 	for want, change := range map[string]func(*Facts){
 		"Nothing to do": func(*Facts) {},
 		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
-		"goes on asking for four rounds":                         func(s *Facts) { cut(s, 750, 800) },
+		"filled this host's router":                              func(s *Facts) { cut(s, 750, 800); s.Choked = true },
+		"once more draws have proved":                            func(s *Facts) { cut(s, 750, 800) },
 		"750 prefixes answer and 800 are required":               func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
 		"About 700 of the usual 1500":                            func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
 		"peers say that they are cut off":                        func(s *Facts) { cut(s, 700, 600) },

@@ -13,7 +13,7 @@ import (
 const (
 	// borneShare of the network is three quarters, less the prefixes that churn keeps empty.
 	// No node may count on under leastShare.
-	borneShare, leastShare = 0.745, 0.73
+	borneShare, leastShare = 0.745, 0.74
 	// borneRounds is the share of the rounds that must be served.
 	borneRounds = 0.95
 )

@@ -148,8 +148,10 @@ func TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom(t *testing.T) {
 		o.lose(0)
 		o.during(calm)
 		o.lose(23)
-		if got := o.during(4 * time.Minute); got.asked-got.all > 60*80 {
-			t.Errorf("after a calm of %v it refuses for %.0f s", calm, (got.asked-got.all)/80)
+		for end := o.now + 4*time.Minute; o.now < end; o.during(Step) {
+			if !o.serving() {
+				o.passUntil(true, time.Minute)
+			}
 		}
 		o.lose(0)
 		o.during(2 * time.Minute)

@@ -69,12 +69,12 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		loss  float64
 		span  time.Duration
 	}{
-		{[]int{8}, 25.5, 6 * time.Minute},
-		{[]int{0, 40}, 25.5, 6 * time.Minute},
-		{[]int{8, 8, 8, 8, 8, 8, 8}, 25.5, 6 * time.Minute},
+		{[]int{8}, 24.5, 6 * time.Minute},
+		{[]int{0, 40}, 24.5, 6 * time.Minute},
+		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
 		// These need more draws than the cap.
 		{[]int{0, 80, 8, 8, 8}, 25, 6 * time.Minute},
-		{[]int{0, 80, 8, 8, 8}, 25.5, 10 * time.Minute},
+		{[]int{0, 80, 8, 8, 8}, 24.5, 10 * time.Minute},
 	} {
 		t.Run(fmt.Sprint(c.paces, c.loss), func(t *testing.T) {
 			t.Parallel()
@@ -181,7 +181,7 @@ func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 	o.during(5*time.Minute).wantServed(t, 0, 0)
 	o.lose(0)
 	o.during(time.Minute)
-	o.lose(25)
+	o.lose(25.5)
 	o.during(6*time.Minute).wantServed(t, 100, 100)
 	o.wantMargin()
 }
@@ -245,7 +245,7 @@ func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*outage){
 		"its link":         (*outage).loseLink,
-		"silent attackers": func(o *outage) { o.silence(25) },
+		"silent attackers": func(o *outage) { o.silence(24) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

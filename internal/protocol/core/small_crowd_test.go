@@ -27,11 +27,12 @@ func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
 				w.start(host, Config{Seeds: alone[:3], DrawsPerSecond: c.draws})
 			}
 			w.run(40*time.Second, nil)
-			counts := w.tally(2*time.Minute, w.nodes)
-			evenPart := counts[alone[0]] / len(crowd)
+			// The rarest host has only a few seats in one span, so its part is judged over two.
+			first, second := w.tally(2*time.Minute, w.nodes), w.tally(2*time.Minute, w.nodes)
+			evenPart := (first[alone[0]] + second[alone[0]]) / len(crowd)
 			for _, host := range crowd {
-				if counts[host] < evenPart/16 || evenPart == 0 {
-					t.Errorf("%v has %d samples, where an even part is %d", host, counts[host], evenPart)
+				if first[host]+second[host] < evenPart/16 || min(first[host], second[host]) < evenPart/48 || evenPart == 0 {
+					t.Errorf("%v has %d and %d samples, where an even part of both is %d", host, first[host], second[host], evenPart)
 				}
 			}
 		})

@@ -44,7 +44,8 @@ const (
 	// Tries that show under hopeless of the requirement stop a node at once. In a split, more draws would only add to the load.
 	hopeless = 0.75
 	// So do tries that its least need would give less often than once in pressedOdds. It is a rare stop near that, and no halt.
-	pressedOdds = 1e4
+	// Short runs are so many that some would by chance, so they must be pressedTries, which it makes in a second.
+	pressedOdds, pressedTries = 1e4, 130
 	// But for fallTime after it has fallen under its floor, it has yet to show anything. Those odds are then of a network with borneShare.
 	fallTime, borneShare = 10 * time.Second, 0.76
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
@@ -139,7 +140,7 @@ func (g *Gate) judge() {
 		if g.wary {
 			mayLack = waryAllowance
 		}
-		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack})
+		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack, 0})
 		if !short {
 			return
 		}
@@ -154,7 +155,7 @@ func (g *Gate) judge() {
 	if mayLack = allowance; !g.wary {
 		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
 	}
-	b := bar{g.least(), 1, pressedOdds, mayLack}
+	b := bar{g.least(), 1, pressedOdds, mayLack, pressedTries}
 	if g.advanced < g.need.falling {
 		b.bearable = borneShare / LeastShare
 	}

@@ -53,9 +53,9 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// bar is what tries are held to. They fall short if they lack over mayLack answers, or if they show
+// bar is what tries are held to. They fall short if they lack over mayLack answers, or if fewest or more show
 // under least prefixes and a network with bearable times that would answer so badly less often than once in odds.
-type bar struct{ least, bearable, odds, mayLack float64 }
+type bar struct{ least, bearable, odds, mayLack, fewest float64 }
 
 // claim is what tries must prove: so many prefixes, and that a network with ruledOut would seldom answer
 // so well. Doubt is the least surprise that they must be in one with just those needed.
@@ -161,7 +161,7 @@ func (t tally) proves(c claim) bool {
 func (t tally) disproves(b bar) bool {
 	// A memory with little to spare would otherwise be expected never to miss.
 	halfOfSpare := (b.least + t.population()) / 2
-	return t.live() < b.least && t.surprise(min(b.bearable*b.least, halfOfSpare)) >= math.Log(b.odds)
+	return float64(t.tries) >= b.fewest && t.live() < b.least && t.surprise(min(b.bearable*b.least, halfOfSpare)) >= math.Log(b.odds)
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many

@@ -66,7 +66,7 @@ func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 			o.passWhile(true, 10*time.Second)
 		}
 		o.victim.down = true
-		o.world.run(10*time.Second, nil)
+		o.run(10*time.Second, nil)
 		o.victim.down = false
 		o.passUntil(true, time.Minute)
 	}

@@ -17,23 +17,16 @@ func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
 	for seed, c := range []struct{ draws, alone, crowd int }{{DefaultDraws, 10, 30}, {30, 12, 25}, {FastestDraws, 10, 30}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t)
-			w.random, w.floor = rand.New(rand.NewPCG(uint64(seed), 7)), RightFloor(c.alone+1)
-			alone, crowd := strangers(c.alone), inPrefix(0, 4)
-			for n := range c.crowd {
-				crowd = append(crowd, beside(public(0), n))
-			}
-			for _, host := range slices.Concat(alone, crowd) {
-				w.start(host, Config{Seeds: alone[:3], DrawsPerSecond: c.draws})
-			}
-			w.run(40*time.Second, nil)
-			// The rarest host has only a few seats in one span, so its part is judged over two.
-			first, second := w.tally(2*time.Minute, w.nodes), w.tally(2*time.Minute, w.nodes)
-			evenPart := (first[alone[0]] + second[alone[0]]) / len(crowd)
-			for _, host := range crowd {
-				if first[host]+second[host] < evenPart/16 || min(first[host], second[host]) < evenPart/48 || evenPart == 0 {
-					t.Errorf("%v has %d and %d samples, where an even part of both is %d", host, first[host], second[host], evenPart)
+			// With the fastest draws, the rarest host's part is from a twelfth to an eighteenth, by the seed.
+			var mean float64
+			for nth := range 3 {
+				part := rarestPart(t, uint64(seed+3*nth), c.draws, c.alone, c.crowd)
+				if mean += part / 3; part < 1.0/20 {
+					t.Errorf("a host has %.3f of an even part", part)
 				}
+			}
+			if mean < 1.0/16 {
+				t.Errorf("the rarest hosts have %.3f of an even part", mean)
 			}
 		})
 	}
@@ -89,4 +82,21 @@ func TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet(t *testing.T) {
 			t.Errorf("%+v: the volunteers get %.1f%% of their prefix, where %.1f%% are due", c, volunteers.percent(), due)
 		}
 	}
+}
+
+// rarestPart returns the fewest samples of any host of a crowd in 2 minutes, over an even part of one prefix's.
+func rarestPart(t *testing.T, seed uint64, draws, others, crowded int) float64 {
+	w := newWorld(t)
+	w.random, w.floor = rand.New(rand.NewPCG(seed, 7)), RightFloor(others+1)
+	alone, crowd := strangers(others), inPrefix(0, 4)
+	for n := range crowded {
+		crowd = append(crowd, beside(public(0), n))
+	}
+	for _, host := range slices.Concat(alone, crowd) {
+		w.start(host, Config{Seeds: alone[:3], DrawsPerSecond: draws})
+	}
+	w.run(40*time.Second, nil)
+	counts := w.tally(2*time.Minute, w.nodes)
+	rarest := slices.MinFunc(crowd, func(a, b prefix.Host) int { return counts[a] - counts[b] })
+	return float64(counts[rarest]*len(crowd)) / float64(max(counts[alone[0]], 1))
 }

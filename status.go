@@ -18,7 +18,8 @@ type Status struct {
 	Listen netip.AddrPort `json:"listen"`
 	Uptime time.Duration  `json:"-"`
 
-	// Serving says whether Sample succeeds. If not, Refusal says why.
+	// Serving says whether Sample succeeds. If not, Refusal says why. Under
+	// its floor, a node that serves still refuses slow callers: see Refusal.Pace.
 	Serving bool     `json:"serving"`
 	Refusal *Refusal `json:"refusal,omitzero"`
 	// For is how long the node has been serving, or refusing.
@@ -32,8 +33,8 @@ type Status struct {
 	RememberedPrefixes int `json:"rememberedPrefixes"`
 	// DrawsPerSecond is how many peers the node draws, which follows what its callers ask.
 	DrawsPerSecond int `json:"drawsPerSecond"`
-	// LivePrefixes is an estimate of those that answer. The node refuses if it
-	// falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
+	// LivePrefixes is an estimate of those that answer. The node draws more, and then refuses,
+	// as it falls under RequiredPrefixes, which follows UsualPrefixes and MinPrefixes.
 	LivePrefixes     int `json:"livePrefixes"`
 	UsualPrefixes    int `json:"usualPrefixes"`
 	RequiredPrefixes int `json:"requiredPrefixes"`

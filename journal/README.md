@@ -19,7 +19,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [draws-by-need.md](draws-by-need.md) | Serving under the floor, down to 73%, by more independent samples |
 | [need-at-full-size.md](need-at-full-size.md) | Why 50,000 nodes halted in a loss of 26%; full routers; starts in a loss |
 | [full-routers.md](full-routers.md) | Telling a full router from a cut, by the peers that have just answered |
-| [gate-by-draws.md](gate-by-draws.md) | An unfinished gate in which callers have no say |
+| [gate-by-draws.md](gate-by-draws.md) | A gate in which callers have no say |
 | [margin-in-a-loss.md](margin-in-a-loss.md) | Why the worst of 50,000 nodes drew 14.7%; the worst depth; why some survivors stop |
 | [one-proof.md](one-proof.md) | One proof, whose draws are the first view |
 | [fewer-challenges.md](fewer-challenges.md) | Fewer challenges, and what could not be saved |

@@ -799,3 +799,18 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 ## Standby
 
 `TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/standby-takes-voters-samples.md).
+
+## A gate that judges only its draws
+
+[The change](gate-by-draws.md) refuses slow callers, ends the ban on second starts, and moves the least share from 73% to 74%.
+
+| Test | Change |
+|---|---|
+| `TestMarginHoldsHoweverTheSamplesAreShared` | **A point shallower.** Two cases that served slow users became cases of the tests of slow callers and of their neighbours. Seven usual users are new, and the greedy case wants 100% for 70 |
+| `TestNodeInALossServesWithinAMinuteOfAShortFault`, `TestMostNodesThatRestartInALossServeWithinAMinute`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | **Up to a point shallower.** They fail at their old depths |
+| `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked` | An idle node may draw more, and a new caller has 5 s to be admitted |
+| `TestWindowHasOnlyOneStartUnderTheFloor` | Gone, with the ban |
+| `TestMemoryUnderTheFloorStopsANodeAtOnce` | It is pressed at once under the floor, and stops at once under the least share |
+| `TestNodeThatHasChokedDrawsByNeedAgainInAnHour` | Stricter: within a minute |
+| `TestShallowestDeepCutsAreNoticedInTime` | Stricter: 20 s for 40 |
+| `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | It failed, though no node of it is near its floor. With the fastest draws, 5 of 15 seeds fail before the change (63 to 90 samples, for a limit of 70) and 3 after (65 to 95). The sixteenth is now asked of the mean of three seeds, and **a twentieth of each** |

@@ -15,7 +15,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} gives no samples. Run peersample status."
-      # With the right floor it draws more under 0.8, and refuses under 0.73.
+      # With the right floor it draws more under 0.8, and refuses under 0.74.
       - alert: PeersampleReachLow
         expr: peersample_reach_ratio < 0.9 and peersample_serving == 1
         for: 5m

@@ -15,7 +15,7 @@ const (
 	learningTime = 55
 	// Live prefixes are an estimate, so a count within this share over the required ones is not judged.
 	requiredMargin = 0.075
-	// A node that is asked often may serve down to 73% of the network, and must refuse at deepShare of what it requires, which is 70%.
+	// A node may serve down to 74% of the network, and must refuse at deepShare of what it requires, which is 70%.
 	deepShare = 0.875
 	// A shorter trouble, such as a mass restart, excuses only those who were up to see it begin.
 	shortestExcuse = 10.0

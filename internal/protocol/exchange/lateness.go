@@ -2,35 +2,25 @@ package exchange
 
 import "time"
 
-const (
-	// latenessReplies is about how many replies lateness is averaged over.
-	latenessReplies = 32
-	// Requests that were sent within one cohortTime are compared with each other. So many cohorts cover the longest wait.
-	cohortTime, cohorts = 500 * time.Millisecond, 16
-)
+// latenessReplies is about how many replies lateness is averaged over.
+const latenessReplies = 32
 
-// lateness finds the share of recent requests that were settled after the first wait. Attackers can hold their
-// replies and send them together. So a late one raises that only up to the share among the requests of its own time.
+// lateness is the share of the latest replies that took a repeat. Those
+// that are read together weigh the same, or attackers would count for more by coming last.
 type lateness struct {
-	share   float64
-	cohorts [cohorts]cohort
+	share float64
+	// Of the replies that were read at one time, so many were late. They have replaced a part of the share from before.
+	at                          time.Duration
+	replies, late, part, before float64
 }
 
-type cohort struct {
-	number        time.Duration
-	replies, late float64
-}
-
-func (l *lateness) note(sent time.Duration, late bool) {
-	number := sent / cohortTime
-	c := &l.cohorts[uint64(number)%cohorts]
-	if c.number != number {
-		*c = cohort{number: number}
+func (l *lateness) note(now time.Duration, late bool) {
+	if now != l.at {
+		*l = lateness{at: now, before: l.share}
 	}
-	if c.replies++; !late {
-		l.share -= l.share / latenessReplies
-		return
+	if l.replies++; late {
+		l.late++
 	}
-	c.late++
-	l.share = max(l.share, min(l.share+(1-l.share)/latenessReplies, c.late/c.replies))
+	l.part += (1 - l.part) / latenessReplies
+	l.share = l.before + l.part*(l.late/l.replies-l.before)
 }

@@ -94,7 +94,8 @@ type requests struct {
 	marks []uint32
 	// The room in open is not given back until neededUntil.
 	neededUntil time.Duration
-	lateness    lateness
+	// lateness is the share of recent requests that were settled after the first wait.
+	lateness lateness
 	load
 	edition wire.Edition
 }
@@ -235,7 +236,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	reply.Late = r.tries > 1
 	if !r.Aside {
-		x.requests.lateness.note(r.sent, reply.Late)
+		x.requests.lateness.note(x.now, reply.Late)
 	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {

@@ -818,3 +818,11 @@ In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 pre
 | `TestNodeThatHasChokedDrawsByNeedAgainInAnHour` | Stricter: within a minute |
 | `TestShallowestDeepCutsAreNoticedInTime` | Stricter: 20 s for 40 |
 | `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | It failed, though no node of it is near its floor. With the fastest draws, 5 of 15 seeds fail before the change (63 to 90 samples, for a limit of 70) and 3 after (65 to 95). The sixteenth is now asked of the mean of three seeds, and **a twentieth of each** |
+
+## Old disks
+
+The audit's `old disks open whole` compared the first status with the old daemon's last one. A daemon forgets and learns peers between that status and its exit: a tester found 21 of 120 files that held fewer. The check now counts the prefixes in the file itself.
+
+## Catching up with a signed file
+
+Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That has not been put back.

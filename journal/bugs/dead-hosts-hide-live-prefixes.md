@@ -1,27 +1,27 @@
-# Three dead hosts make a live prefix count as lost
+# When three quarters of all hosts leave, live prefixes count as lost
 
-Fixed. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Not fixed. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 
-When three of each prefix's four hosts had left, nodes counted 9,000 of 11,000 prefixes, and refused for up to 44 s.
+Four minutes after nodes had joined, three of each prefix's four hosts left. They counted 9,000 of 11,000 prefixes, and refused for up to 44 s.
 
 ## Cause
 
-Each wait for the next host began at the step that ended the last. A resting node's steps take 750 ms, so the fourth host's answer came after the meter's 4 s.
+The tester read it as the fourth host being asked too late. More likely the nodes had yet to hear of the host that stayed: a modelled node that knows all four serves throughout.
 
 ## Fix
 
-Once the best host has had its time, all the others are asked together. The best-ranked one still gets the seat.
+None. A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one.
 
 ## Tests
 
-`TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost`.
+`TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost` has the node that knows them all.
 
 ## Cost
 
-Up to two more challenges, where the best of four hosts is dead.
+None.
 
-## What failed
+## What failed, and what is left
 
-Asking the third and fourth together after 2.25 s changed nothing on real daemons, since their peers rest too.
+452dac74 asked all the other hosts together after 1.5 s. The counts of real daemons stayed the same, so it was taken back.

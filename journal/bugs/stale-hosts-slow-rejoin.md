@@ -8,20 +8,20 @@ While a node was paused, 97% of 50,000 hosts were replaced inside their prefixes
 
 ## Cause
 
-The dead filled each prefix's four places, and only draws removed them.
+A restart audits its old hosts, and drops them if they are dead. A node that woke kept them, and only draws removed them.
 
 ## Fix
 
-That of [a crowd under a map](map-crowd-halts.md). Its 15 s run only while some host replies, so a dead link does not cost the memory.
+A node that has had no reply for 2 minutes, and is then cut off for 15 s while hosts reply, [sets its memory aside](map-crowd-halts.md).
 
 ## Tests
 
-`TestANodeThatHasSleptWhileEveryHostWasReplacedIsBackInAMinute`.
+`TestANodeThatHasSleptWhileNearlyEveryHostWasReplacedIsBackInAMinute`.
 
 ## Cost
 
-The same.
+One crawl, for a node that wakes in a real cut.
 
 ## What failed, and what is left
 
-At first a twentieth of the draws had to be answered, as the sign of a live link. That fails where only the seeds are left.
+The rule for crowds alone did not act, since most prefixes had a free place.

@@ -85,6 +85,7 @@ func TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed(t *testin
 					sum = sum.plus(o.during(3*time.Minute-c.silence), 1)
 				}
 			}
+			t.Logf("%.1f%% are served", 100*sum.all/sum.asked)
 			sum.wantServed(t, c.leastServed, 100)
 		})
 	}
@@ -135,17 +136,47 @@ func TestNodeThatHasChokedDealsNoDrawTwice(t *testing.T) {
 	}
 }
 
-func TestNodeThatHasChokedDrawsByNeedAgainInAnHour(t *testing.T) {
+// The router is replaced, or whoever dropped the new flows has stopped. The loss goes on, or comes back.
+func TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom(t *testing.T) {
 	t.Parallel()
-	o := newOutage(t, 12_000, *sweepSeed)
-	o.settle(Config{})
-	each := o.each
-	o.choke()
-	o.passes, o.each = nil, each
-	o.lose(0)
-	o.during(time.Hour)
-	o.lose(24)
-	o.during(2*time.Minute).wantServed(t, 100, 100)
+	for seed, calm := range []time.Duration{0, 0, 0, time.Minute, 10 * time.Minute} {
+		o := newOutage(t, 12_000, *sweepSeed+uint64(seed))
+		o.settle(Config{})
+		each := o.each
+		o.choke()
+		o.passes, o.each = nil, each
+		o.lose(0)
+		o.during(calm)
+		o.lose(23)
+		for end := o.now + 4*time.Minute; o.now < end; o.during(Step) {
+			if !o.serving() {
+				o.passUntil(true, time.Minute)
+			}
+		}
+		o.lose(0)
+		o.during(2 * time.Minute)
+		o.lose(24)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+func TestShortPausesAreNotTakenForAFullRouter(t *testing.T) {
+	t.Parallel()
+	for gap := 10 * Step; gap <= 20*Step; gap += Step {
+		o := newOutage(t, 2000, *sweepSeed+uint64(gap/Step))
+		o.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return Step * time.Duration(o.random.IntN(4)) }
+		o.settle(Config{})
+		for range 6 {
+			// What arrives meanwhile waits in the socket.
+			for range 10 {
+				o.now += Step
+				o.held[o.now+Step] = append(o.held[o.now], o.held[o.now+Step]...)
+			}
+			if o.during(gap); o.victim.status().Choked {
+				t.Fatalf("pauses that are %v apart hold it to its floor", gap)
+			}
+		}
+	}
 }
 
 func TestNothingElseIsTakenForAFullRouter(t *testing.T) {

@@ -78,15 +78,18 @@ func TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals(t *testing.T) {
 	}
 }
 
-func TestANodeThatHasSleptWhileEveryHostWasReplacedIsBackInAMinute(t *testing.T) {
+func TestANodeThatHasSleptWhileNearlyEveryHostWasReplacedIsBackInAMinute(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 10_000, 1)
-	s.hostile, s.neighbours = 0, func(int) int { return 200 }
-	s.settle(Config{})
-	s.pass(5 * time.Minute)
-	s.pause(2 * time.Hour)
-	s.neighbours = nil
-	s.wantBackInAMinute()
+	for seed := range uint64(3) {
+		s := newSiege(t, 12_000, seed)
+		// It comes to know two or three hosts of most prefixes.
+		s.neighbours = func(int) int { return 200 }
+		s.join(Config{})
+		s.pass(time.Duration(1+seed) * time.Minute)
+		s.pause(2 * time.Hour)
+		s.neighbours = func(int) int { return 3 }
+		s.wantBackInAMinute()
+	}
 }
 
 // Peers rest as the node does, so an answer can take two of its steps.

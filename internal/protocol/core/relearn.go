@@ -19,6 +19,8 @@ const (
 	relearnGap   = 2 * time.Minute
 	// A cut looks just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
 	hiddenAfter = 15 * time.Second
+	// After longAbsence without a reply, any of its hosts may have been replaced.
+	longAbsence = 2 * time.Minute
 	// Under leastHidden of what it needs, they are not why it refuses.
 	leastHidden = 1.0 / 20
 )
@@ -29,13 +31,14 @@ func (c *Core) shedDead(now Instant) {
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
+	c.past.wasAway = c.past.wasAway && !c.serving
 	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
 	if now < c.relearnAt && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}
-	c.relearnAt, c.uncoverAt = now+relearnGap, now+relearnGap
+	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
 		seeds = append(seeds, seed.Host)
@@ -57,7 +60,7 @@ func (c *Core) shedDead(now Instant) {
 func (c *Core) deadMayHide() bool {
 	o, needed := c.view.Outcomes(), c.gate.Needed()
 	least := leastHidden * needed
-	return c.gate.Lacks() && (o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
+	return c.gate.Lacks() && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

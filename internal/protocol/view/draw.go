@@ -27,8 +27,8 @@ const (
 	slowNotice = 2 * time.Second
 	// A draw may be stepLag late without moving its seat, since it waits for a step.
 	stepLag = time.Second
-	// hedge is how long a prefix's best host has before the others are tried too.
-	// They are asked together, so that dead hosts can't make a live prefix look silent.
+	// hedge is how long a prefix's best host has before the next is tried too. The second has
+	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
@@ -41,8 +41,6 @@ type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
 	try                  reach.Try
-	// due is when all hosts that are left are asked.
-	due time.Duration
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
 	// idle is the first answer, if that was on standby. It wins only if no other host votes.
@@ -55,11 +53,18 @@ func (a *attempt) next(now time.Duration) (host prefix.Host, alarm time.Duration
 	if a.asked++; a.asked >= a.count {
 		return host, never
 	}
-	// An understudy has a time of its own, or fakes could cut the drawn host's by entering one.
-	if a.asked == 1 || a.asked == 2 && a.understudy != nil {
-		a.due = now + hedge
+	rank := a.asked
+	if a.understudy != nil {
+		rank = max(rank-1, 1) // or fakes could cut the drawn host's time by entering one
 	}
-	return host, a.due
+	return host, now + hedge/time.Duration(rank)
+}
+
+func (a *attempt) flags() wire.Flags {
+	if a.try.Braced {
+		return wire.Braced
+	}
+	return 0
 }
 
 // search is a slot's quest for its next holder.
@@ -86,7 +91,7 @@ func (v *View) Advance() {
 	elapsed := (now - v.advanced).Seconds()
 	v.advanced = now
 	v.catchUp(now)
-	v.watchForChoking()
+	v.watchForChoking(elapsed)
 	v.weighDemand()
 	if v.gate.Open() {
 		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*standingDraws), float64(len(v.slots)))
@@ -137,9 +142,7 @@ func (v *View) attend(i int) {
 	case s.search.attempt.idle != nil && v.x.Now() >= s.ends-stepLag:
 		v.award(i, s.search.attempt.idle, 0)
 	default:
-		for a := s.search.attempt; v.alarms[i] <= v.x.Now() && s.search.attempt == a && a.asked < a.count; {
-			v.tryHost(i)
-		}
+		v.tryHost(i)
 	}
 }
 
@@ -179,11 +182,12 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	enter := v.gate.Meter.Try
-	if isExtra(i) {
-		enter = v.gate.Meter.Extra
+	a := new(attempt)
+	if !isExtra(i) {
+		a.try = v.gate.Meter.Try(v.x.Now(), v.memory.Population())
+	} else if v.isForNeed() {
+		a.try = v.gate.Meter.Extra(v.x.Now(), v.memory.Population())
 	}
-	a := &attempt{try: enter(v.x.Now(), v.memory.Population())}
 	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
 	v.plan(a, key, hosts)
 	s.search.attempt, s.drawn = a, v.x.Now()
@@ -236,7 +240,7 @@ func (v *View) tryHost(i int) {
 		return
 	}
 	// Attackers could save up the answers of many extra draws, and send so many in a row that the link seems slow.
-	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
+	v.challenge(exchange.Request{To: host, Flags: a.flags(), Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
 }
 
 // awaitHosts sets an attempt's alarm. A host on standby must not miss its seat while the others are asked.
@@ -294,16 +298,20 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 	if r.Host == a.hosts[0] && isPrompt(r) {
 		v.gate.Meter.WasPrompt(a.try)
 	}
-	if r.Flags&wire.Warning != 0 {
-		v.gate.Meter.Warned(a.try)
-	}
+	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
+	v.answers++
+}
+
+// replies counts those to the node's own requests.
+func (v *View) replies() uint64 {
+	return v.answers + v.x.Counters.PingsAnswered + v.x.Counters.PullsAnswered
 }
 
 // challenge calls done with the verified reply, or with nil if the host is silent
 // or asks not to be returned. It insists until the request is moot.
 func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.Reply)) {
-	host, sent := ask.To, v.x.Now()
-	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, v.hooks.Flags(), exchange.Insist
+	host, sent, replies := ask.To, v.x.Now(), v.replies()
+	ask.Kind, ask.Flags, ask.Tries = wire.Challenge, ask.Flags|v.hooks.Flags(), exchange.Insist
 	if v.gate.Hopeful() {
 		ask.Flags |= wire.Seat
 	}
@@ -312,7 +320,8 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 			done(r)
 			return
 		}
-		if r == nil && v.choking.excuses(sent) {
+		// If nobody has answered meanwhile, the link may be down, and the silence says nothing of this host.
+		if r == nil && (v.replies() == replies || v.choking.excuses(sent)) {
 			done(nil)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // wantBackInAMinute fails the test if the victim refuses from a minute after a change on.
@@ -80,15 +81,30 @@ func TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals(t *testing.T) {
 
 func TestANodeThatHasSleptWhileNearlyEveryHostWasReplacedIsBackInAMinute(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
-		s := newSiege(t, 12_000, seed)
-		// It comes to know two or three hosts of most prefixes.
-		s.neighbours = func(int) int { return 200 }
-		s.join(Config{})
-		s.pass(time.Duration(1+seed) * time.Minute)
-		s.pause(2 * time.Hour)
-		s.neighbours = func(int) int { return 3 }
-		s.wantBackInAMinute()
+	s := newSiege(t, 12_000, 1)
+	s.neighbours = func(int) int { return 2 } // so no prefix is full
+	s.settle(Config{})
+	s.pass(10 * time.Minute)
+	s.pause(2 * time.Hour)
+	// Each prefix but the seed's now has only its fourth host.
+	var to prefix.Host
+	s.neighbours, s.sent = func(int) int { return 3 }, func(d datagram) { to = d.to }
+	s.passes = func() bool {
+		return s.isHostile(to) || to == s.host(s.prefixes-1) || to == beside(s.host(indexOf(to)), 2)
+	}
+	s.honest = func(i int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Peers {
+			hosts := s.holders(i, plainHolders)
+			for k, host := range hosts {
+				hosts[k] = beside(s.host(indexOf(host)), 2)
+			}
+			reply.Tips = wire.AppendTips(nil, hosts)
+		}
+		return 0
+	}
+	s.wantBackInAMinute()
+	if dead := s.known() - s.hostile; dead > s.prefixes/10 {
+		t.Errorf("it still has %d of its old hosts", dead)
 	}
 }
 

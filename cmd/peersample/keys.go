@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -81,10 +82,8 @@ func publicKeyIn(keyFile string) (public string, err error) {
 // findKey returns the public key that a name stands for: itself, or a file with either half.
 func findKey(name string) (string, error) {
 	text, _ := readText(name) // publicKeyIn reports the error
-	for _, public := range []string{strings.TrimSpace(name), strings.TrimSpace(string(text))} {
-		if netfile.IsPublicKey(public) {
-			return public, nil
-		}
+	if public := cmp.Or(netfile.PublicKey(name), netfile.PublicKey(string(text))); public != "" {
+		return public, nil
 	}
 	return publicKeyIn(name)
 }

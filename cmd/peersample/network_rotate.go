@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -49,6 +48,9 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 		if base, err = readNetworkFile(r.from); err != nil {
 			return nil, err
 		}
+		if doubt := base.DoubtStandIn(inForce, values); doubt != nil && !force {
+			return nil, suggestForce(fmt.Errorf("%w: %s: %w", peersample.ErrFileDoubtful, r.from, doubt))
+		}
 	}
 	keys, err := r.keys(inForce)
 	if err != nil {
@@ -70,13 +72,14 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 }
 
 func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {
-	keys := netfile.Keys{Publishers: slices.Clone(inForce.Publishers), Timers: slices.Clone(inForce.Timers), MinSignatures: cmp.Or(r.minSignatures, inForce.Needed())}
+	keys := inForce.Keys()
+	keys.MinSignatures = cmp.Or(r.minSignatures, keys.MinSignatures)
 	for _, name := range r.remove {
 		public, err := findKey(name)
 		if err != nil {
 			return keys, err
 		}
-		same := func(key string) bool { return strings.TrimSpace(key) == public }
+		same := func(key string) bool { return key == public }
 		if !slices.ContainsFunc(slices.Concat(keys.Publishers, keys.Timers), same) {
 			return keys, fmt.Errorf("--remove %s: the file in force names no such key", name)
 		}

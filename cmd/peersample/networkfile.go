@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -65,12 +64,15 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 		}
 		return shipped.text, nil
 	}
-	// The next version is made from this text, so it must lack nothing. But a node's own seeds, floor and paths stay out.
-	made := s.Settings
-	made.Seeds, made.MinPrefixes = shipped.given.Seeds, shipped.given.MinPrefixes
-	made.Votes = made.Votes || shipped.given.Votes
-	if made.ASMap != "" {
-		made.ASMap = filepath.Base(cmp.Or(shipped.given.ASMap, made.ASMap))
+	// The next version is made from this text, so it must have all that was shipped, and nothing that is this node's own.
+	made, given := s.Settings, &shipped.given
+	made.Seeds, made.MinPrefixes = given.Seeds, given.MinPrefixes
+	if given.numbered() {
+		made.ASMap, made.ASMapSHA256, made.Votes, made.Private = given.ASMap, given.ASMapSHA256, given.Votes, given.Private
+		made.Family, made.IPv4Prefix, made.IPv6Prefix = given.Family, given.IPv4Prefix, given.IPv6Prefix
+	}
+	if _, made.ASMap = filepath.Split(made.ASMap); made.ASMapSHA256 == "" { // any node may then have a map of its choice
+		made.ASMap = ""
 	}
 	if made.IPv4Prefix == prefix.DefaultBits4 && made.IPv6Prefix == prefix.DefaultBits6 {
 		made.IPv4Prefix, made.IPv6Prefix = 0, 0

@@ -86,7 +86,7 @@ func TestOfTwoWhoSetOneThingAtOnceTheLoserIsTold(t *testing.T) {
 		time.Sleep(time.Minute)
 		winner := nodes[0].Status().Floor
 		for i, n := range nodes {
-			told := strings.Contains(n.Logs.String(), fmt.Sprint("serial 2 sets min-prefixes to ", winner))
+			told := strings.Contains(n.Logs.String(), fmt.Sprint("serial 2 sets min-prefixes=", winner))
 			if floor := n.Status().Floor; floor != winner || told != (i == 9+10-winner) {
 				t.Errorf("the floor %d has won; node %d has %d, and was told: %v", winner, i, floor, told)
 			}

@@ -50,11 +50,10 @@ func networkParts(files NetworkFiles) [][]byte {
 }
 
 // LoadNetworkFiles returns the saved files, or none. They say which keys have been replaced, so a file
-// that may be intact but can't be read is an error. A damaged one is kept, and its copy stands in.
+// that may be intact but can't be read is an error. The copy stands in for one that is missing or damaged.
 func (s *Store) LoadNetworkFiles() (NetworkFiles, error) {
 	files, damaged, err := s.readNetworkFiles()
 	if damaged != nil && err == nil {
-		// It is copied and not moved, since a start that found no file would not look for the spare.
 		_ = s.replace(networkName+damagedSuffix, damaged) // only evidence
 		s.log.Warn("cannot read the saved network file, which is damaged; starting from its copy, or else the local one", "file", s.path(networkName), "recovered", len(files.Signed))
 	}
@@ -69,8 +68,9 @@ func (s *Store) readNetworkFiles() (files NetworkFiles, damaged []byte, _ error)
 			files, err = decodeNetworkFiles(file)
 		}
 		switch {
-		case err == nil, errors.Is(err, os.ErrNotExist):
+		case err == nil:
 			return files, damaged, nil
+		case errors.Is(err, os.ErrNotExist):
 		case !errors.Is(err, errDamaged):
 			return files, damaged, s.unread(name, err)
 		case name == networkName:

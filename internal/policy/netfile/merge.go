@@ -130,7 +130,7 @@ func (f *File) Overrules(published *File) error {
 	for t := range topics {
 		for _, key := range topics[t].keys {
 			if value, differs := changes[key]; differs && published.sets(topic(t)) && f.origins[t] != published.origins[t] {
-				lost = append(lost, fmt.Sprintf("serial %d sets %s to %v", f.origins[t].serial, key, value))
+				lost = append(lost, fmt.Sprintf("serial %d sets %s", f.origins[t].serial, spell(key, value)))
 			}
 		}
 	}

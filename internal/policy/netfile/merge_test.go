@@ -90,7 +90,7 @@ func TestPublishingAgainTellsWhatBecameOfAFile(t *testing.T) {
 	wantFloor(t, node, 50)
 	wantSerial(t, node, 3)
 	node = chainOf(t, first.Text, mine.Text, made(t, other.Next, floorOf(70), alice, bob).Text)
-	wantError(t, node.Publish(mine), "serial 3 sets min-prefixes to 70")
+	wantError(t, node.Publish(mine), "serial 3 sets min-prefixes=70")
 }
 
 func TestEverySettingThatCanBePublishedHasATopic(t *testing.T) {

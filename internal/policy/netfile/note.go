@@ -65,6 +65,9 @@ func Split(text []byte) (body, signed []byte, err error) {
 		if signatureLine.Match(signed) {
 			return nil, nil, fmt.Errorf("the file has signatures, but counts as not signed, since it does not start with the line %q: %s", strings.TrimSpace(Heading), fetchAgain)
 		}
+		if start := bytes.TrimSpace(text); len(start) > 0 && strings.HasPrefix(Heading, string(start)) {
+			return nil, nil, fmt.Errorf("%w: it is only the start of a signed file's first line", ErrCutShort)
+		}
 		return text, nil, nil
 	}
 	n, err := openNote(signed)

@@ -71,10 +71,25 @@ func newQuorum(setting string, publishers []string, needed int) (quorum, error) 
 	return q, nil
 }
 
-// IsPublicKey reports whether a text is the public half of a key.
-func IsPublicKey(text string) bool {
-	_, _, ok := readKey(text)
-	return ok
+// PublicKey returns the public half of a key as NewKey spells it, or nothing if the text is none. Base64 allows endless other spellings.
+func PublicKey(text string) string {
+	key, verifier, ok := readKey(strings.TrimSpace(text))
+	if !ok {
+		return ""
+	}
+	public, _ := note.NewEd25519VerifierKey(verifier.Name(), []byte(key[1:])) // readKey has checked its size
+	return public
+}
+
+// Keys returns who may sign the next file, as PublicKey spells them.
+func (f *File) Keys() Keys {
+	spell := func(texts []string) (keys []string) {
+		for _, text := range texts {
+			keys = append(keys, PublicKey(text))
+		}
+		return keys
+	}
+	return Keys{spell(f.Publishers), spell(f.Timers), f.Needed()}
 }
 
 // readKey reads NAME+HASH+KEY. It takes only Ed25519, which every build can check.

@@ -61,6 +61,8 @@ func (f *File) checkOrder(inForce *File) error {
 		return nil
 	case f.Rotation < inForce.Rotation, f.Rotation == inForce.Rotation && f.Proposal != "":
 		return fmt.Errorf("it is an old draft, from before the keys changed to rotation %d", inForce.Rotation)
+	case f.Rotation > inForce.Rotation && inForce.Rotation > 0 && f.Proposal == "":
+		return fmt.Errorf("it has rotation %d, and is not a change of keys that could follow rotation %d: wait until this node has that change, or %s", f.Rotation, inForce.Rotation, useRotate)
 	case f.Rotation == inForce.Rotation && f.Serial <= inForce.Serial:
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
 	}
@@ -82,6 +84,19 @@ func (c *Chain) DoubtList(f *File) error {
 		return c.doubtReach(f)
 	}
 	return nil
+}
+
+// DoubtStandIn finds fault with taking the settings from f in place of the file in force, where the two differ in
+// one that volunteers install, and values does not give it. Only the publishers know whether that change was theirs or a thief's.
+func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
+	var doubts []error
+	own, theirs := f.values(), inForce.values()
+	for _, key := range []string{"asmap", "asmap-sha256", "family", "votes", "private", "ipv4-prefix", "ipv6-prefix"} {
+		if _, given := values[key]; !given && !sameValue(own[key], theirs[key]) {
+			doubts = append(doubts, fmt.Errorf("it has %s, and the file in force %s: give the right one", spell(key, own[key]), spell(key, theirs[key])))
+		}
+	}
+	return errors.Join(doubts...)
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

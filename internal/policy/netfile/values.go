@@ -50,6 +50,14 @@ func (s *Settings) Marshal() ([]byte, error) { return toml.Marshal(s.values()) }
 // sameValue ignores the difference between the types of number.
 func sameValue(a, b any) bool { return fmt.Sprint(given(a)) == fmt.Sprint(given(b)) }
 
+// spell gives a setting as the commands take it.
+func spell(key string, value any) string {
+	if list, ok := value.([]string); ok || value == nil {
+		value = strings.Join(list, ",")
+	}
+	return fmt.Sprint(key, "=", value)
+}
+
 // changesFrom returns the values that differ from those of other settings.
 func (s *Settings) changesFrom(other *Settings) map[string]any {
 	changes, before := s.values(), other.values()

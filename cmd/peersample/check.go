@@ -45,6 +45,9 @@ func newCheck() *cobra.Command {
 		if err := checkSignatures(cmd, &config.daemon.Node); err != nil {
 			return fmt.Errorf("network file: %w", err)
 		}
+		if err := store.CheckReadable(config.settings.State); err != nil {
+			return err
+		}
 		if *quiet {
 			return nil
 		}

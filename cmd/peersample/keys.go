@@ -110,10 +110,11 @@ func makeKeyPair(keyFile, publicFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil {
-		return "", errors.Join(err, store.Remove(keyFile))
+	// After any other error the public half may be there, and a repeat takes the key as it finds it.
+	if err = store.Create(publicFile, []byte(public+"\n"), readableByAll); errors.Is(err, os.ErrExist) {
+		err = errors.Join(err, store.Remove(keyFile))
 	}
-	return public, nil
+	return public, err
 }
 
 func makeKey(keyFile string) (public string, err error) {

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -29,7 +33,7 @@ func newNetworkInit() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init NAME min-prefixes=N asmap=FILE|none [KEY=VALUE]...",
 		Short: "Write a new network's first file, and its keys",
-		Long: "Write NAME.signed and its keys into this folder. It needs no daemon, and replaces no file.\n" +
+		Long: "Write NAME.signed, its keys and its AS map into this folder. It needs no daemon, and replaces no file.\n" +
 			"Over half of the publishers must sign each later file. The timer's key can sign alone, but can't change keys.\n" +
 			"Only IPv4 counts unless you give family=, and a network that uses polls needs votes=true.\n" + keyHelp + "\n" + valuesHelp,
 		Example: "  peersample network init tessellate min-prefixes=600 asmap=ip_asn.map seeds=seed1.example.org:7946",
@@ -47,6 +51,9 @@ func newNetworkInit() *cobra.Command {
 		}
 		text, err := firstSettings(args[0], args[1:])
 		if err != nil {
+			return err
+		}
+		if err := placeMap(args[1:]); err != nil {
 			return err
 		}
 		if text, err = signFirst(text, *publishers, *timer); err != nil {
@@ -83,6 +90,25 @@ func firstSettings(network string, args []string) ([]byte, error) {
 		return nil, fmt.Errorf("give asmap=FILE or asmap=none: %w", err)
 	}
 	return text, errors.Join(policy.OwnDoubts(f), (&peersample.Config{NetworkFile: text}).Validate())
+}
+
+// placeMap copies the map that the arguments name into this folder, since nodes look for it beside the file.
+func placeMap(args []string) error {
+	for _, arg := range slices.Backward(args) {
+		path, isMap := strings.CutPrefix(arg, "asmap=")
+		if !isMap {
+			continue
+		}
+		if path == "" || path == netfile.NoMap {
+			break
+		}
+		contents, err := os.ReadFile(path)
+		if here, _ := os.ReadFile(filepath.Base(path)); err != nil || bytes.Equal(here, contents) { // Create replaces no other
+			return err
+		}
+		return store.Create(filepath.Base(path), contents, readableByAll)
+	}
+	return nil
 }
 
 func signFirst(text []byte, publishers []string, timer string) ([]byte, error) {

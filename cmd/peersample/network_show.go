@@ -32,7 +32,7 @@ func newNetworkShow() *cobra.Command {
 		for _, key := range f.SignedBy() {
 			cmd.PrintErrln("peersample: signed by", key)
 		}
-		if f.Signed == nil && f.Amends() {
+		if f.IsMerger() {
 			cmd.PrintErrln("peersample: these settings come from several files that were published at once, so nobody has signed them together; network set does that, as does the timer")
 		}
 		if f.IsDraft() {

@@ -82,6 +82,10 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 		cmd.PrintErrf("peersample: nothing is published, since %v; see peersample census\n", err)
 		return errNotServing
 	}
+	// Peers of 0.7.1 differ from a node that has merged files, and the next file is what ends that.
+	if inForce, _ := fileIn(status); status.GetWarnings().GetFileApart() && (inForce == nil || !inForce.IsMerger()) {
+		return errors.New("nothing is published, since most peers have refused this node's network file, or it theirs; see peersample status")
+	}
 	if step.Confirmed {
 		return publish(report.MinPrefixes, map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
 	}

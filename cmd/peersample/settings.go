@@ -200,7 +200,7 @@ func (s *settings) fillDefaults() {
 	s.Family = cmp.Or(strings.ToLower(s.Family), "both")
 	s.Listen = cmp.Or(s.Listen, peersample.DefaultListen)
 	s.DrawsPerSecond = cmp.Or(s.DrawsPerSecond, peersample.DefaultDrawsPerSecond)
-	if s.Private {
+	if s.Private && !s.numbered() {
 		s.MinPrefixes = cmp.Or(s.MinPrefixes, peersample.MinPeers)
 	}
 }

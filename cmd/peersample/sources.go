@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/tessellate/peersample/internal/host/names"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of the environment:
@@ -47,8 +48,14 @@ func (from *sources) load() (configuration, error) {
 	var shipped layer
 	for _, file := range from.files() {
 		l, err := s.readLayer(file.path, file.allowed)
+		if err == nil && len(l.text) == 0 && file.flag == "network-file" {
+			err = fmt.Errorf("%w: it is empty", netfile.ErrCutShort)
+		}
 		if err != nil {
 			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
+		}
+		if m := l.given.ASMap; file.flag == "network-file" && m != "" && !filepath.IsAbs(m) {
+			s.ASMap = filepath.Join(filepath.Dir(file.path), m)
 		}
 		if l.given.numbered() {
 			ownSeeds, shipped = append(ownSeeds, shipped.given.Seeds...), l

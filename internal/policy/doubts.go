@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -122,6 +123,14 @@ func doubtFloor(f *netfile.File, s Sight) error {
 }
 
 // doubtUnit leaves the family to doubtMove.
+// DoubtDrop finds fault with a file from which volunteers would start in another unit than its floor counts, since it leaves a key out.
+func DoubtDrop(f, inForce *netfile.File) error {
+	if keys := f.Drops(inForce); len(keys) > 0 {
+		return fmt.Errorf("it leaves out %s of the file in force, so nodes that start from it would count its floor in another unit", strings.Join(keys, " and "))
+	}
+	return nil
+}
+
 func doubtUnit(f *netfile.File, s Sight) error {
 	if _, _, meant := f.FloorFor(s.Unit()); meant {
 		return nil

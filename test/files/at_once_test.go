@@ -33,7 +33,7 @@ func TestSettingsThatWerePublishedApartAllComeIntoForce(t *testing.T) {
 		alice := harness.NewPublisher(t, 1)
 		nodes := m.Following(firstOf(alice), 11)
 		cutAll(m)
-		values := map[string]any{"min-prefixes": 9, "seeds": []string{harness.Address(3).String()}, "asmap": "a.map", "votes": true, "private": true, "ipv4-prefix": 20, "ipv6-prefix": 40}
+		values := map[string]any{"min-prefixes": 9, "seeds": []string{harness.Address(3).String()}, "votes": true}
 		at := nodes
 		for key, value := range values {
 			set(t, at[0], alice, key, value)
@@ -45,7 +45,7 @@ func TestSettingsThatWerePublishedApartAllComeIntoForce(t *testing.T) {
 		late := m.Start(harness.Address(11), config)
 		hasAll := func(s peersample.Status) bool {
 			f, err := netfile.Parse([]byte(s.NetworkFile.Text))
-			return err == nil && fmt.Sprintln(f.Serial, s.Floor, f.Seeds, f.ASMap, f.Votes, f.IPv4Prefix, f.IPv6Prefix) == fmt.Sprintln(7, 9, values["seeds"], "a.map", true, 20, 40) &&
+			return err == nil && fmt.Sprintln(f.Serial, s.Floor, f.Seeds, f.Votes) == fmt.Sprintln(7, 9, values["seeds"], true) &&
 				s.NetworkFile.Digest == nodes[0].Status().NetworkFile.Digest
 		}
 		harness.AwaitAll(t, append(nodes, late), "all have every setting", hasAll)
@@ -86,7 +86,7 @@ func TestOfTwoWhoSetOneThingAtOnceTheLoserIsTold(t *testing.T) {
 		time.Sleep(time.Minute)
 		winner := nodes[0].Status().Floor
 		for i, n := range nodes {
-			told := strings.Contains(n.Logs.String(), fmt.Sprint("serial 2 sets min-prefixes=", winner))
+			told := strings.Contains(n.Logs.String(), fmt.Sprint("its settings by min-prefixes=", winner))
 			if floor := n.Status().Floor; floor != winner || told != (i == 9+10-winner) {
 				t.Errorf("the floor %d has won; node %d has %d, and was told: %v", winner, i, floor, told)
 			}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -33,4 +34,13 @@ func TestAStartHasAllThatWasSavedOrFails(t *testing.T) {
 			check(t, sv.Close())
 		}
 	}
+}
+
+func TestTheCopyStandsInForAFileThatWasMovedAway(t *testing.T) {
+	sv := saverOn(t, systemDisk{}, new(atomic.Value))
+	check(t, os.Remove(sv.store.path(networkName)))
+	if _, files, err := sv.Recall(""); err != nil || len(files.Signed) != 1 {
+		t.Errorf("it has %q (%v)", files.Signed, err)
+	}
+	check(t, sv.Close())
 }

@@ -40,6 +40,9 @@ func Update(path string, data []byte, mode fs.FileMode, allow func() error) erro
 // Remove deletes a file.
 func Remove(path string) error { return inFolder(path, func() error { return os.Remove(path) }) }
 
+// syncFolder is replaced by a test, since only a power cut shows that it was called.
+var syncFolder = syncDir
+
 // inFolder locks a file's folder for a change, and then syncs it.
 func inFolder(path string, change func() error) error {
 	folder := filepath.Dir(path)
@@ -49,7 +52,7 @@ func inFolder(path string, change func() error) error {
 	}
 	err := change()
 	if err == nil {
-		err = syncDir(folder)
+		err = syncFolder(folder)
 	}
 	return errors.Join(err, lock.Unlock())
 }

@@ -83,6 +83,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	m.version = wire.Edition{Serial: f.Edition.Serial, Digest: digestOf(digests)}
 	for t, from := range best {
 		m.origins[t] = from.origins[t]
+		if topic(t) == mapTopic && !from.mapsLike(best[floorTopic]) {
+			from = best[floorTopic]
+		}
 		for field, value := range reflect.ValueOf(&m.Settings).Elem().Fields() {
 			if slices.Contains(topics[t].keys, field.Tag.Get("toml")) {
 				value.Set(reflect.ValueOf(from.Settings).FieldByIndex(field.Index))
@@ -128,14 +131,15 @@ func (f *File) Overrules(published *File) error {
 	var lost []string
 	changes := f.changesFrom(&published.Settings)
 	for t := range topics {
+		onlyStepped := topic(t) == floorTopic && f.origins[t] == published.origins[t]
 		for _, key := range topics[t].keys {
-			if value, differs := changes[key]; differs && published.sets(topic(t)) && f.origins[t] != published.origins[t] {
-				lost = append(lost, fmt.Sprintf("serial %d sets %s", f.origins[t].serial, spell(key, value)))
+			if value, differs := changes[key]; differs && published.sets(topic(t)) && !onlyStepped {
+				lost = append(lost, spell(key, value))
 			}
 		}
 	}
 	if lost == nil {
 		return nil
 	}
-	return fmt.Errorf("another publication has replaced its settings: %s", strings.Join(lost, ", "))
+	return fmt.Errorf("another publication has replaced its settings by %s", strings.Join(lost, ", "))
 }

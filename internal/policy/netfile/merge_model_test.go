@@ -175,11 +175,11 @@ func (p *polity) run() {
 }
 
 func TestNoPublicationIsTakenBackInAnyHistory(t *testing.T) {
-	mergers := 0
+	first, mergers := "asmap = '0'\n"+trio.text(1, 100), 0
 	for seed := range uint64(*randomHistories / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			p := &polity{t: t, random: rand.New(rand.NewPCG(seed, 1)), words: []word{{}}, secrets: map[string]key{trio.timer.public: trio.timer}, rotation: 1}
-			p.first = oneOf(p.random, []string{trio.text(1, 100), trio.file(t, 1, 100)})
+			p.first = oneOf(p.random, []string{first, signedBy(t, first, alice, bob)})
 			for range 6 {
 				p.nodes = append(p.nodes, chainOf(t, p.first))
 			}

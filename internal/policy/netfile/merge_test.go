@@ -90,7 +90,7 @@ func TestPublishingAgainTellsWhatBecameOfAFile(t *testing.T) {
 	wantFloor(t, node, 50)
 	wantSerial(t, node, 3)
 	node = chainOf(t, first.Text, mine.Text, made(t, other.Next, floorOf(70), alice, bob).Text)
-	wantError(t, node.Publish(mine), "serial 3 sets min-prefixes=70")
+	wantError(t, node.Publish(mine), "its settings by min-prefixes=70")
 }
 
 func TestEverySettingThatCanBePublishedHasATopic(t *testing.T) {
@@ -118,5 +118,36 @@ func TestOneChangeOfKeysLeavesSerialsWhicheverAThiefHasPicked(t *testing.T) {
 		if err := chainOf(t, theft.Text).DoubtList(change); err != nil || highestLeap-change.Serial < 1e6 {
 			t.Errorf("after serial %d comes %d (%v)", serial, change.Serial, err)
 		}
+	}
+}
+
+func TestAFloorIsNeverMergedWithAnotherUnit(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	for key, value := range map[string]any{"asmap": "a.map", "asmap-sha256": NoMap, "family": "ipv4", "ipv4-prefix": 24, "ipv6-prefix": 48} {
+		for serial := 2; serial <= 4; serial++ {
+			floor, move := made(t, first.Next, map[string]any{"min-prefixes": 50, "serial": 3}, alice, bob), made(t, first.Next, map[string]any{key: value, "serial": serial}, alice, bob)
+			node := chainOf(t, first.Text, floor.Text)
+			_ = node.Take(move.Signed)
+			winner, loser, got := floor, move, node.InForce()
+			if move.Rank().After(floor.Rank()) {
+				winner, loser = move, floor
+			}
+			if got.MinPrefixes != winner.MinPrefixes || got.Unit() != winner.Unit() || !got.mapsLike(winner) || got.Overrules(loser) == nil {
+				t.Errorf("%s at serial %d gives\n%s", key, serial, got.Text)
+			}
+		}
+	}
+}
+
+func TestNoPublicationRaisesTheRotationWithoutAProposal(t *testing.T) {
+	edited := trio
+	edited.rotation++
+	wantError(t, chainOf(t, trio.text(1, 100)).Publish(parsed(t, edited.file(t, 9, 100))), "not a change of keys")
+}
+
+func TestASignedFileThatIsCutInItsFirstLineIsRefused(t *testing.T) {
+	for n := 1; n <= len(Heading); n++ {
+		_, err := Parse([]byte(Heading[:n]))
+		wantError(t, err, "cut short")
 	}
 }

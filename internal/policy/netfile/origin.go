@@ -18,9 +18,12 @@ import (
 type topic int
 
 const (
+	// floorTopic includes what the floor counts, since in another unit it could be far too low.
 	floorTopic topic = iota
 	// stepTopic is the timer's last word on the floor that a person has set.
 	stepTopic
+	// mapTopic is which AS map the network has. Whether it has one goes with the floor.
+	mapTopic
 )
 
 // topics has all settings that have an effect, other than the file's name, rank and keys.
@@ -28,14 +31,11 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "family", "confirmed", "unmoved-confirmed", "shrunk-at"}},
+	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
 	stepTopic:  {"step", nil},
+	mapTopic:   {"map", []string{"asmap", "asmap-sha256"}},
 	{"seeds", []string{"seeds"}},
-	{"map", []string{"asmap", "asmap-sha256"}},
 	{"votes", []string{"votes"}},
-	{"private", []string{"private"}},
-	{"ipv4", []string{"ipv4-prefix"}},
-	{"ipv6", []string{"ipv6-prefix"}},
 }
 
 // origin is the rank of the file that set a topic, with the start of its digest.
@@ -51,8 +51,8 @@ func (f *File) ownOrigin() origin {
 	return origin{uint32(f.Rotation), f.Edition.Serial, binary.BigEndian.Uint32(f.Edition.Digest[:])}
 }
 
-// Amends reports whether the file has some of its settings from others.
-func (f *File) Amends() bool { return f.amends }
+// IsMerger reports whether the file was read from the Text of several that count together.
+func (f *File) IsMerger() bool { return f.amends && f.Signed == nil }
 
 // sets reports whether the file is itself the origin of a topic.
 func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
@@ -63,6 +63,11 @@ func (f *File) compareOn(t topic, other *File) int {
 		return f.origins[t].compare(other.origins[t])
 	}
 	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[stepTopic].compare(other.origins[stepTopic]))
+}
+
+// mapsLike reports whether both files name some map, or both say none, or both leave that open.
+func (f *File) mapsLike(other *File) bool {
+	return f.Unit().Mapped == other.Unit().Mapped && (f.ASMap+f.ASMapSHA256 == "") == (other.ASMap+other.ASMapSHA256 == "")
 }
 
 // keptLine lists the topics that a file does not set. It starts with a checksum of the lines below it,
@@ -109,7 +114,7 @@ func (f *File) keeping(body []byte, set []topic) []byte {
 func topicsOf(values map[string]any) (set []topic) {
 	for key := range values {
 		for t := range topics {
-			if slices.Contains(topics[t].keys, key) && key != "confirmed" {
+			if slices.Contains(topics[t].keys, key) && !strings.HasSuffix(key, "confirmed") {
 				set = append(set, topic(t))
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -45,6 +46,11 @@ func (f *File) Differences(node Unit) (keys []string) {
 	note("ipv6-prefix", own.Bits6 != node.Bits6 && f.IPv6Prefix != 0)
 	note("family", own.Family != node.Family)
 	return keys
+}
+
+// Drops returns the keys of the unit that an earlier file gives, and that f leaves to each node.
+func (f *File) Drops(earlier *File) []string {
+	return slices.DeleteFunc(earlier.Differences(f.Unit()), func(key string) bool { return slices.Contains(f.Differences(earlier.Unit()), key) })
 }
 
 func (f *File) readFamily() (err error) {

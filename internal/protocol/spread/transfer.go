@@ -62,7 +62,7 @@ func (w wanted) body(offset, room int) wire.FetchBody {
 }
 
 const (
-	// maxMerged is as many as the offsets can name. It is one for each setting that can be published alone.
+	// maxMerged is as many as the offsets can name. A peer has at most one for each setting that can be published alone.
 	maxMerged = math.MaxUint16 / wire.MaxFile
 	// offerOfMerged is an offset in the first merged file at which no piece starts. It says that the sender has some too.
 	offerOfMerged = wire.MaxFile + 1

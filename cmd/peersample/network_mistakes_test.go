@@ -1,0 +1,64 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAThiefsSpellingOfTheKeysPreventsNoChange(t *testing.T) {
+	t.Parallel()
+	d := found(t, 1)
+	body, _, _ := strings.Cut(readFile(t, filepath.Join(d.dir, "tessellate.signed")), "\n\n")
+	carol := strings.TrimSpace(readFile(t, filepath.Join(d.dir, "carol.pub")))
+	body = strings.NewReplacer("serial = 1", "serial = 2", "'"+carol+"'", `"`+carol[:30]+strings.Repeat(`\n`, 3600)+carol[30:]+`"`).Replace(body[strings.Index(body, "network ="):])
+	d.shell("peersample sign --key timer.key "+tempFile(t, body+"\n")+" > theft; peersample publish theft").expect(t, 0, "is in force")
+	d.shell("peersample network rotate --force --key alice.key --key bob.key --timer timer2.key --from tessellate.signed").expect(t, 0, "is in force")
+}
+
+func TestTheMapStaysBesideTheFileAndIsNotDroppedUnasked(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	source, err := filepath.Abs("../../testdata/upper-loopback.asmap")
+	check(t, err)
+	const launch = "peersample network init e2e --publishers alice.key private=true min-prefixes=8 "
+	d.shell(launch+"; mv e2e.signed older; "+launch+"asmap="+source).expect(t, 0)
+	d.grow(1, "--network-file", filepath.Join(d.dir, "e2e.signed")) // in another working directory
+	d.shell("peersample network rotate --key alice.key --from older").expect(t, exitFailed, "the file in force asmap=upper-loopback.asmap")
+	d.shell("peersample network set --key alice.key asmap= asmap-sha256=").expect(t, exitFailed, "leaves out asmap")
+	d.shell("peersample network set --key alice.key private=").expect(t, exitFailed, "leaves out private")
+}
+
+func TestNoCutOfANumberedFileGivesTheLeastFloor(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	for _, text := range []string{"", "# peersample signed", "network = 'n'\nserial = 1\n", "serial = 1\nprivate = true\n"} {
+		d.shell("peersample check --network n --private --state . --network-file "+tempFile(t, text)).expect(t, exitFailed, "cut short")
+	}
+}
+
+func TestCheckRefusesAStateThatWouldStopAStart(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"network", "memory"} {
+		d := newDesk(t)
+		check(t, os.Mkdir(filepath.Join(d.dir, name), 0o700))
+		d.shell("peersample check --network n --private --state .").expect(t, exitFailed, "cannot be read")
+	}
+}
+
+func TestTheNextFileHasNoneOfANodesOwnSettings(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	first := strings.Replace(readFile(t, d.file(2, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
+	d.grow(1, "--config", tempFile(t, first), "--asmap", "../../testdata/upper-loopback.asmap", "--votes", "--ipv4-prefix", "24")
+	r := d.shell("peersample network set --key alice.key; peersample network show")
+	r.expect(t, 0, "serial = 3")
+	for _, key := range []string{"asmap", "votes", "private", "ipv4-prefix"} {
+		if strings.Contains(r.out, key+" =") {
+			t.Errorf("it has published its %s", key)
+		}
+	}
+}

@@ -8,14 +8,13 @@ import (
 )
 
 const (
-	maxConnections = 448
-	maxScrapers    = 32
+	maxConnections  = 448
+	maxRequestBytes = endpoint.MaxRequestBytes
+	maxScrapers     = 32
 	// scraperHaste lets the metrics port's places turn over about as fast as its door takes connections.
 	scraperHaste = 10 * time.Millisecond
 	// maxStreams is for one process.
 	maxStreams = 64
-	// maxRequestBytes has room for the largest valid request: the longest answers to a batch of queries, as JSON.
-	maxRequestBytes = 16 << 10
 	// smallRound is the most peers that cost about as much as the call itself.
 	smallRound = 32
 	// leastLarge is how many peers a large reply counts for at least.
@@ -47,7 +46,7 @@ type rooms struct {
 
 func newRooms() rooms {
 	open := min(maxConnections, spareFiles()*7/8)
-	return rooms{
+	r := rooms{
 		connections: newRoom(open, open, 500*time.Millisecond),
 		multiplexed: newRoom(320, 288, 250*time.Millisecond),
 		streams:     newRoom(maxStreams+8, maxStreams, time.Second),
@@ -58,6 +57,8 @@ func newRooms() rooms {
 		watches:     newRoom(32, 16, time.Second),
 		polled:      newRoom(maxPolled, maxPolled-1024, time.Second),
 	}
+	r.polls.graded, r.polled.graded = true, true
+	return r
 }
 
 // newScraperRoom is for the metrics port. Strangers may reach that, so it has a room of its own.

@@ -165,7 +165,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 		c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
 		c.Family = cmp.Or(c.Family, f.Family)
 	}
-	if c.MinPrefixes == 0 && c.Private && (f.Serial != 0 || len(f.Publishers) > 0) {
+	if cmp.Or(c.MinPrefixes, f.MinPrefixes) == 0 && c.Private && (f.Serial != 0 || len(f.Publishers) > 0) {
 		return nil, fmt.Errorf("network file: %w: it has a serial or publishers, and no floor; if it is whole, give min-prefixes", netfile.ErrCutShort)
 	}
 	return f, nil

@@ -14,7 +14,7 @@ Only the last was built.
 | The timer signs a document of its own | It mends one of the three, and earlier releases would get no confirmations. |
 | **A signed comment gives the origin of each setting that is only repeated, and nodes merge** | Chosen. Each setting goes to the highest origin, so the order of arrival can't matter. |
 
-The comment alone is not enough, since after a race no single file has both settings. Nodes must hold and pass on several. The three high bits of a Fetch's offset were free, which is just room for seven, and an earlier release answers such a Fetch with nothing. An eighth setting would need another way.
+The comment alone is not enough, since after a race no single file has both settings. Nodes must hold and pass on several. The three high bits of a Fetch's offset were free, which is room for seven where four are needed, and an earlier release answers such a Fetch with nothing.
 
 ## What had to be got right
 
@@ -22,6 +22,7 @@ The comment alone is not enough, since after a race no single file has both sett
 - **A replaced key must have no say.** A file counts beside the newest only while enough keys in force have signed it. One that needed the removed key can't be told from its thief's, and is lost, with a warning at its node.
 - **A change can lower `min-signatures`.** A half signed draft would then count, so a file must also meet its own list's rule.
 - **The timer's file can be the only one that repeats a publication,** and a change in a cut can replace the timer's key. So nodes also keep the file that is a setting's origin.
+- **A floor [goes with its unit](bugs/merged-map-undoes-cure.md).** At first each key of the unit was a topic.
 - **`rotate` rewrites `shrunk-at`.** At first that counted as setting the floor.
 
 ## The model
@@ -31,5 +32,6 @@ The comment alone is not enough, since after a race no single file has both sett
 ## What is left
 
 - Nodes of 0.7.1 go by the newest file alone until the next, which the timer makes within a day. Meanwhile whichever kind is fewer warns that most peers have another file.
+- A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys in power for good, since they can always sign one of the old rotation. Its node warns.
 - The commands of 0.7.1 set everything, and so does a file that was edited by hand.
 - The loser of a true race is told in her node's log, since her command has ended by then. A restart of that node forgets whom to tell, but `publish` of her file still says so.

@@ -110,8 +110,9 @@ func makeKeyPair(keyFile, publicFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	// After any other error the public half may be there, and a repeat takes the key as it finds it.
-	if err = store.Create(publicFile, []byte(public+"\n"), readableByAll); errors.Is(err, os.ErrExist) {
+	_, absent := os.Lstat(publicFile)
+	// Unless another was in the way, the public half may be there in spite of an error, and a repeat takes the key as it finds it.
+	if err = store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil && absent == nil {
 		err = errors.Join(err, store.Remove(keyFile))
 	}
 	return public, err

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
 func TestAThiefsSpellingOfTheKeysPreventsNoChange(t *testing.T) {
@@ -59,6 +61,33 @@ func TestTheNextFileHasNoneOfANodesOwnSettings(t *testing.T) {
 	for _, key := range []string{"asmap", "votes", "private", "ipv4-prefix"} {
 		if strings.Contains(r.out, key+" =") {
 			t.Errorf("it has published its %s", key)
+		}
+	}
+}
+
+// The temporary name of the public half is taken.
+func TestAKeyOutlastsAFailureToWriteItsPublicHalf(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	const launch = "peersample network init n private=true min-prefixes=8"
+	d.shell("mkdir -p .timer.pub.partial/x; "+launch).expect(t, exitFailed)
+	d.shell("test -s timer.key && "+launch).expect(t, 0)
+}
+
+func TestTheTimerConfirmsNothingThatPeersRefuse(t *testing.T) {
+	t.Parallel()
+	status, err := found(t, 1).nodes[0].Status(t.Context())
+	check(t, err)
+	check(t, checkFollowed(status))
+	if status.Warnings = (&pb.Warnings{FileApart: true}); checkFollowed(status) == nil {
+		t.Error("it would publish")
+	}
+}
+
+func TestANodeThatOnlyItsFloorHaltsMayChangeKeys(t *testing.T) {
+	for sizes, want := range map[[3]int32]bool{{100, 100, 80}: true, {70, 100, 50}: false, {100, 100, 101}: false, {100, 0, 80}: false} {
+		if haltedByFloor(&pb.StatusResponse{LivePrefixes: sizes[0], UsualPrefixes: sizes[1]}, int(sizes[2])) != want {
+			t.Errorf("live, usual and next floor %v do not give %v", sizes, want)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/report/census"
@@ -70,6 +71,15 @@ func laterIfAway(cmd *cobra.Command, err error) error {
 	return errNotServing
 }
 
+// checkFollowed refuses to publish at a node whose files reach few peers.
+func checkFollowed(status *pb.StatusResponse) error {
+	// Peers of 0.7.1 differ from a node that has merged files, and the next file is what ends that.
+	if inForce, err := fileIn(status); err != nil || !status.GetWarnings().GetFileApart() || inForce.IsMerger() {
+		return err
+	}
+	return errors.New("nothing is published, since most peers have refused this node's network file, or it theirs; see peersample status")
+}
+
 // stepFloor publishes what the census of one node supports.
 func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(countedUnder int, values map[string]any) error) error {
 	status, statusErr := c.Status(ctx)
@@ -82,9 +92,8 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 		cmd.PrintErrf("peersample: nothing is published, since %v; see peersample census\n", err)
 		return errNotServing
 	}
-	// Peers of 0.7.1 differ from a node that has merged files, and the next file is what ends that.
-	if inForce, _ := fileIn(status); status.GetWarnings().GetFileApart() && (inForce == nil || !inForce.IsMerger()) {
-		return errors.New("nothing is published, since most peers have refused this node's network file, or it theirs; see peersample status")
+	if err := checkFollowed(status); err != nil {
+		return err
 	}
 	if step.Confirmed {
 		return publish(report.MinPrefixes, map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})

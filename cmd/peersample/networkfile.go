@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"path/filepath"
 	"slices"
 
@@ -67,11 +68,9 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	// The next version is made from this text, so it must have all that was shipped, and nothing that is this node's own.
 	made, given := s.Settings, &shipped.given
 	made.Seeds, made.MinPrefixes = given.Seeds, given.MinPrefixes
-	if given.numbered() {
-		made.ASMap, made.ASMapSHA256, made.Votes, made.Private = given.ASMap, given.ASMapSHA256, given.Votes, given.Private
-		made.Family, made.IPv4Prefix, made.IPv6Prefix = given.Family, given.IPv4Prefix, given.IPv6Prefix
-	}
-	if _, made.ASMap = filepath.Split(made.ASMap); made.ASMapSHA256 == "" { // any node may then have a map of its choice
+	made.Votes, made.Private, made.IPv4Prefix, made.IPv6Prefix = given.Votes, given.Private, given.IPv4Prefix, given.IPv6Prefix
+	made.Family = cmp.Or(given.Family, made.Family)
+	if _, made.ASMap = filepath.Split(cmp.Or(given.ASMap, made.ASMap)); made.ASMapSHA256 == "" { // any node may then have a map of its choice
 		made.ASMap = ""
 	}
 	if made.IPv4Prefix == prefix.DefaultBits4 && made.IPv6Prefix == prefix.DefaultBits6 {

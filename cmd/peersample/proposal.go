@@ -11,9 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // Two changes from one list of keys would split the nodes, so the signers prevent that.
@@ -108,6 +110,12 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 	return signed, store.Remove(proposalFile)
 }
 
+// haltedByFloor reports whether a node that refuses still reaches its usual network, as under a thief's floor.
+func haltedByFloor(status *pb.StatusResponse, nextFloor int) bool {
+	usual := int(status.GetUsualPrefixes())
+	return usual > 0 && int(status.GetLivePrefixes()) >= max(nextFloor, core.RightFloor(usual))
+}
+
 // checkDraft asks a node whether a draft lacks only its last signature.
 func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, force bool) error {
 	status, err := c.Status(ctx)
@@ -121,7 +129,7 @@ func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, forc
 	if err := rehearse(ctx, c, []byte(draft.Text), force); err != nil {
 		return err
 	}
-	if err := inForce.Approve(draft); err != nil || status.GetServing() || force {
+	if err := inForce.Approve(draft); err != nil || status.GetServing() || haltedByFloor(status, draft.MinPrefixes) || force {
 		return err
 	}
 	return fmt.Errorf("%w: this node does not serve, so it may have missed another change of keys", peersample.ErrFileDoubtful)

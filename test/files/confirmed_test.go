@@ -97,6 +97,7 @@ func TestNeitherAThiefsFileNorALostOneErasesTheUsualSize(t *testing.T) {
 			wantRequired(t, n, "under the thief's file", 8)
 			harness.CloseNode(t, n.Node)
 			harness.WantNoError(t, os.Remove(filepath.Join(dir, "network")))
+			harness.WantNoError(t, os.RemoveAll(filepath.Join(dir, "network.copy")))
 			n = restartWith(m, n, first, dir, 0)
 			wantRequired(t, n, "without it", 12)
 		}

@@ -102,18 +102,6 @@ func Edit(text []byte, values map[string]any) ([]byte, error) {
 
 // setKeys reads its result as a node would, and refuses one that does not say what was asked.
 func setKeys(body []byte, values map[string]any) ([]byte, error) {
-	body, err := writeKeys(body, values)
-	if err != nil {
-		return nil, err
-	}
-	f, err := Parse(body)
-	if err != nil {
-		return nil, err
-	}
-	return body, f.checkSays(values)
-}
-
-func writeKeys(body []byte, values map[string]any) ([]byte, error) {
 	for _, key := range slices.Sorted(maps.Keys(values)) {
 		line, err := toml.Marshal(map[string]any{key: values[key]})
 		if err != nil {
@@ -127,7 +115,11 @@ func writeKeys(body []byte, values map[string]any) ([]byte, error) {
 		}
 		body = at.replace(body, line)
 	}
-	return body, nil
+	f, err := Parse(body)
+	if err != nil {
+		return nil, err
+	}
+	return body, f.checkSays(values)
 }
 
 // entry is where a key and its value stand in a text.

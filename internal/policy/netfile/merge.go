@@ -99,7 +99,10 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	_, _ = m.readSeeds(), m.readFamily() // as Parse has done, for each of the files
 
 	body, _, _ := Split(f.Signed) // likewise
-	body, _ = writeKeys(bare(body), m.changesFrom(&f.Settings))
+	body, err := setKeys(bare(body), m.changesFrom(&f.Settings))
+	if err != nil { // only a signed file may have unknown keys, and the commands must be able to read this one
+		body, _ = m.Marshal() // plain values
+	}
 	m.Text = string(m.keeping(body, nil))
 	return &m
 }

@@ -151,3 +151,23 @@ func TestASignedFileThatIsCutInItsFirstLineIsRefused(t *testing.T) {
 		wantError(t, err, "cut short")
 	}
 }
+
+func TestTheCommandsCanReadAMergerOfAnyFiles(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	for _, unknown := range []string{"later-key = 1\n", "[later]\nkey = 1\n"} {
+		odd := signRaw(t, Heading+string(first.keeping([]byte(trio.text(3, 100)+unknown), nil)), trio.timer)
+		node := chainOf(t, first.Text, made(t, first.Next, floorOf(50), alice, bob).Text, odd)
+		if f := parsed(t, node.InForce().Text); !f.IsMerger() || f.MinPrefixes != 50 || f.origins != node.InForce().origins {
+			t.Errorf("they read\n%s", f.Text)
+		}
+	}
+}
+
+func TestAPersonsConfirmationOutlastsTheTimersRuns(t *testing.T) {
+	const date Date = "2027-01-04T03:00:00Z"
+	first := parsed(t, trio.file(t, 1, 100))
+	node := chainOf(t, first.Text, made(t, first.Next, map[string]any{"confirmed": date}, alice, bob).Text, made(t, first.Step, map[string]any{"serial": 3}, trio.timer).Text)
+	if got := node.InForce().Confirmed; got != date {
+		t.Errorf("the floor is confirmed at %q", got)
+	}
+}

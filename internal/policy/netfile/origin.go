@@ -110,11 +110,11 @@ func (f *File) keeping(body []byte, set []topic) []byte {
 	return slices.Concat(line, []byte("\n"), body)
 }
 
-// topicsOf returns those that a person sets by giving these values. A date alone confirms a floor, as the timer does.
+// topicsOf returns those that a person sets by giving these values.
 func topicsOf(values map[string]any) (set []topic) {
 	for key := range values {
 		for t := range topics {
-			if slices.Contains(topics[t].keys, key) && !strings.HasSuffix(key, "confirmed") {
+			if slices.Contains(topics[t].keys, key) {
 				set = append(set, topic(t))
 			}
 		}

@@ -87,11 +87,11 @@ func (c *Chain) DoubtList(f *File) error {
 }
 
 // DoubtStandIn finds fault with taking the settings from f in place of the file in force, where the two differ in
-// one that volunteers install, and values does not give it. Only the publishers know whether that change was theirs or a thief's.
+// what a floor counts, and values does not give it. Only the publishers know whether that change was theirs or a thief's.
 func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
 	var doubts []error
 	own, theirs := f.values(), inForce.values()
-	for _, key := range []string{"asmap", "asmap-sha256", "family", "votes", "private", "ipv4-prefix", "ipv6-prefix"} {
+	for _, key := range []string{"asmap", "asmap-sha256", "family", "private", "ipv4-prefix", "ipv6-prefix"} {
 		if _, given := values[key]; !given && !sameValue(own[key], theirs[key]) {
 			doubts = append(doubts, fmt.Errorf("it has %s, and the file in force %s: give the right one", spell(key, own[key]), spell(key, theirs[key])))
 		}

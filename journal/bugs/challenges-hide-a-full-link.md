@@ -10,9 +10,19 @@ Among 40 daemons that each drew over 200 seats a second, the voter on 0.6 Mbit/s
 
 Its replies alone needed 85 of the link's 75 kB/s, so a queue of a second formed. Its answers then came late, and it and its peers repeated their challenges. Within 4 s its sampler went from about 60 packets a second to 330, and from 10 kB/s to 50, before headers. With its own queries, that fills the link without any reply.
 
-A [trial](../timed-uplink.md) blames the replies only if a pause of 217 ms in them drains the queue. Here it drains nothing. A pause of several seconds should end the repeats, but the node would have to hold back votes on delay alone, which [attackers and other programs can cause](varying-delay.md). No fix was tried.
+A [trial](../timed-uplink.md) blames the replies only if a pause of 217 ms in them drains the queue. Here it drains nothing. A pause of several seconds should end the repeats, but the node would have to hold back votes on delay alone, which [attackers and other programs can cause](varying-delay.md).
 
 A usual client takes a tenth of those draws, and the link has under two thirds of what [the manual](../../docs/volunteer.md) asks for.
+
+## Attempts
+
+Each began after three trials that had drained part of a standing queue and overflowed it. Each left the test below at no vote, on 16 seeds of 16:
+
+- A pause of 1.3 s in the next trials.
+- The least limit on replies, at once.
+- No replies and no polls of the node's own for 10 s (e6c1566c).
+
+So in that test the sampler's packets alone keep the queue full, and no rule of the polls can mend it. A fix must answer fewer challenges. Ignoring a repeat whose answer still waits in the queue might do, and was not built: the test's challenges all have one nonce, so it could not judge that.
 
 ## Test
 

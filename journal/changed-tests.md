@@ -826,3 +826,11 @@ The audit's `old disks open whole` compared the first status with the old daemon
 ## Catching up with a signed file
 
 Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That has not been put back.
+
+## Signed files
+
+| Test | Change |
+|---|---|
+| ADamagedSavedFileLeavesTheLocalOne, NeitherAThiefsFileNorALostOneErasesTheUsualSize | They damage or remove `network.copy` too, since that now stands in for the first file. Their claims are the same |
+| TheNextVersionKeepsAllThatIsNotSet | It compares the text without the new `# kept` line |
+| NoLaterResultCountsForAReaderThatHangsUpAtAResult | be855608 had weakened it after a failure, from an exact count to any from one up. It demands an exact count again, in two more cases. That count is up to the first result at which the reader may have hung up, which is lower than before be855608 in two of the three old cases |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -81,10 +82,8 @@ func publicKeyIn(keyFile string) (public string, err error) {
 // findKey returns the public key that a name stands for: itself, or a file with either half.
 func findKey(name string) (string, error) {
 	text, _ := readText(name) // publicKeyIn reports the error
-	for _, public := range []string{strings.TrimSpace(name), strings.TrimSpace(string(text))} {
-		if netfile.IsPublicKey(public) {
-			return public, nil
-		}
+	if public := cmp.Or(netfile.PublicKey(name), netfile.PublicKey(string(text))); public != "" {
+		return public, nil
 	}
 	return publicKeyIn(name)
 }
@@ -111,10 +110,12 @@ func makeKeyPair(keyFile, publicFile string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if err := store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil {
-		return "", errors.Join(err, store.Remove(keyFile))
+	_, absent := os.Lstat(publicFile)
+	// Unless another was in the way, the public half may be there in spite of an error, and a repeat takes the key as it finds it.
+	if err = store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil && absent == nil {
+		err = errors.Join(err, store.Remove(keyFile))
 	}
-	return public, nil
+	return public, err
 }
 
 func makeKey(keyFile string) (public string, err error) {

@@ -38,7 +38,6 @@ func (n *Node) Census() Census {
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
 			Rank: n.policy.File.Rank(), Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
-			MapUnchosen: !n.config.Private && n.policy.ASMap == nil && n.config.ASMapSHA256 == "",
 		})
 	})
 	return snapshot.Report()

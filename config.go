@@ -80,6 +80,7 @@ type Config struct {
 	ASMap string
 	// ASMapSHA256 is the hash of the only ASMap that the node may have, or "none".
 	// If NetworkFile gives one, that replaces it, even with Merged.
+	// Unless the network is private, this or ASMap is required.
 	ASMapSHA256 string
 	// CensusASMap is such a file too, but only names the holders in Node.Census and
 	// Status.Signals. It changes no sample. The default is ASMap.
@@ -183,7 +184,7 @@ func (c *Config) local() (policy.Local, error) {
 	family, familyErr := prefix.ParseFamily(c.Family)
 	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
 	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Rules: rules}
-	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr)
+	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr, netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
 }
 
 func (c *Config) addresses() (listen netip.AddrPort, advertise names.Target, _ error) {

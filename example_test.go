@@ -18,6 +18,7 @@ func ExampleStart() {
 		Network:     "tessellate",
 		Seeds:       []string{"seed1.example:7946", "seed2.example:7946"},
 		MinPrefixes: 8000,
+		ASMap:       "ip_asn.map",
 		StateDir:    "state",
 	})
 	if err != nil {
@@ -39,7 +40,7 @@ func ExampleStart() {
 
 // A node that cannot be fair refuses, and says why.
 func ExampleNode_Sample_refusal() {
-	node, err := peersample.Start(context.Background(), peersample.Config{Network: "example", MinPrefixes: 8000, Listen: "127.0.0.1:0"})
+	node, err := peersample.Start(context.Background(), peersample.Config{Network: "example", MinPrefixes: 8000, ASMapSHA256: "none", Listen: "127.0.0.1:0"})
 	if err != nil {
 		log.Fatal(err)
 	}

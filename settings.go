@@ -60,9 +60,12 @@ func (n *Node) SetSeeds(seeds []string) error {
 }
 
 // SetASMap reads an AS map, as Config.ASMap does. The usual size stays, so if the map lowers the count
-// by a fifth, call ResetReach too. An empty path removes the map. It refuses what
+// by a fifth, call ResetReach too. An empty path removes a private network's map. It refuses what
 // Config.ASMapSHA256 does not allow. After an error nothing has changed.
 func (n *Node) SetASMap(path string) error {
+	if err := n.checkChosen(path); err != nil {
+		return err
+	}
 	return n.setMap(path, n.config.ASMapSHA256, func(l *policy.Local) **asmap.Map { return &l.ASMap })
 }
 
@@ -78,6 +81,10 @@ func (n *Node) setMap(path, sha256 string, field func(*policy.Local) **asmap.Map
 		n.policy.Change(func(l *policy.Local, _ *netfile.File) { replaceMap(field(l), m) })
 	}
 	return err
+}
+
+func (n *Node) checkChosen(path string) error {
+	return netfile.CheckChosen(n.config.Private, path, n.config.ASMapSHA256)
 }
 
 func loadMap(path, sha256 string) (*asmap.Map, error) {
@@ -101,7 +108,7 @@ func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 	seeds, seedsErr := parseSeeds(config.Seeds)
 	capping, cappingErr := loadMap(config.ASMap, n.config.ASMapSHA256)
 	naming, namingErr := loadMap(config.CensusASMap, "")
-	if err := errors.Join(seedsErr, cappingErr, namingErr); err != nil {
+	if err := errors.Join(seedsErr, cappingErr, namingErr, n.checkChosen(config.ASMap)); err != nil {
 		return nil, err
 	}
 	return func() error {

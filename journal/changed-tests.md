@@ -772,10 +772,11 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 |---|---|
 | UsualSizeOutlastsARestartAndFadesWhileDown, DowntimeAgesTheUsualReach | They demanded [the bug](bugs/clock-erases-usual-size.md). Their successors demand that no time off lowers the size |
 | AFadedSizeIsWonBackAtANewcomersPace | Nothing fades, so the node must learn of a doubling in the same minute |
-| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes such a step for a pause |
+| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes one of over 8 s for a pause |
 | NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
 | ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
 | APollThatWasOpenInAPauseGivesNoOldPeers | It waits for the new proof between its two steps of the clock. As after any pause, the schedule drops its old poll, so the refusal is `catching_up`. It must still hold no peer |
+| AConfirmationLapsesByTheClockOrByTheTimeHeld… | Each day has two quiet hours, or the larger size would hold for a day and [stop the node](bugs/confirmation-hides-growth.md) before the lapse that is tested |
 | Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |
 
 ## Revisions on every socket
@@ -835,3 +836,7 @@ Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had on
 | ADamagedSavedFileLeavesTheLocalOne, NeitherAThiefsFileNorALostOneErasesTheUsualSize | They damage or remove `network.copy` too, since that now stands in for the first file. Their claims are the same |
 | TheNextVersionKeepsAllThatIsNotSet | It compares the text without the new `# kept` line |
 | NoLaterResultCountsForAReaderThatHangsUpAtAResult | be855608 had weakened it after a failure, from an exact count to any from one up. It demands an exact count again, in two more cases. That count is up to the first result at which the reader may have hung up, which is lower than before be855608 in two of the three old cases |
+
+## A public node must choose a map
+
+Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. The test of the census's warning went with the warning, and its successor demands that such a node does not start.

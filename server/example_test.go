@@ -9,7 +9,7 @@ import (
 )
 
 func ExampleStart() {
-	node, err := peersample.Start(context.Background(), peersample.Config{Network: "tessellate", MinPrefixes: 8000, StateDir: "/var/lib/chain"})
+	node, err := peersample.Start(context.Background(), peersample.Config{Network: "tessellate", MinPrefixes: 8000, ASMap: "ip_asn.map", StateDir: "/var/lib/chain"})
 	if err != nil {
 		log.Print(err)
 		return

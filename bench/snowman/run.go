@@ -129,7 +129,7 @@ func (r *run) start(ctx context.Context, v *validator) (stop func(), err error) 
 	// Or in virtual time all nodes would read their sockets at the same instants.
 	time.Sleep(time.Duration(r.random.Int64N(int64(4 * time.Millisecond))))
 	v.node, err = peersample.Start(ctx, peersample.Config{
-		Network: "snowman", Votes: true, MinPrefixes: r.Nodes * 4 / 5, Seeds: []string{v.hosts[0].addr.String(), v.hosts[1].addr.String()},
+		Network: "snowman", ASMapSHA256: "none", Votes: true, MinPrefixes: r.Nodes * 4 / 5, Seeds: []string{v.hosts[0].addr.String(), v.hosts[1].addr.String()},
 		Transport: v.host, Clock: func() time.Duration { return time.Since(epoch) }, Logger: quiet,
 	})
 	if err != nil {

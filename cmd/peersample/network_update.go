@@ -43,8 +43,10 @@ func newNetworkUpdate() *cobra.Command {
 		if r.unattended {
 			next = inForce.Step
 		}
-		publish := func(countedUnder int, values map[string]any) error {
-			draft, err := next(inForce.AsCountedAt(countedUnder, values))
+		publish := func(counted *census.Report, values map[string]any) error {
+			rules, mapped := census.CountedBy(counted)
+			rules.Private = inForce.Private
+			draft, err := next(inForce.AsCountedIn(netfile.UnitOf(&rules, mapped), values))
 			if err != nil {
 				return err
 			}
@@ -53,12 +55,12 @@ func newNetworkUpdate() *cobra.Command {
 		if len(paths) == 0 {
 			return stepFloor(ctx, cmd, c, publish)
 		}
-		floor, countedUnder, err := agreedFloor(paths, inForce.Network)
+		floor, counted, err := agreedFloor(paths, inForce.Network)
 		if err != nil {
 			return err
 		}
 		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
-		return publish(countedUnder, map[string]any{"min-prefixes": floor, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
+		return publish(counted, map[string]any{"min-prefixes": floor, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
 	})
 }
 
@@ -81,7 +83,7 @@ func checkFollowed(status *pb.StatusResponse) error {
 }
 
 // stepFloor publishes what the census of one node supports.
-func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(countedUnder int, values map[string]any) error) error {
+func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(counted *census.Report, values map[string]any) error) error {
 	status, statusErr := c.Status(ctx)
 	report, err := c.Census(ctx)
 	if err = errors.Join(statusErr, err); err != nil {
@@ -96,10 +98,10 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 		return err
 	}
 	if step.Confirmed {
-		return publish(report.MinPrefixes, map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
+		return publish(&report, map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
 	}
 	if step.Floor != report.MinPrefixes {
-		if err := publish(report.MinPrefixes, map[string]any{"min-prefixes": step.Floor}); err != nil {
+		if err := publish(&report, map[string]any{"min-prefixes": step.Floor}); err != nil {
 			return err
 		}
 	}
@@ -107,24 +109,24 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 		step.Floor, max(report.LivePrefixes, report.QuietPrefixes))
 }
 
-// agreedFloor returns the floor that the saved censuses of several nodes suggest, and the one under which they were taken.
-func agreedFloor(paths []string, network string) (floor, countedUnder int, _ error) {
+// agreedFloor returns the floor that the saved censuses of several nodes suggest, and the first of them.
+func agreedFloor(paths []string, network string) (floor int, counted *census.Report, _ error) {
 	reports, err := readCensuses(paths)
 	if err != nil {
-		return 0, 0, err
+		return 0, nil, err
 	}
 	comparison, err := census.Compare(reports)
 	if err != nil {
-		return 0, 0, err
+		return 0, nil, err
 	}
 	first := reports[0]
 	switch {
 	case first.Network != network:
-		return 0, 0, fmt.Errorf("%s is of the network %q, and this is %q", first.Name, first.Network, network)
+		return 0, nil, fmt.Errorf("%s is of the network %q, and this is %q", first.Name, first.Network, network)
 	case time.Since(netfile.Date(first.TakenAt).Time()) > oldestCensus:
-		return 0, 0, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
+		return 0, nil, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
 	case comparison.SuggestedMinPrefixes == 0:
-		return 0, 0, errors.New("nothing is published. " + comparison.Advice)
+		return 0, nil, errors.New("nothing is published. " + comparison.Advice)
 	}
-	return comparison.SuggestedMinPrefixes, first.MinPrefixes, nil
+	return comparison.SuggestedMinPrefixes, &first.Report, nil
 }

@@ -104,12 +104,13 @@ func TestNoFloorIsTakenFromCensusesOfASplitOrOfAnotherTimeOrNetwork(t *testing.T
 		return tempFile(t, string(text))
 	}
 	for want, paths := range map[string][]string{
-		"80 160 <nil>":           {save("test", 0, 0), save("test", 0, 1)},
+		"80 <nil>":               {save("test", 0, 0), save("test", 0, 1)},
 		"the network is split":   {save("test", 0, 0), save("test", 0, 100)},
 		"over an hour ago":       {save("test", 2*time.Hour, 0), save("test", 2*time.Hour, 1)},
 		`of the network "other"`: {save("other", 0, 0), save("other", 0, 1)},
 	} {
-		if got := fmt.Sprint(agreedFloor(paths, "test")); !strings.Contains(got, want) {
+		floor, _, err := agreedFloor(paths, "test")
+		if got := fmt.Sprint(floor, err); !strings.Contains(got, want) {
 			t.Errorf("got %s, want %s", got, want)
 		}
 	}

@@ -132,10 +132,11 @@ func DoubtDrop(f, inForce *netfile.File) error {
 }
 
 func doubtUnit(f *netfile.File, s Sight) error {
-	if _, _, meant := f.FloorFor(s.Unit()); meant {
+	keys := f.Differences(s.Unit())
+	if len(keys) == 0 || len(keys) == 1 && f.MovedMinPrefixes != 0 {
 		return nil
 	}
-	key := f.Differences(s.Unit())[0]
+	key := keys[0]
 	if key == "family" {
 		return nil
 	}

@@ -50,12 +50,27 @@ func TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted(t *testing.T) {
 		ignorer.IgnorePublishers = true
 		want("moved, and ignoring publishers", ignorer, moving, 84, tuesday)
 
-		byUnmoved := next(moving, moving.AsCountedAt(160, confirm(163, friday)))
+		byUnmoved := next(moving, moving.AsCountedIn(first.Unit(), confirm(163, friday)))
 		want("not moved, like the timer", Local{}, byUnmoved, 163, friday)
 		want("moved, unlike the timer", move.node, byUnmoved, 84, tuesday)
-		byMoved := next(moving, moving.AsCountedAt(84, confirm(85, friday)))
+		byMoved := next(moving, moving.AsCountedIn(moving.Unit(), confirm(85, friday)))
 		want("not moved, unlike the timer", Local{}, byMoved, 160, monday)
 		want("moved, like the timer", move.node, byMoved, 85, friday)
+
+		for _, floor := range []int{160, 150} {
+			moving := next(first, move.values, confirm(floor, tuesday))
+			cure := next(moving, moving.AsCountedIn(first.Unit(), confirm(90, friday)))
+			if want("not moved, after a loss", Local{}, cure, 90, friday); name != "length" {
+				want("moved, after a loss", move.node, cure, 90, friday)
+			}
+		}
+		if name == "map" {
+			cured := next(first, confirm(90, tuesday))
+			for _, node := range []Local{{}, move.node} {
+				want("after a loss", node, cured, 90, tuesday)
+				want("after a loss and a map without a floor", node, next(cured, move.values), 90, tuesday)
+			}
+		}
 
 		want("given both floors", Local{}, next(first, move.values, confirm(150, tuesday), map[string]any{"moved-min-prefixes": 84}), 150, tuesday)
 		want("left behind", Local{}, next(moving, confirm(84, friday), map[string]any{"moved-min-prefixes": nil}), 160, "")

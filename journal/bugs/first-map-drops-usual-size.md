@@ -25,3 +25,7 @@ Four places decided whether a floor counts what a node counts, each in its own w
 ## What failed, and what is left
 
 Nodes of 0.7.1 compare only the family, so they take a first map's floor at once, as they always did.
+
+A tester of files broke the first fix. A map that was named without a floor left none for nodes without it, so they went back to that of their first file, and halted. Such an edit now gives both kinds the floor in force. And a node with a map takes a floor that was counted without one, which can't be too low.
+
+A first map that 0.7.1 has published can still halt a node without it at the upgrade. That file does not say in which unit its floor was counted, and to take it is this very bug. So the changelog has a step.

@@ -1,6 +1,6 @@
 # Without an AS map, four cloud ranges get 22%
 
-Fixed for a new network, whose first file must [name a map or say "none"](../as-quota.md#a-network-must-choose). A node without a map still gives this attacker 22%, which is a stated limit, and its census says so unless the network has chosen that. Known from earlier work, and shown on real daemons by a tester of the known bugs.
+Fixed for a new network, whose first file must [name a map or say "none"](../as-quota.md#a-network-must-choose). Since 0.8.0 no public node starts, reloads or drops its map unless its settings make that choice, and the census's warning has gone (`TestAPublicNodeRunsWithoutAMapOnlyIfToldTo`). One that is told "none" still gives this attacker 22%. Known from earlier work, and shown on real daemons by a tester of the known bugs.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ It stepped from its node's floor, and the edit took the result for that of moved
 
 ## Fix
 
-`File.AsCountedAt` lets a census set and confirm only the floor under which it was taken.
+`File.AsCountedIn` lets a census set and confirm only the floor of the unit that it states. If a wider count falls under both floors, it lowers both.
 
 ## Tests
 
@@ -21,3 +21,7 @@ It stepped from its node's floor, and the edit took the result for that of moved
 ## Cost
 
 The other floor's confirmation lapses, so those nodes go by their usual size too.
+
+## What failed
+
+The first fix guessed the unit from the node's floor. A tester of files made the two floors equal, and the cure of a loss went to the wrong nodes.

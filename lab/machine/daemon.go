@@ -40,6 +40,9 @@ func (spec *Daemon) Run(config peersample.Config) error {
 	config.Listen, config.Network, config.StateDir, config.Seeds = spec.Listen, spec.Network, spec.StateDir, spec.Seeds
 	config.MinPrefixes, config.DrawsPerSecond = spec.MinPrefixes, spec.Settings.DrawsPerSecond
 	config.ASMap, config.NetworkFile = spec.ASMap, []byte(spec.NetworkFile)
+	if spec.ASMap == "" {
+		config.ASMapSHA256 = "none"
+	}
 	config.Votes = spec.Votes
 	config.ServicePort, config.ServiceKey = spec.Service.Port, spec.Service.Key
 	config.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil))

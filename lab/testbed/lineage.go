@@ -134,7 +134,7 @@ func (l *lineage) apply(ctx context.Context, i int) error {
 		l.observer.move(l.subject, s.node)
 		l.lease(s.node)
 	case s.Kind == plan.ClockStep:
-		if s.Step > 0 { // to the node that is a pause
+		if s.Step > 8*time.Second { // to the node that is a pause, after which it needs a new proof
 			l.observer.pause(l.subject)
 			l.observer.resume(l.subject)
 		}

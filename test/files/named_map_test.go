@@ -7,7 +7,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/test/harness"
@@ -32,22 +31,22 @@ func TestANodeHasOnlyTheMapThatItsLocalFileNames(t *testing.T) {
 	})
 }
 
-func TestTheCensusTellsAPublicNetworkThatHasChosenNoMapWhatIsAtStake(t *testing.T) {
+func TestAPublicNodeRunsWithoutAMapOnlyIfToldTo(t *testing.T) {
+	config := peersample.Config{Network: "test", MinPrefixes: peersample.MinPeers, Listen: "127.0.0.1:0"}
+	harness.WantText(t, config.Validate(), "needs an AS map")
+	_, err := peersample.Start(t.Context(), config)
+	harness.WantText(t, err, "needs an AS map")
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		start := func(i byte, choice string) *harness.Node {
-			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{20, i, 0, 1}), 7946)
-			return m.Start(addr, peersample.Config{MinPrefixes: peersample.MinPeers, Seeds: []string{"20.0.0.1:7946"}, ASMapSHA256: choice})
+		start := func(i byte, config peersample.Config) *harness.Node {
+			config.MinPrefixes = peersample.MinPeers
+			return m.Start(netip.AddrPortFrom(netip.AddrFrom4([4]byte{20, i, 0, 1}), 7946), config)
 		}
-		chosen := start(0, "none")
-		var unchosen *harness.Node
-		for i := range byte(10) {
-			unchosen = start(1+i, "")
-		}
-		time.Sleep(2 * time.Minute)
-		harness.WantText(t, unchosen.Census().Advice, "one cloud account can rent 99%")
-		if advice := chosen.Census().Advice; strings.Contains(advice, "AS map") {
-			t.Error(advice)
-		}
+		start(0, peersample.Config{ASMapSHA256: "none"})
+		start(1, peersample.Config{NetworkFile: choosing("none")})
+		n := start(2, peersample.Config{ASMap: upperLoopback})
+		harness.WantText(t, n.SetASMap(""), "needs an AS map")
+		_, err := n.PrepareReload(config)
+		harness.WantText(t, err, "needs an AS map")
 	})
 }
 

@@ -102,7 +102,7 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 		epoch := time.Now()
 		var err error
 		p.Node, err = peersample.Start(t.Context(), peersample.Config{
-			Network: "test", MinPrefixes: count * 4 / 5, Seeds: []string{p.Hosts[0].String()}, Transport: puppetPort{p},
+			Network: "test", ASMapSHA256: "none", MinPrefixes: count * 4 / 5, Seeds: []string{p.Hosts[0].String()}, Transport: puppetPort{p},
 			Logger: slog.New(slog.DiscardHandler), Clock: func() time.Duration { return time.Since(epoch) },
 		})
 		if err != nil {

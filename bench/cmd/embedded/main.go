@@ -23,6 +23,7 @@ func main() {
 	api := server.Config{Logger: node.Logger}
 	flag.StringVar(&node.Network, "network", "", "")
 	flag.IntVar(&node.MinPrefixes, "min-prefixes", 0, "")
+	flag.StringVar(&node.ASMapSHA256, "asmap-sha256", "", "")
 	flag.StringVar(&node.Listen, "listen", "", "")
 	flag.StringVar(&node.StateDir, "state", "", "")
 	flag.StringVar(&api.API, "api", "", "")

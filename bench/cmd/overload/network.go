@@ -86,7 +86,7 @@ func startNetwork(ctx context.Context, o *options, program string) (_ *network, 
 	for i, ip := range addresses {
 		state := filepath.Join(dir, strconv.Itoa(i))
 		line := []string{
-			program, "run", "--network", "overload", "--min-prefixes", strconv.Itoa(core.RightFloor(o.prefixes + o.prefixes/9)), "--log-level", "error",
+			program, "run", "--network", "overload", "--asmap-sha256", "none", "--min-prefixes", strconv.Itoa(core.RightFloor(o.prefixes + o.prefixes/9)), "--log-level", "error",
 			"--listen", netip.AddrPortFrom(ip, innerPort).String(), "--advertise", netip.AddrPortFrom(ip, outerPort).String(), "--state", state, "--api", "unix:" + state + ".sock",
 		}
 		for _, seed := range addresses[:4] {

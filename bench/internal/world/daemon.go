@@ -40,7 +40,7 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	}
 	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock"), votes: o.Votes}
 	args := []string{
-		"run", "--network", NetworkName, "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
+		"run", "--network", NetworkName, "--asmap-sha256", "none", "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
 		"--listen", w.own(), "--state", dir, "--api", d.API, "--log-level", "error",
 	}
 	if !o.Public {

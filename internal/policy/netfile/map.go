@@ -51,3 +51,12 @@ func CheckMap(named string, m *asmap.Map) error {
 		return fmt.Errorf("the node's AS map has the hash %s, but asmap-sha256 is %s: get that map from the network's publishers", m.SHA256(), named)
 	}
 }
+
+// CheckChosen refuses a node of a public network that has no AS map, unless its settings say so.
+func CheckChosen(private bool, path, named string) error {
+	if private || path != "" || named != "" {
+		return nil
+	}
+	return errors.New(`a public network needs an AS map, or whoever rents in many ranges of one cloud takes a share of the samples for each: ` +
+		`give your network's map as asmap, or accept that with asmap-sha256 = "none"`)
+}

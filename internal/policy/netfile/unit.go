@@ -53,6 +53,13 @@ func (f *File) Drops(earlier *File) []string {
 	return slices.DeleteFunc(earlier.Differences(f.Unit()), func(key string) bool { return slices.Contains(f.Differences(earlier.Unit()), key) })
 }
 
+func (f *File) differsOnlyByMap(node Unit) bool {
+	return slices.Equal(f.Differences(node), []string{"asmap"})
+}
+
+// narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
+func (f *File) narrows() bool { return f.Counted != 0 || f.Unit().Mapped }
+
 func (f *File) readFamily() (err error) {
 	if err := CheckFloor(f.MovedMinPrefixes); err != nil {
 		return fmt.Errorf("moved-%w", err)
@@ -69,6 +76,8 @@ func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
 	case moves == 1 && f.MovedMinPrefixes != 0:
 		return f.MinPrefixes, f.UnmovedConfirmed, true
+	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
+		return f.MinPrefixes, f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
 }
@@ -87,6 +96,10 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	switch {
 	case both && next.MovedMinPrefixes == 0:
 		values["unmoved-confirmed"] = nil
+	case !given && !both && f.MinPrefixes != 0 && next.Unit().Mapped && next.differsOnlyByMap(f.Unit()):
+		// Both kinds of node keep the floor.
+		floor = cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
+		values["moved-min-prefixes"], values["min-prefixes"], values["unmoved-confirmed"] = floor, floor, f.Confirmed
 	case !given:
 	case both:
 		if values["confirmed"] != nil {
@@ -98,23 +111,29 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	case f.MovedMinPrefixes != 0:
 		// The others count more prefixes, so their floor rises with this one, and never falls.
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, max(floor, f.MinPrefixes)
-		if f.Counted == 0 && !f.Unit().Mapped { // on the way back to both families or to no map, they count fewer
+		if !f.narrows() {
 			delete(values, "min-prefixes")
 		}
 	}
 	return values
 }
 
-// AsCountedAt returns values that set and confirm only the floor of nodes like the one that counted, which goes by this floor.
-func (f *File) AsCountedAt(floor int, values map[string]any) map[string]any {
-	if f.MovedMinPrefixes == 0 || floor == f.MovedMinPrefixes || floor != f.MinPrefixes {
+// AsCountedIn returns values that set and confirm only the floor of the unit in which theirs was counted.
+func (f *File) AsCountedIn(unit Unit, values map[string]any) map[string]any {
+	if f.MovedMinPrefixes == 0 || len(f.Differences(unit)) == 0 {
 		return values
 	}
 	values = maps.Clone(values)
 	values["moved-min-prefixes"] = f.MovedMinPrefixes
+	if floor, given := values["min-prefixes"].(int); given && f.narrows() && f.MovedMinPrefixes <= f.MinPrefixes {
+		values["moved-min-prefixes"] = min(floor, f.MovedMinPrefixes)
+	}
 	if date, confirms := values["confirmed"]; confirms {
 		values["unmoved-confirmed"] = date
-		delete(values, "confirmed")
+		// A loss that takes the wider count under both floors has taken the narrower one there too.
+		if values["moved-min-prefixes"] == f.MovedMinPrefixes {
+			delete(values, "confirmed")
+		}
 	}
 	return values
 }

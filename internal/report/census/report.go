@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/netip"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -95,8 +96,6 @@ type Subject struct {
 	Rank wire.Rank
 	// Published is the floor of that file, or zero if it has no publishers.
 	Published int
-	// MapUnchosen says that the network is public, and that the node neither has an AS map nor is told to have none.
-	MapUnchosen bool
 	// OneFamily is that of the Report.
 	OneFamily bool
 }
@@ -152,9 +151,6 @@ func (s *Snapshot) Report() Report {
 		r.SuggestedMinPrefixes = r.MinPrefixes
 	}
 	r.Advice = r.advise(node, verdict)
-	if node.MapUnchosen && r.Serving {
-		r.Advice += " " + r.mapAdvice()
-	}
 	return r
 }
 
@@ -191,15 +187,28 @@ func (s *Snapshot) drawn(winners []draw) (ranges []netip.Prefix, ases []uint32) 
 // withMap is in the grouping of a node that has an AS map. A release that lists no capped ASes has nothing after it.
 const withMap = " with an AS map"
 
+const lengths, onlyFamily = "IPv4 /%d and IPv6 /%d", ", only %v"
+
 func grouping(rules *prefix.Rules) string {
-	text := fmt.Sprintf("IPv4 /%d and IPv6 /%d", cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6))
+	text := fmt.Sprintf(lengths, cmp.Or(rules.Bits4, prefix.DefaultBits4), cmp.Or(rules.Bits6, prefix.DefaultBits6))
 	if rules.Family != 0 {
-		text += fmt.Sprintf(", only %v", rules.Family)
+		text += fmt.Sprintf(onlyFamily, rules.Family)
 	}
 	if rules.AS != nil {
 		text += withMap + " and a quota for each AS"
 	}
 	return text
+}
+
+// CountedBy reads a census's Grouping.
+func CountedBy(r *Report) (rules prefix.Rules, mapped bool) {
+	_, _ = fmt.Sscanf(r.Grouping, lengths, &rules.Bits4, &rules.Bits6) // zero stands for the usual length
+	for _, family := range []prefix.Family{prefix.IPv4, prefix.IPv6} {
+		if strings.Contains(r.Grouping, fmt.Sprintf(onlyFamily, family)) {
+			rules.Family = family
+		}
+	}
+	return rules, strings.Contains(r.Grouping, withMap)
 }
 
 // sightings spreads the live prefixes evenly over the winners, or if they were counted, each over its

@@ -4,7 +4,7 @@ Fixed before it was released. Found by a tester of [merged files](../files-at-on
 
 ## How it showed
 
-A first map and a cure were published on two sides of a cut. Afterwards 1 of 13 nodes served.
+A first map and a cure were published on two sides of a cut. Afterwards 1 of 13 nodes served. The other way round, as merged-floor-too-low, nodes without the map got its floor of 13 for 28, and both halves of a split served.
 
 ## Cause
 

@@ -45,3 +45,28 @@ func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 		})
 	}
 }
+
+func TestPeersThatAllStartAfreshFromARecentFileStillHaveEachChangeOfKeys(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice, bob, carol := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2), harness.NewPublisher(t, 3)
+		nodes, recent := m.Following(firstOf(alice), 10), carol.Sign(t, append(carol.File(4, 8, 0), "rotation = 3\n"...))
+		for _, file := range [][]byte{alice.Sign(t, bob.Sign(t, carol.Sign(t, bob.Rotation(2, 2, 8, 0)))), bob.Sign(t, carol.Sign(t, carol.Rotation(3, 3, 8, 0))), recent} {
+			harness.WantNoError(t, nodes[0].Publish(file, peersample.PublishOptions{}))
+		}
+		harness.AwaitSerial(t, nodes, 4)
+		configs := make([]peersample.Config, len(nodes))
+		for i := range nodes {
+			harness.CloseNode(t, nodes[i].Node)
+			configs[i] = peersample.Config{NetworkFile: recent, StateDir: t.TempDir(), Seeds: []string{harness.Address(1).String()}}
+			nodes[i] = m.Start(harness.Address(i), configs[i])
+			harness.WaitReady(t, nodes[i].Node, time.Minute)
+		}
+		for _, n := range nodes {
+			harness.CloseNode(t, n.Node)
+		}
+		for i, config := range configs {
+			m.Start(harness.Address(i), config)
+		}
+		harness.AwaitSerial(t, []*harness.Node{m.Start(harness.Address(10), peersample.Config{NetworkFile: firstOf(alice)})}, 4)
+	})
+}

@@ -23,6 +23,8 @@ type Chain struct {
 	// beside has files of a lower rank that have the last word on some setting. Merged has those whose word the newest lacks.
 	beside, merged []*File
 	inForce        *File
+	// past has changes of keys from before the first of files, in order.
+	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
 	shelf [][]byte
 	// private says that the node admits private addresses.
@@ -42,15 +44,18 @@ func Shelved(local *File, kept [][]byte) *Chain {
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	c := &Chain{private: private || local.Private}
-	var earlier, later, beside []*File
+	var earlier, later, beside, past []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
 	for _, entry := range kept {
 		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
+		signed, isPast := bytes.CutPrefix(signed, []byte(pastMark))
 		switch f, err := Parse(signed); {
 		case err != nil || f.Signed == nil:
 		case f.Network != local.Network:
 			c.shelf = append(c.shelf, entry)
+		case isPast:
+			past = append(past, f)
 		case isBeside:
 			beside = append(beside, f)
 		case local.Rank().After(f.Rank()):
@@ -80,6 +85,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		before = f
 	}
 	c.settle(slices.Concat(earlier, beside)...)
+	for _, f := range slices.Backward(past) {
+		_ = c.TakePast(f.Signed) // the local file may be another now
+	}
 	return c
 }
 
@@ -232,6 +240,11 @@ func (c *Chain) Publish(f *File) error {
 
 // Next returns the signed file that a node of that rank needs first, or nil.
 func (c *Chain) Next(held wire.Rank) []byte {
+	for _, f := range c.past {
+		if f.Rotation > held.Rotation && f.Rank().After(held) && c.files[0].Rank().After(held) {
+			return f.Signed
+		}
+	}
 	for _, f := range c.files {
 		hasItsKeys := f.Rotation > 0 && f.Rotation == held.Rotation
 		if f.Signed != nil && f.Rank().After(held) && (!hasItsKeys || f == c.Newest()) {
@@ -244,6 +257,9 @@ func (c *Chain) Next(held wire.Rank) []byte {
 // Signed returns the files to keep for NewChain.
 func (c *Chain) Signed() [][]byte {
 	kept := slices.Clone(c.shelf)
+	for _, f := range c.past {
+		kept = append(kept, append([]byte(pastMark), f.Signed...))
+	}
 	for _, f := range c.beside {
 		if !slices.ContainsFunc(c.files, func(link *File) bool { return link.Edition == f.Edition }) {
 			kept = append(kept, append([]byte(besideMark), f.Signed...))

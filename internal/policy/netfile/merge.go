@@ -79,6 +79,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	m, digests := *f, slices.Clone(f.Edition.Digest[:])
 	for _, other := range others {
 		digests = append(digests, other.Edition.Digest[:]...)
+		if !other.spent() { // a change of keys may have a lower serial, and the next file must pass both
+			m.Serial = max(m.Serial, other.Serial)
+		}
 	}
 	m.version = wire.Edition{Serial: f.Edition.Serial, Digest: digestOf(digests)}
 	for t, from := range best {

@@ -171,3 +171,12 @@ func TestAPersonsConfirmationOutlastsTheTimersRuns(t *testing.T) {
 		t.Errorf("the floor is confirmed at %q", got)
 	}
 }
+
+func TestAnAcceptedLossOutlastsAChangeOfKeysWithALowerSerial(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	cure := made(t, first.Next, map[string]any{"serial": 5, "shrunk-at": 5}, alice, bob)
+	node := chainOf(t, first.Text, cure.Text, made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer).Text)
+	if next := made(t, parsed(t, node.InForce().Text).Step, nil, trio.timer); next.ShrunkAt != 5 || next.Serial != 6 {
+		t.Errorf("the next file is\n%s", next.Text)
+	}
+}

@@ -38,6 +38,9 @@ type Chain interface {
 	Merged(n int) []byte
 	// Version is the edition of the newest file, with another digest if some count beside it.
 	Version() wire.Edition
+	// Lacks returns the rotation of an earlier change of keys that late peers may need, or zero. TakePast adds it.
+	Lacks() int
+	TakePast(text []byte) error
 	// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
 	// With rewind the copy starts at the last change of keys, and is kept only if it gets to a higher rotation.
 	Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func())
@@ -88,6 +91,10 @@ type Spreader struct {
 
 	fromDrawn limit.Bucket
 	offers    offers
+	// refused says that the node has refused a peer's file since it last took one.
+	refused bool
+	// pastAsked is how many peers have been asked for the change to the rotation lacked.
+	lacked, pastAsked int
 
 	// lead is by how many the draws with another file have outnumbered the rest, in the
 	// span that ends at tallyEnds. Apart is the outcome of the last span.
@@ -122,7 +129,7 @@ func (s *Spreader) hold(giver prefix.Host) {
 	if rank == s.rank && version == s.version {
 		return
 	}
-	s.rank, s.version, s.giver, s.offers = rank, version, giver, newOffers()
+	s.rank, s.version, s.giver, s.offers, s.refused = rank, version, giver, newOffers(), false
 	s.lead, s.tallyEnds, s.apart = 0, s.x.Now()+apartTime, false
 	s.x.NameEdition(version)
 }
@@ -162,6 +169,7 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 		s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: NoFile})
 	case r.Flags&wire.SameFile != 0:
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.rank})
+		s.askPast(peer)
 	default:
 		s.compare(peer)
 	}
@@ -216,6 +224,6 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 	case ahead:
 		s.onOffer(from, asked.Rank, asked.Proof)
 	case s.offers.unproven.admits(s.x.Now(), s.x.Random):
-		s.newTransfer(exchange.Contact{Host: from}, false).askFor(wanted{s.rank, 1})
+		s.newTransfer(exchange.Contact{Host: from}, false).askFor(wanted{rank: s.rank, nth: 1})
 	}
 }

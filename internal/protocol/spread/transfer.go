@@ -33,14 +33,19 @@ func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
 // catchUp fetches from a drawn peer that has said what it has to give.
 //
 // The node may refuse the peer's next change of keys, and yet take a later one. And before its first rotation, an old
-// draft's serial may hide a change from it. Each transfer tries one way, since trying all would multiply a liar's effect.
+// draft's serial may hide a change from it. So after a refusal each transfer tries one way, since trying all would multiply a liar's effect.
 func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
-	const skip, rewind, ways = 0, 1, 3
+	const skip, skipAll, rewind, ways = 0, 1, 2, 4
 	own, ahead := s.rank.Rotation, said.Rank.Rotation-s.rank.Rotation
-	switch way := s.x.Random.IntN(ways); {
+	way := ways
+	if s.refused {
+		way = s.x.Random.IntN(ways)
+	}
+	switch {
 	case ahead > 0 && way == skip:
-		after := wire.Rank{Rotation: own + s.x.Random.IntN(ahead), Edition: wire.Edition{Serial: math.MaxUint32}}
-		s.newTransfer(peer, false).askAfter(after)
+		s.newTransfer(peer, false).askAfter(lastOf(own + s.x.Random.IntN(ahead)))
+	case ahead > 0 && way == skipAll: // the change that joins rivals is mostly the last
+		s.newTransfer(peer, false).askAfter(lastOf(own + ahead - 1))
 	case said.Rank.Rotation == 0 && said.Rank.Serial > s.rank.Serial && way == skip:
 		s.newTransfer(peer, false).askAfter(wire.Rank{Edition: wire.Edition{Serial: said.Rank.Serial}})
 	case ahead > 0 && way == rewind && own == 0:
@@ -55,6 +60,8 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 type wanted struct {
 	rank wire.Rank
 	nth  int
+	// past says that it is older than the node's own.
+	past bool
 }
 
 func (w wanted) body(offset, room int) wire.FetchBody {
@@ -70,7 +77,7 @@ const (
 
 // askMerged fetches from a drawn peer that has the same newest file, and yet differs.
 func (s *Spreader) askMerged(peer exchange.Contact) {
-	held, first := s.version, wanted{s.rank, 1}
+	held, first := s.version, wanted{rank: s.rank, nth: 1}
 	body := first.body(0, 0)
 	if s.Chain.Merged(1) != nil {
 		body.Offset = offerOfMerged
@@ -134,6 +141,10 @@ func (t *transfer) fetch(file wanted, size int) {
 }
 
 func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
+	if file.past {
+		_ = t.Chain.TakePast(text) // a peer that lacks it too gives a later file
+		return
+	}
 	reached, err := t.try(text)
 	if file.nth > 0 { // the node may well have this one, and lack the next
 		if file.nth++; file.nth > maxMerged || err != nil && !errors.Is(err, wire.ErrNotNewer) {
@@ -145,6 +156,7 @@ func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
 	}
 	if err != nil {
 		t.x.Counters.RefusedFiles++
+		t.refused = true
 	}
 	if err != nil || !theirs.After(reached) {
 		t.finish()

@@ -119,3 +119,20 @@ func TestALongChainCrossesALossyLink(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// A halted node draws four times a second. Of its peer's 20 changes, it can take only the last.
+func TestTheChangeThatJoinsRivalsIsFoundSoon(t *testing.T) {
+	w := newWorld()
+	ahead := w.add(t, hostIn(0, 0), 1)
+	for i := range 19 {
+		ahead.publishBy(t, 2+i, 2, change(1+i), 0, 2)
+	}
+	ahead.publishAs(t, 21, 0, change(20))
+	for i := range 20 {
+		behind := w.add(t, hostIn(1+i, 0), 1)
+		behind.publishBy(t, 2, 1, change(1), 0, 1)
+		if w.run(45*time.Second, func() { behind.draw(ahead.host) }); behind.rank != ahead.rank {
+			t.Errorf("node %d still has rotation %d", i, behind.rank.Rotation)
+		}
+	}
+}

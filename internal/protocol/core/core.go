@@ -41,8 +41,8 @@ type Core struct {
 	changed Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
-	// relearnAt is the soonest that the memory may be set aside.
-	relearnAt Instant
+	// relearnAt is the soonest that the memory may be set aside for its many dead, and uncoverAt for what they may hide.
+	relearnAt, uncoverAt Instant
 }
 
 // New returns a node that has yet to send its first packet.
@@ -61,7 +61,7 @@ func New(cfg Config, now Instant) *Core {
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
 	floors := Floors{All: cfg.MinPrefixes, Confirmed: cfg.Confirmed}
-	c.past.met = float64(cfg.Saved.Met)
+	c.past = past{met: float64(cfg.Saved.Met), replied: now}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
 	c.SetWallClock(cfg.WallClock)
 	c.useMap()

@@ -133,6 +133,7 @@ type Config struct {
 	// WallClock replaces time.Now, for tests and emulators. It dates the saved
 	// memory and Peer.ExpiresAt, and must be safe for concurrent use. A step
 	// forward counts as a pause, since a frozen machine may show no other sign.
+	// So it must tick more often than twice a second.
 	WallClock func() time.Time
 }
 

@@ -41,7 +41,7 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		"private address needs":       func(c *peersample.Config) { c.Advertise = "10.0.0.1:1" },
 		"no-such-map":                 func(c *peersample.Config) { c.ASMap = filepath.Join(t.TempDir(), "no-such-map") },
 	} {
-		config := peersample.Config{Network: "test", MinPrefixes: 8, Listen: "127.0.0.1:0"}
+		config := peersample.Config{Network: "test", MinPrefixes: 8, ASMapSHA256: "none", Listen: "127.0.0.1:0"}
 		spoil(&config)
 		_, err := peersample.Start(t.Context(), config)
 		harness.WantText(t, err, want)

@@ -59,7 +59,7 @@ func TestCopiedKeyIsWarnedOfOnce(t *testing.T) {
 func TestPrivateNetworkNamesTheSetting(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		m.Start(harness.Address(0), harness.Member())
-		n := m.Start(harness.Address(1), peersample.Config{Seeds: harness.Member().Seeds, MinPrefixes: peersample.MinPeers})
+		n := m.Start(harness.Address(1), peersample.Config{Seeds: harness.Member().Seeds, MinPrefixes: peersample.MinPeers, ASMapSHA256: "none"})
 		time.Sleep(time.Minute)
 		status := n.Status()
 		harness.WantText(t, status.Advice, "--private")
@@ -182,11 +182,11 @@ func TestProxyThatHidesCallersIsNamed(t *testing.T) {
 			return true
 		})
 		for i := range 12 {
-			m.Start(public(i), peersample.Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
+			m.Start(public(i), peersample.Config{MinPrefixes: 8, ASMapSHA256: "none", Seeds: []string{public(0).String()}})
 		}
 		// Those whom it has called challenge it far more often than the one stranger tries.
-		n := m.Start(public(12), peersample.Config{MinPrefixes: 8, Seeds: []string{public(0).String()}})
-		m.Start(public(13), peersample.Config{MinPrefixes: 8, Seeds: []string{public(12).String()}})
+		n := m.Start(public(12), peersample.Config{MinPrefixes: 8, ASMapSHA256: "none", Seeds: []string{public(0).String()}})
+		m.Start(public(13), peersample.Config{MinPrefixes: 8, ASMapSHA256: "none", Seeds: []string{public(12).String()}})
 		harness.Await(t, 2*time.Minute, "the advice names a proxy", func() bool { return strings.Contains(n.Status().Advice, "a proxy seems") })
 		time.Sleep(10 * time.Second)
 		if harness.WantText(t, &n.Logs, "proxy"); strings.Contains(n.Logs.String(), "--private") {

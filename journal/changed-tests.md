@@ -839,4 +839,4 @@ Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had on
 
 ## A public node must choose a map
 
-Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. The test of the census's warning went with the warning, and its successor demands that such a node does not start.
+Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. The test of the census's warning went with the warning, and its successor demands that such a node does not start. [A patch](finds/mapless.patch) makes the choice for the testers' scripts.

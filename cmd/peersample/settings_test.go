@@ -133,7 +133,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		t.Run(k.key, func(t *testing.T) {
 			value, base := cmp.Or(values[k.key], byKind[k.kind]), base
 			// These are valid only beside another.
-			if needs, ok := map[string]string{"min-signatures": "publishers", "shrunk-at": "serial", "publishers-at": "serial", "timers": "rotation", "proposal": "rotation"}[k.key]; ok {
+			if needs, ok := map[string]string{"private": "asmap-sha256", "min-signatures": "publishers", "shrunk-at": "serial", "publishers-at": "serial", "timers": "rotation", "proposal": "rotation"}[k.key]; ok {
 				t.Setenv(variable(needs), values[needs])
 				base, _ = load(t, []string{networkFile})
 			}

@@ -12,7 +12,7 @@ Only the monotonic clock aged a handshake.
 
 ## Fix
 
-`clock.CountingLeaps` reads both clocks at each use, and adds a leap of the wall clock of over 1.5 s, up to a minute.
+`clock.CountingLeaps` reads both clocks at each use, and adds a leap of the wall clock of over half a second, up to a minute.
 
 ## Tests
 

@@ -98,7 +98,7 @@ func TestAnAdvertisedAddressMustBeOfTheFamilyThatCounts(t *testing.T) {
 
 func TestARunningNodeTakesNoLocalFileWithTheFloorOfAnotherFamily(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		n := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte("min-prefixes = 160\n")})
+		n := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte("min-prefixes = 160\n"), ASMapSHA256: "none"})
 		err := n.SetNetworkFile([]byte("family = \"ipv4\"\nmin-prefixes = 112\n"), peersample.Floors{})
 		if floor := n.Status().Floor; floor != 160 || !errors.Is(err, peersample.ErrInvalidRequest) || !strings.Contains(err.Error(), "restart") {
 			t.Errorf("its floor is %d: %v", floor, err)

@@ -6,9 +6,8 @@ import (
 )
 
 const (
-	// The clocks may drift apart by slack, which is within the 3 s that a returned peer has
-	// left, and more than the tick of a wall clock that shows whole seconds.
-	slack = 1500 * time.Millisecond
+	// The clocks may drift apart by slack, which is well within the room that a peer's 30 s leave.
+	slack = 500 * time.Millisecond
 	// longestLeap outlasts every handshake. A longer leap counts for no more, since the wall clock may just be wrong.
 	longestLeap = time.Minute
 )

@@ -75,7 +75,7 @@ func newWorldOf(t *testing.T, program string, nodes int, dualStack bool) *world 
 }
 
 func (w *world) join(host *rig.Host, name string, flags ...string) *rig.Daemon {
-	return host.NewDaemon(name, slices.Concat(w.flags, flags, []string{"--asmap-sha256", "none"})...).Run(w.program)
+	return host.NewDaemon(name, slices.Concat(w.flags, flags)...).Run(w.program)
 }
 
 // awaitSampled fails unless each of the samplers returns the address, on the

@@ -19,11 +19,10 @@ import (
 
 func main() {
 	runtime.GOMAXPROCS(1)
-	node := peersample.Config{Logger: slog.New(slog.DiscardHandler)}
+	node := peersample.Config{ASMapSHA256: "none", Logger: slog.New(slog.DiscardHandler)}
 	api := server.Config{Logger: node.Logger}
 	flag.StringVar(&node.Network, "network", "", "")
 	flag.IntVar(&node.MinPrefixes, "min-prefixes", 0, "")
-	flag.StringVar(&node.ASMapSHA256, "asmap-sha256", "", "")
 	flag.StringVar(&node.Listen, "listen", "", "")
 	flag.StringVar(&node.StateDir, "state", "", "")
 	flag.StringVar(&api.API, "api", "", "")

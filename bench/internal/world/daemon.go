@@ -40,7 +40,7 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	}
 	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock"), votes: o.Votes}
 	args := []string{
-		"run", "--network", NetworkName, "--asmap-sha256", "none", "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
+		"run", "--network", NetworkName, "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
 		"--listen", w.own(), "--state", dir, "--api", d.API, "--log-level", "error",
 	}
 	if !o.Public {
@@ -87,7 +87,7 @@ func (d *Daemon) launch(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	cmd := command(ctx, d.args)
 	// An earlier release ignores the variable, where it would refuse the flag.
-	cmd.Env = slices.Concat(cmd.Environ(), d.Environment, []string{"PEERSAMPLE_VOTES=" + strconv.FormatBool(d.votes)})
+	cmd.Env = slices.Concat(cmd.Environ(), d.Environment, []string{"PEERSAMPLE_ASMAP_SHA256=none", "PEERSAMPLE_VOTES=" + strconv.FormatBool(d.votes)})
 	d.kill = func() { cancel(); _ = cmd.Wait() } // it was killed
 	if err := cmd.Start(); err != nil {
 		return err

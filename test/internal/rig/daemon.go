@@ -56,6 +56,7 @@ func (d *Daemon) Run(program string, flags ...string) *Daemon {
 	d.host.t.Helper()
 	cmd := exec.Command(program, slices.Concat(d.flags, flags)...)
 	cmd.Stderr = d.Stderr
+	cmd.Env = append(cmd.Environ(), "PEERSAMPLE_ASMAP_SHA256=none") // early releases have no such flag
 	d.Started, d.Process = time.Now(), d.host.Start(cmd)
 	d.AwaitStatus(Recovery, "its API answers", func(Status) bool { return true })
 	d.startAsking()

@@ -129,7 +129,7 @@ func (s *Size) Usual() float64 {
 func (s *Size) counted() float64 {
 	size := s.dayLong.counted(s.floors)
 	if s.Fresh() {
-		return max(size, min(s.Usual(), 1.1*float64(s.Floor())/FloorShare))
+		return size
 	}
 	return max(size, s.Usual())
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"math/rand/v2"
+	"time"
 
 	"github.com/tessellate/peersample/internal/api/apiconv"
 )
@@ -19,6 +20,19 @@ type subject struct {
 func newSubject() *subject {
 	return &subject{turn: make(chan struct{}, 1), revision: 1 + rand.Uint64N(1<<52)}
 }
+
+// refusal is the revision that a connection was last told to call again with. If its caller has done that once and still
+// came too late, it keeps the turn for two of its round trips. A nearer caller could otherwise overtake it every time.
+type refusal struct {
+	subject  *subject
+	revision uint64
+	at       time.Time
+	// kept, unless it is nil, gives up that turn.
+	kept *time.Timer
+}
+
+// longestKept bounds what one caller can so cost the others.
+const longestKept = 2 * time.Second
 
 // subjects are apart, so that a slow disk holds up no vote. Each named stream's query is one too.
 type subjects struct {
@@ -45,14 +59,25 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 		return nil, invalid("a change needs ifRevision, or one that was given up could undo a later one: " +
 			"upgrade the Go client, or send 0 and call again with the revision that the refusal names")
 	}
-	select {
-	case s.turn <- struct{}{}:
-	case <-ctx.Done():
-		return nil, whyEnded(ctx)
+	c := callOf(ctx).conn
+	last := c.refused.Swap(nil)
+	retries := last != nil && last.subject == s && last.revision == *ifRevision
+	if !retries || last.kept == nil || !last.kept.Stop() {
+		select {
+		case s.turn <- struct{}{}:
+		case <-ctx.Done():
+			return nil, whyEnded(ctx)
+		}
 	}
-	if present := s.revision; present != *ifRevision {
-		<-s.turn
-		return nil, apiconv.EncodeStale(present)
+	if s.revision != *ifRevision {
+		told := &refusal{subject: s, revision: s.revision, at: time.Now()}
+		if retries {
+			told.kept = time.AfterFunc(min(2*time.Since(last.at), longestKept), func() { <-s.turn })
+		} else {
+			<-s.turn
+		}
+		c.refused.Store(told)
+		return nil, apiconv.EncodeStale(told.revision)
 	}
 	return new(*ifRevision + 1), nil
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"iter"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,4 +55,53 @@ func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 			}
 		})
 	}
+}
+
+// numbering is a user whose schedules refuse each poll, and number them by a clock.
+type numbering struct {
+	user
+	now func() time.Duration
+}
+
+func (n numbering) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+	return func(yield func(peersample.PollEvent, error) bool) {
+		for began := n.now(); yield(peersample.PollEvent{Number: uint64((n.now()-began)/schedule.Interval) + 1, Refusal: peersample.ErrExpired}, ctx.Err()); {
+			sleep(ctx, schedule.Interval)
+		}
+	}
+}
+
+// The node's clock jumps by 20 s, which Go's does not. Later the reader stalls until the schedule is replaced.
+func TestPollsNumbersRiseAfterASuspend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		rooms, fake := newRooms(), new(fakeNode)
+		reader := &call{rooms: &rooms, multiplexed: true, occupant: occupant{conn: new(conn)}}
+		ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), callKey{}, reader))
+		defer hangUp()
+		var sent, last uint64
+		var suspended time.Duration
+		s := &pollStream{
+			service: newService(fake, fake.newClient, fake.newClient()), call: reader, share: new(pollShare),
+			schedule: peersample.PollSchedule{PollRequest: asking(20, ""), Interval: 50 * time.Millisecond},
+			send: func(m *pb.StreamPollsResponse) error {
+				if m.GetNumber() <= last {
+					t.Errorf("poll %d follows poll %d", m.GetNumber(), last)
+				}
+				switch sent, last = sent+1, m.GetNumber(); sent {
+				case 10:
+					suspended = 20 * time.Second
+				case 20:
+					time.Sleep(3 * time.Second)
+				case 30:
+					hangUp()
+				}
+				return nil
+			},
+		}
+		began := time.Now()
+		s.service.now = func() time.Duration { return time.Since(began) + suspended }
+		if err := s.run(ctx, numbering{now: s.service.now}); sent != 30 {
+			t.Errorf("the stream ended after %d polls: %v", sent, err)
+		}
+	})
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -240,5 +241,40 @@ func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 				t.Errorf("a late %s without a revision gets %d %s", method, code, body)
 			}
 		}
+	}
+}
+
+// The near caller tries to make a change in each round trip of the far one.
+func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newSubject()
+			caller := func() func() bool {
+				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: new(conn)}}), uint64(0)
+				return func() bool {
+					next, err := s.change(ctx, &known, func() error { return nil })
+					if known, _ = apiconv.DecodeStale(err); err == nil {
+						known = *next
+					}
+					return err == nil
+				}
+			}
+			near, far, began := caller(), caller(), time.Now()
+			var busy sync.WaitGroup
+			busy.Go(func() {
+				for range 300 {
+					near()
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			made := false
+			for try := 1; try <= 2 || returns && try == 3; try++ {
+				made = far()
+				time.Sleep(300 * time.Millisecond)
+			}
+			if busy.Wait(); made != returns || time.Since(began) > 4*time.Second {
+				t.Errorf("the far change was made: %v; the near ones took %v", made, time.Since(began))
+			}
+		})
 	}
 }

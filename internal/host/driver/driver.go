@@ -63,6 +63,8 @@ type Driver struct {
 	// mu guards what follows. It is never held across a system call that can
 	// wait, or a log line, and the loop holds it for one batch of packets at most.
 	mu sync.Mutex
+	// turnstile keeps new callers from mu while the loop waits for it.
+	turnstile sync.RWMutex
 	// callers counts the goroutines that wait for mu, other than the loop.
 	callers atomic.Int32
 	core    *core.Core
@@ -173,6 +175,8 @@ func (d *Driver) NewSleeper(ctx context.Context) (sleep func(time.Duration) erro
 
 // lock takes mu, ahead of the loop's next packet, and returns the time.
 func (d *Driver) lock() core.Instant {
+	d.turnstile.RLock()
+	defer d.turnstile.RUnlock()
 	if !d.mu.TryLock() {
 		d.callers.Add(1)
 		d.mu.Lock()

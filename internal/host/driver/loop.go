@@ -195,10 +195,17 @@ func (l *loop) lockLast(now core.Instant) core.Instant {
 		for i := 0; i < mostYields && l.standsBack() && l.courtesy+l.Now()-began < mostCourtesy; i++ {
 			runtime.Gosched()
 		}
-		l.mu.Lock()
+		l.lockFirst()
 		l.courtesy += l.Now() - began
 	}
 	return l.advanceTo(now)
+}
+
+// lockFirst takes mu before any caller that has yet to ask for it. One that calls back to back would otherwise keep it for its whole time slice.
+func (l *loop) lockFirst() {
+	l.turnstile.Lock()
+	defer l.turnstile.Unlock()
+	l.mu.Lock()
 }
 
 // standsBack reports whether a caller waits and may go first. On one thread each yield can cost every busy caller's time slice.

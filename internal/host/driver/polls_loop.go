@@ -39,7 +39,7 @@ func (l *loop) keep(p *udp.Packet) (taken bool) {
 
 // sendReplies sends what a long step has gathered, if that makes a batch.
 func (l *loop) sendReplies(now core.Instant) {
-	l.mu.Lock()
+	l.lockFirst()
 	if l.polls != nil && len(l.out.packets)+len(l.polls.out.packets) >= batchSize {
 		l.polls.out.moveTo(&l.out)
 	}

@@ -1,0 +1,2 @@
+// Package contract tests that a node gives the same answers, and keeps nothing of its callers, however they reach it.
+package contract

@@ -41,6 +41,7 @@ func TestPipesWithBatchesOfRequestsTakeTurnsOnOneThread(t *testing.T) {
 		}
 	}
 	await(t, "both pipes have begun", func() bool { return begun.Load() == 2 })
+	postJSON(t, r.httpClient(t, false), "Status", "{}") // by then the server has seen that both have more
 	written.Done()
 	await(t, "all are served", func() bool { return r.fake.drawn() == 2*batch })
 	if turns.Load() < batch/2 {

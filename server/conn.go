@@ -36,6 +36,8 @@ type conn struct {
 	marking sync.Mutex
 	// busy counts the calls that wait for something other than the client.
 	busy int
+	// idle, unless it is nil, closes a connection that has had no call for long.
+	idle *time.Timer
 }
 
 type connKey struct{}
@@ -85,8 +87,22 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) Close() error {
 	c.closed.Store(true)
+	c.setIdle(false)
 	c.room.leave(&c.occupant)
 	return c.Conn.Close()
+}
+
+// setIdle stands in for net/http's IdleTimeout. That starts its timer anew when an HTTP/2
+// connection ends with a call open, and so keeps all the connection's memory for as long.
+func (c *conn) setIdle(idle bool) {
+	c.marking.Lock()
+	defer c.marking.Unlock()
+	if c.idle != nil {
+		c.idle.Stop()
+	}
+	if idle && !c.closed.Load() {
+		c.idle = time.AfterFunc(idleTimeout, func() { _ = c.Close() }) // its client calls again
+	}
 }
 
 // unheard reports whether the server has yet to get to what may be the connection's first request.

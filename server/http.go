@@ -36,12 +36,12 @@ func serveHTTP(ctx context.Context, handler http.Handler, listener *door, truste
 			MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
 		},
 		MaxHeaderBytes: maxHeaderBytes,
-		IdleTimeout:    idleTimeout,
 		// A client's mistakes are reported to the client.
 		ErrorLog:    slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 		BaseContext: func(net.Listener) context.Context { return ctx },
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ConnState: func(c net.Conn, state http.ConnState) {
+			c.(*conn).setIdle(state == http.StateIdle)
 			// A request is waited for until its handler says that it is whole.
 			switch state {
 			case http.StateNew, http.StateIdle:

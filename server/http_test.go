@@ -6,6 +6,8 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestAPanicInAHandlerIsLoggedAsAnErrorAndEndsOnlyItsCall(t *testing.T) {
@@ -23,4 +25,17 @@ func TestAPanicInAHandlerIsLoggedAsAnErrorAndEndsOnlyItsCall(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestOnlyAConnectionThatStaysIdleIsClosed(t *testing.T) {
+	idle, used := occupantOf(t, "", 0).conn, occupantOf(t, "", 0).conn
+	synctest.Test(t, func(t *testing.T) {
+		idle.setIdle(true)
+		used.setIdle(true)
+		time.Sleep(idleTimeout - time.Second)
+		used.setIdle(false)
+		if time.Sleep(idleTimeout); !idle.closed.Load() || used.closed.Load() {
+			t.Errorf("closed: the idle one %v, and the used one %v", idle.closed.Load(), used.closed.Load())
+		}
+	})
 }

@@ -50,7 +50,9 @@ func start(t *testing.T) (d daemon) {
 					_, err = node.TakeQueries(t.Context(), nil)
 				}
 			}()
-		} else if i != declines {
+		} else if i == declines {
+			check(t, node.SetReply(t.Context(), nil, time.Nanosecond))
+		} else {
 			check(t, node.SetReply(t.Context(), []byte("blue"), time.Hour))
 		}
 	}

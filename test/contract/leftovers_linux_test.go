@@ -74,7 +74,8 @@ func drain[Event any](events iter.Seq2[Event, error]) {
 }
 
 func (d daemon) checkLeftovers(t *testing.T) {
-	const visits, bytesPerVisit = 200, 8 << 10
+	// Meanwhile the view grows by 2 MB, and the peer that never answers keeps its queries.
+	const visits, mostGrowth = 300, 6 << 20
 	d.visit(t, time.Second, false)
 	before := measure(t)
 	for i := range visits {
@@ -84,6 +85,6 @@ func (d daemon) checkLeftovers(t *testing.T) {
 	defer func() { t.Logf("%+v before, and %+v after", before, after) }()
 	harness.Await(t, time.Minute, "the callers have left nothing", func() bool {
 		after = measure(t)
-		return after.goroutines <= before.goroutines && after.files <= before.files && after.bytes < before.bytes+visits*bytesPerVisit
+		return after.goroutines <= before.goroutines && after.files <= before.files && after.bytes < before.bytes+mostGrowth
 	})
 }

@@ -31,8 +31,7 @@ func TestRoundsAreDependentAfterAJumpInDemand(t *testing.T) {
 	t.Parallel()
 	s, c := idleSiege(t, 3000), &caller{habit: habit{gap: fastGap, sizes: []int{40}}}
 	s.serve(2*time.Second, c)
-	met := c.seen.variety(0, 3000)
-	knownbug.Shows(t, "k79-dependent-after-a-jump", met < promisedVariety, "it met %.2f, and %d seats came too soon", met, c.tooSoon)
+	knownbug.Shows(t, "k79-dependent-after-a-jump", c.tooSoon > 0, "%d of %d seats came too soon", c.tooSoon, 40*c.calls)
 }
 
 func TestStreaksOfFortyRoundsAreTooCommon(t *testing.T) {

@@ -83,6 +83,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	m.version = wire.Edition{Serial: f.Edition.Serial, Digest: digestOf(digests)}
 	for t, from := range best {
 		m.origins[t] = from.origins[t]
+		if topic(t) == mapTopic && !from.mapsLike(best[floorTopic]) {
+			from = best[floorTopic]
+		}
 		for field, value := range reflect.ValueOf(&m.Settings).Elem().Fields() {
 			if slices.Contains(topics[t].keys, field.Tag.Get("toml")) {
 				value.Set(reflect.ValueOf(from.Settings).FieldByIndex(field.Index))
@@ -96,7 +99,10 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	_, _ = m.readSeeds(), m.readFamily() // as Parse has done, for each of the files
 
 	body, _, _ := Split(f.Signed) // likewise
-	body, _ = writeKeys(bare(body), m.changesFrom(&f.Settings))
+	body, err := setKeys(bare(body), m.changesFrom(&f.Settings))
+	if err != nil { // only a signed file may have unknown keys, and the commands must be able to read this one
+		body, _ = m.Marshal() // plain values
+	}
 	m.Text = string(m.keeping(body, nil))
 	return &m
 }
@@ -128,14 +134,15 @@ func (f *File) Overrules(published *File) error {
 	var lost []string
 	changes := f.changesFrom(&published.Settings)
 	for t := range topics {
+		onlyStepped := topic(t) == floorTopic && f.origins[t] == published.origins[t]
 		for _, key := range topics[t].keys {
-			if value, differs := changes[key]; differs && published.sets(topic(t)) && f.origins[t] != published.origins[t] {
-				lost = append(lost, fmt.Sprintf("serial %d sets %s to %v", f.origins[t].serial, key, value))
+			if value, differs := changes[key]; differs && published.sets(topic(t)) && !onlyStepped {
+				lost = append(lost, spell(key, value))
 			}
 		}
 	}
 	if lost == nil {
 		return nil
 	}
-	return fmt.Errorf("another publication has replaced its settings: %s", strings.Join(lost, ", "))
+	return fmt.Errorf("another publication has replaced its settings by %s", strings.Join(lost, ", "))
 }

@@ -83,7 +83,7 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	r.size = size
 	v.dealSeats(now, u, r, count)
 	if client != nil && !client.known {
-		*client = Client{known: true, first: slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), samples: count}
+		client.known, client.first, client.samples = true, slices.Clone(r.offered[:min(len(r.offered), mostPicks*size)]), count
 	}
 	v.addSpares(now, r, min(count, need))
 	if client != nil {
@@ -143,6 +143,11 @@ func (v *View) addOwn(u *user, r *round, hand, picks int) {
 // pick takes an unused seat while the user owns less than a hand of so many, and else a rested one that fits, if there is any.
 func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 	open := v.openTo(u)
+	if open == 0 {
+		if t, found = v.pickUnmet(u); found {
+			return t, true
+		}
+	}
 	for (open == 0 || u.owned >= hand) && len(u.rested) > r.unfit {
 		k, last := r.unfit+v.longRested(u.rested[r.unfit:], r.size), len(u.rested)-1
 		if t = u.rested[k]; !r.fits(t.past) {
@@ -169,6 +174,7 @@ func (v *View) pick(u *user, r *round, hand int) (t turn, found bool) {
 func (v *View) take(i uint16, u *user) {
 	v.unused.remove(i)
 	v.give(i, u)
+	v.passOn(v.seatAt(i), u)
 }
 
 // longRested returns the place of the one that has rested longest, among a few random turns for a round of a size.

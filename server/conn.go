@@ -99,6 +99,7 @@ func (c *conn) setIdle(idle bool) {
 	defer c.marking.Unlock()
 	if c.idle != nil {
 		c.idle.Stop()
+		c.idle = nil
 	}
 	if idle && !c.closed.Load() {
 		c.idle = time.AfterFunc(idleTimeout, func() { _ = c.Close() }) // its client calls again

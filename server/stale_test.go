@@ -68,6 +68,7 @@ func TestNeighboursThatAreReadAfterTheClockWasSetBackAreAskedForAgain(t *testing
 func TestAClientThatIsPausedYieldsNoOverdueSingleRound(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)
+	began := time.Now()
 	// No round is received without a look at the wall clock.
 	pause := sync.OnceFunc(func() {
 		r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff})
@@ -75,7 +76,7 @@ func TestAClientThatIsPausedYieldsNoOverdueSingleRound(t *testing.T) {
 	})
 	r.client.WallClock = func() time.Time { pause(); return time.Now() }
 	for event, err := range r.client.Rounds(t.Context(), twenty, time.Minute) {
-		if check(t, err); !errors.Is(event.Refusal, peersample.ErrCutOff) {
+		if check(t, err); !errors.Is(event.Refusal, peersample.ErrCutOff) || event.DueAt.Sub(began) < fresh.Grace {
 			t.Errorf("a round came %v overdue, from a node that refuses", time.Since(event.DueAt))
 		}
 		break

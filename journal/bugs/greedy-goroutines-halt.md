@@ -14,6 +14,8 @@ Before each packet the loop yielded up to 100 times to waiting callers, and each
 
 A step stands back for 2 ms in all. After that, and while nobody waits, it keeps the lock for a batch of packets.
 
+That alone left the other user 1,940 votes: a caller took the lock back for its whole time slice. So while the loop waits for the lock, new callers wait at a turnstile. All 3,600 votes now come. Only the tester's script shows the turnstile's part.
+
 ## Tests
 
 `TestAStepStandsBackForBusyCallersOnlyBriefly`.

@@ -14,6 +14,8 @@ Only a later round could overtake it, and a paced stream has none.
 
 A round that is a second overdue is replaced by a new one, or by the refusal that the node gives for that.
 
+A tester of the clients found the same with a far daemon and a busy reader. The first fix left the new round its old `DueAt`; it is now due at once.
+
 ## Tests
 
 `TestAClientThatIsPausedYieldsNoOverdueSingleRound`.

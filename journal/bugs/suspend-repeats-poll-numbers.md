@@ -16,7 +16,7 @@ It now does.
 
 ## Tests
 
-The tester's script passes. The project has no test of it yet.
+`TestPollsNumbersRiseAfterASuspend`.
 
 ## Cost
 

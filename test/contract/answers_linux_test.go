@@ -44,15 +44,16 @@ func start(t *testing.T) (d daemon) {
 		if d.nodes = append(d.nodes, node); i == 0 {
 			d.node, seeds = node, []string{node.Status().Listen.String()}
 		}
-		if i == silent {
+		switch i {
+		case silent:
 			go func() {
 				for err := error(nil); err == nil; {
 					_, err = node.TakeQueries(t.Context(), nil)
 				}
 			}()
-		} else if i == declines {
+		case declines:
 			check(t, node.SetReply(t.Context(), nil, time.Nanosecond))
-		} else {
+		default:
 			check(t, node.SetReply(t.Context(), []byte("blue"), time.Hour))
 		}
 	}

@@ -1,0 +1,23 @@
+# A late `TakeQueries` overrides a later reply
+
+Open. Found by reading [the revisions](../revisions.md#left).
+
+## How it showed
+
+By reading: an application gives up `TakeQueries`, and goes over to `SetReply`. If a tunnel delivers the first call late, and its hang-up later still, the node gives no votes for 5 s. None is wrong. A late `StreamPolls` can likewise take its name from a newer stream, whose query `SetQuery` then can't change. The Go client never uses a name twice.
+
+## Cause
+
+Neither call has a revision.
+
+## Fix
+
+Not tried. A revision for `TakeQueries` would break every released client that answers queries, and an application's workers would make each other's calls stale. To let a standing reply win would break the documented order of the two.
+
+## Tests
+
+`TestALateTakeQueriesOverridesALaterReply`, expected to fail.
+
+## Cost
+
+None yet.

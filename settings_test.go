@@ -135,7 +135,10 @@ func TestLowerFloorAcceptsALastingLossAndSurvivesACrash(t *testing.T) {
 		for _, gone := range nodes[15:] {
 			harness.CloseNode(t, gone.Node)
 		}
-		harness.Await(t, time.Minute, "it is cut off", func() bool { _, err := n.Sample(1); return errors.Is(err, peersample.ErrCutOff) })
+		harness.Await(t, time.Minute, "it is cut off", func() bool {
+			_, err := n.Sample(1)
+			return errors.Is(err, peersample.ErrCutOff) && !n.Status().Serving
+		})
 		if err := n.SetMinPrefixes(peersample.Floors{All: -10}); !errors.Is(err, peersample.ErrInvalidRequest) || n.Status().Floor != 20 {
 			t.Fatalf("a bad floor gave %v", err)
 		}

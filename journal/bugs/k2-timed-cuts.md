@@ -52,6 +52,12 @@ At b8c71f67 the case shows on more daemons: 43 of 150, at worst 18.6% of 420 sam
 
 A node now [tries to serve under its floor](../draws-by-need.md) before it stops. So the end of a spell is a sample of what the cut has left, of which attackers hold 13.9%, and the tester's windows may hold only its last 400 samples. Whole spells pass 15% about as often as before.
 
+## Since the gate judges only its draws
+
+A node whose whole spell shows under 75.5% now stops at its floor, and must prove the lower reach. In one run 7 of 150 daemons showed the case, at worst 17.0% of 400 samples, with a mean of 12.3%. In the model, with every window that holds the start or the end of a spell, 20 of 150 did.
+
+Whoever waits some 10 s longer before the cut still gets a pressed spell, whose last samples have a mean of 13.9%. That was not measured. Draws that repeat no prefix were again not built.
+
 ## Test
 
 `TestShortSpellsOfServingAreFairButForChance` holds 80 such spells to 13% together, and each to what chance allows.

@@ -1,16 +1,11 @@
 # A node that stops in a deep loss can take minutes to serve again
 
-Open. Such a node must prove 73% of the network. Within two points of that, a minute's tries often don't suffice, and after 45 s the node goes back to its usual pace.
+Open. Such a node must prove 74% of the network, by 2.5 standard errors. Within about a point of that, a minute's tries may not suffice.
 
-These are the nodes, of 24, that took over 60 s from the end of a short fault, and the slowest one's seconds:
+At first a node made about 100 tries a second for 45 s, and could start under its floor only once in 5 minutes. At 25.8% lost, 1.2 points over the 73% that it then needed, 10 of 24 took over 60 s after a short fault, and up to 278 s.
 
-| Lost | Its link was down for 6 s | Attackers were silent for 15 s |
-|---|---|---|
-| 25% | 1; 160 | 0; 34 |
-| 25.8% | 10; 278 | 4; 157 |
+It now [makes 260 a second for as long as it has hope](../gate-by-draws.md#starts). At 24% lost the slowest of 20 took 44 s, and at 25% it took 65. At 25.4%, 6 of 12 restarts were late.
 
-Hastening for 120 s made the slowest 86, 34, 158 and 74 s, and about as many were late. It was not committed: every node in a loss just too deep would work that much longer, and have more chances of a lucky proof.
+No rate ends this at the very edge, where a proof takes unboundedly many tries. With a weaker proof, nodes just under the edge would serve in short spells, and those are not fair.
 
-A second stop within 5 minutes of a start under the floor lasts until those are over. [That is for fairness](../draws-by-need.md#what-else-it-took).
-
-`TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe` shows the first case.
+`TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe` shows it.

@@ -66,7 +66,11 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		for _, gone := range nodes[11:] {
 			harness.CloseNode(t, gone.Node)
 		}
-		cutOff := func() bool { _, err := n.Sample(20); return errors.Is(err, peersample.ErrCutOff) }
+		// A slow caller can be refused while the node still serves.
+		cutOff := func() bool {
+			_, err := n.Sample(20)
+			return errors.Is(err, peersample.ErrCutOff) && !n.Status().Serving
+		}
 		harness.Await(t, 30*time.Second, "it refuses with cut_off", cutOff)
 		harness.WantText(t, n.Status().Advice, "fetch its newest file")
 		if round, err := n.SampleRound(peersample.Request{Count: 5, AllowPartial: true}); err != nil || !round.Partial {

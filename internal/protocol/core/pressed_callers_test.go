@@ -120,3 +120,46 @@ func TestUsualCallerIsServedThroughItsOwnPauseAndSoonAfterALongOne(t *testing.T)
 	o.during(5 * time.Second)
 	o.during(time.Minute).wantServed(t, 100, 100)
 }
+
+func TestUsualPaceWillDoInANetworkThatIsSmallerThanARound(t *testing.T) {
+	t.Parallel()
+	for prefixes := 17; prefixes <= 26; prefixes++ {
+		o := newOutage(t, prefixes, *sweepSeed)
+		o.settle(Config{})
+		o.blocked = prefixes - o.floor + 1
+		if o.during(time.Minute); !o.victim.status().Pressed {
+			t.Fatalf("it is not pressed: %s", o.describe())
+		}
+		user := new(Client)
+		o.ask = func() { o.round(user) }
+		o.during(5 * time.Second)
+		o.during(3*time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+func TestSamplesThatAreNotUsedCostAUserOnlyWhatTheyHadPaid(t *testing.T) {
+	t.Parallel()
+	for name, ask := range map[string]func(*outage){
+		"nameless requests that can't be met": func(o *outage) {
+			_, _ = o.victim.Sample(o.now, Request{Count: 250, MinDistinct: 250}, nil)
+			o.round(nil)
+		},
+		"a fast user that misses half": func(o *outage) {
+			for range 5 {
+				o.round(&o.victim.client)
+			}
+			if o.now%(30*time.Second) == 0 {
+				o.victim.Discount(&o.victim.client, 300*20)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			o := newOutage(t, 300, *sweepSeed)
+			o.ask = func() { ask(o) }
+			o.settle(Config{})
+			o.lose(23)
+			o.during(3*time.Minute).wantServed(t, 100, 100)
+		})
+	}
+}

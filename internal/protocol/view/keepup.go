@@ -24,6 +24,8 @@ const (
 	// A burst finds no more new seats than the view has gathered. So requests pay for at most
 	// mostAhead at once, and then for no more than the draws bring.
 	mostAhead = 15 * time.Second
+	// Samples that go unused come first off those that paid for nothing, of up to mostUnpaid.
+	mostUnpaid = 5 * time.Minute
 )
 
 // keepUp is one user's account. The zero value is that of a user who has yet to ask.
@@ -34,6 +36,8 @@ type keepUp struct {
 	since, paidUntil time.Duration
 	// emptied is when the view would have had no new seat for it, had it asked for none since.
 	emptied time.Duration
+	// unpaid is what its requests have been worth beyond what they could pay, since it last had any taken back.
+	unpaid time.Duration
 }
 
 // KeepsUp notes a request for so many samples by a user, or by nil. If the
@@ -45,8 +49,9 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	k := &c.keepUp
 	k.review(now, v.gate.Pressed())
 	needed := v.gate.Pace(k.admitted)
-	// A round that is larger than the network only repeats itself.
-	k.pay(now, lasting(min(float64(samples), v.gate.Size.Required()), needed))
+	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
+	paid := k.pay(now, lasting(min(float64(samples), max(v.gate.Size.Required(), usualRound)), needed))
+	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
 	return int(math.Ceil(needed)), k.admitted || !v.gate.Pressed()
 }
 
@@ -55,7 +60,9 @@ func (v *View) NoteUnused(c *Client, samples int) {
 	if c == nil {
 		c = &v.unstated
 	}
-	c.keepUp.paidUntil -= lasting(float64(samples), v.gate.Pace(c.keepUp.admitted))
+	k := &c.keepUp
+	k.paidUntil -= max(lasting(float64(samples), v.gate.Pace(k.admitted))-k.unpaid, 0)
+	k.unpaid = 0
 }
 
 func lasting(samples, pace float64) time.Duration {
@@ -84,7 +91,7 @@ func (k *keepUp) review(now time.Duration, pressed bool) {
 	}
 }
 
-func (k *keepUp) pay(now, lasts time.Duration) {
+func (k *keepUp) pay(now, lasts time.Duration) (paid time.Duration) {
 	ahead := mostAhead
 	if !k.admitted {
 		// Or one burst would pass a whole trial.
@@ -94,4 +101,5 @@ func (k *keepUp) pay(now, lasts time.Duration) {
 	lasts = min(lasts, time.Duration(float64(now-k.emptied)/worthOfDraw), max(now+ahead-k.paidUntil, 0))
 	k.paidUntil += lasts
 	k.emptied += time.Duration(worthOfDraw * float64(lasts))
+	return lasts
 }

@@ -780,7 +780,6 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 
 ## Revisions on every socket
 
-- `TestCallThatWasGivenUpChangesNothing` wanted the daemon to see a hang-up before each change. It no longer looks ([why](bugs/k1-late-call-wins.md)), so that test keeps only `TakeQueries`. For the changes, `TestNoLateChangeIsMadeOnTheUnixSocket` has no hang-up come at all. A call that is given up with no later change behind it may now take effect, as it always could if its hang-up was late.
 - Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by [a patch](finds/revisions.patch). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
 
 ## Knocks

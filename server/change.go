@@ -59,6 +59,10 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 		return nil, invalid("a change needs ifRevision, or one that was given up could undo a later one: " +
 			"upgrade the Go client, or send 0 and call again with the revision that the refusal names")
 	}
+	// The order of changes does not rest on this. It keeps a lease from beginning for an application that has died.
+	if err := callOf(ctx).givenUp(ctx); err != nil {
+		return nil, err
+	}
 	c := callOf(ctx).conn
 	last := c.refused.Swap(nil)
 	retries := last != nil && last.subject == s && last.revision == *ifRevision

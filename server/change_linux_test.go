@@ -18,7 +18,7 @@ import (
 )
 
 // serveAfter is a daemon that was paused while a client made its calls.
-func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) *rig {
+func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn), adjust ...func(*service)) *rig {
 	address := map[string]string{"unix": socketPath(t), "tcp": "127.0.0.1:0"}[network]
 	listener, err := net.Listen(network, address)
 	check(t, err)
@@ -30,6 +30,9 @@ func serveAfter(t *testing.T, network string, calls func(dial func() net.Conn)) 
 	})
 	r := &rig{fake: &fakeNode{release: make(chan struct{})}}
 	r.service = newService(r.fake, r.fake.newClient, r.fake.newClient())
+	for _, each := range adjust {
+		each(r.service)
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
 	t.Cleanup(func() { cancel(); shutDown() })
@@ -42,7 +45,12 @@ func write(t *testing.T, conn net.Conn, text string) {
 	check(t, err)
 }
 
-func TestTakeQueriesThatWasGivenUpChangesNothing(t *testing.T) {
+var changes = map[string]string{
+	"SetReply": `{"reply":"cmVk"}`, "SetServing": `{"serving":true}`, "SetStandby": `{"standby":true}`,
+	"SetMinPrefixes": `{"minPrefixes":9}`, "ResetReach": `{}`, "TakeQueries": `{"answers":[{"id":1}]}`,
+}
+
+func TestCallThatWasGivenUpChangesNothing(t *testing.T) {
 	routes := map[string]func(conn net.Conn, method, body string){
 		"HTTP1": func(conn net.Conn, method, body string) {
 			write(t, conn, rawCall(method, "application/json", body))
@@ -71,15 +79,25 @@ func TestTakeQueriesThatWasGivenUpChangesNothing(t *testing.T) {
 		for route, giveUp := range routes {
 			var last net.Conn
 			r := serveAfter(t, network, func(dial func() net.Conn) {
-				giveUp(dial(), "TakeQueries", `{"answers":[{"id":1}]}`)
+				for method, body := range changes {
+					if method != "TakeQueries" {
+						body = strings.Replace(`{"ifRevision":7,`+body[1:], ",}", "}", 1)
+					}
+					giveUp(dial(), method, body)
+				}
 				last = dial()
 				write(t, last, rawCall("Status", "application/json", "{}", "Connection: close"))
+			}, func(s *service) {
+				// The revision fits, so only the hang-up speaks against each call.
+				for _, each := range []*subject{s.subjects.reply, s.subjects.switches, s.subjects.settings} {
+					each.revision = 7
+				}
 			})
 			_, err := io.Copy(io.Discard, last)
 			check(t, err)
 			await(t, "all calls have ended", func() bool { open, _ := r.rooms.connections.usage(); return open == 0 })
-			if answers := r.fake.answers.Load(); answers > 0 {
-				t.Errorf("%s over %s: the node was given %d answers", route, network, answers)
+			if told, replies, answers := r.fake.told(), r.fake.replies.Load(), r.fake.answers.Load(); told != (controls{}) || replies+answers > 0 {
+				t.Errorf("%s over %s: the node was told %+v, %d replies and %d answers", route, network, told, replies, answers)
 			}
 		}
 	}

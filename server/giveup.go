@@ -6,8 +6,7 @@ import (
 	"time"
 )
 
-// givenUp returns an error if it is known that nobody waits for the call. It is for the two calls that have
-// an effect but no revision: TakeQueries, and a StreamPolls that takes a name.
+// givenUp returns an error if it is known that nobody waits for the call. A tunnel can hide that.
 func (c *call) givenUp(ctx context.Context) error {
 	if c.multiplexed {
 		// What the client has sent so far may cancel this call.

@@ -25,6 +25,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 func newTCPRig(t *testing.T) (fake *fakeNode, address string) {
@@ -247,10 +248,11 @@ func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 // The near caller tries to make a change in each round trip of the far one.
 func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 	for _, returns := range []bool{true, false} {
+		nearConn, farConn := openConn(t), openConn(t)
 		synctest.Test(t, func(t *testing.T) {
 			s := newSubject()
-			caller := func() func() bool {
-				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: new(conn)}}), uint64(0)
+			caller := func(c *conn) func() bool {
+				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: c}}), uint64(0)
 				return func() bool {
 					next, err := s.change(ctx, &known, func() error { return nil })
 					if known, _ = apiconv.DecodeStale(err); err == nil {
@@ -259,7 +261,7 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 					return err == nil
 				}
 			}
-			near, far, began := caller(), caller(), time.Now()
+			near, far, began := caller(nearConn), caller(farConn), time.Now()
 			var busy sync.WaitGroup
 			busy.Go(func() {
 				for range 300 {
@@ -277,4 +279,12 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// openConn returns a connection whose other end stays open.
+func openConn(t *testing.T) *conn {
+	socket, err := net.Dial("unix", newRig(t).path)
+	check(t, err)
+	t.Cleanup(func() { socket.Close() })
+	return &conn{Conn: rawconn.New(socket)}
 }

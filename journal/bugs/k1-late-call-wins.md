@@ -12,11 +12,13 @@ On the Unix socket a change could omit its revision, and the daemon then asked t
 
 ## Fix
 
-Every change needs its revision, on every socket. A change no longer looks at its connection: the wait for HTTP/2's frames and its retry loop have left `subject`. `TakeQueries` and a stream that takes a name have no revision, and keep that look.
+Every change needs its revision, on every socket. The loop that tried to order changes by their hang-ups is gone.
+
+The first fix did not look at the connection at all. A tester of the votes then had an application die while its daemon was paused: its last `SetReply` began a lease afterwards, in 10 of 10 tries. So a call whose caller is known to have left is still dropped, though no order rests on that.
 
 ## Tests
 
-`TestNoLateChangeIsMadeOnTheUnixSocket` delivers each of the eight changes after a later one, over HTTP/1.1 and HTTP/2, with no hang-up. Without the fix those without a revision are made.
+`TestNoLateChangeIsMadeOnTheUnixSocket` delivers each of the eight changes after a later one, over HTTP/1.1 and HTTP/2, with no hang-up. Without the fix those without a revision are made. `TestCallThatWasGivenUpChangesNothing` has the callers that have left.
 
 ## Cost
 

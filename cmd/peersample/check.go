@@ -51,10 +51,21 @@ func newCheck() *cobra.Command {
 		if *quiet {
 			return nil
 		}
+		noteKept(cmd, &config.daemon.Node)
 		cmd.PrintErrln("peersample: with this floor", policy.Needs(config.settings.MinPrefixes))
 		return toml.NewEncoder(cmd.OutOrStdout()).Encode(config.settings)
 	}
 	return cmd
+}
+
+// noteKept says if the node would go by a newer file than its local one.
+func noteKept(cmd *cobra.Command, node *peersample.Config) {
+	f, _ := netfile.Parse(node.NetworkFile) // as checkSignatures has done
+	local := policy.Local{File: f, IgnorePublishers: node.IgnorePublishers}
+	local.Rules.Private = node.Private
+	if kept := local.Chain(store.KeptFiles(node.StateDir)).InForce(); kept.Version() != f.Version() {
+		cmd.PrintErrf("peersample: the state directory has serial %d, with min-prefixes %d, and the node would go by that file\n", kept.Serial, kept.MinPrefixes)
+	}
 }
 
 // checkSignatures refuses a signed file from which the node would not start, and warns of one that peers may not take.

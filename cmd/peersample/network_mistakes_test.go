@@ -91,3 +91,18 @@ func TestANodeThatOnlyItsFloorHaltsMayChangeKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckTellsOfANewerFileInTheState(t *testing.T) {
+	t.Parallel()
+	d := found(t, 1)
+	d.shell("peersample network set --force --key timer.key min-prefixes=30; peersample check --network-file tessellate.signed --state "+d.nodes[0].ip).
+		expect(t, 0, "serial 2, with min-prefixes 30")
+}
+
+func TestARepeatedChangeIsNotAdvisedToAbandonTheCompleteOne(t *testing.T) {
+	t.Parallel()
+	at := apart(t)
+	const rotate = "peersample network rotate --force --key $key --key $mail/alice.key "
+	at(1, rotate+"--api unix:$mail/1.sock").expect(t, 0, "is in force")
+	at(1, rotate).expect(t, exitFailed, "rotation-2.signed is complete")
+}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,10 @@ func newNetworkRotate() *cobra.Command {
 }
 
 func (r *rotation) draft(inForce *netfile.File, values map[string]any, force bool) (_ []byte, err error) {
+	// Otherwise the keys would refuse this draft, and advise abandoning the other.
+	if info, err := os.Stat(savedChange(inForce.Rotation + 1)); err == nil && info.Size() > 0 {
+		return nil, errComplete(info.Name())
+	}
 	base := inForce
 	if r.from != "" {
 		if base, err = readNetworkFile(r.from); err != nil {

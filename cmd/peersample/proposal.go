@@ -85,13 +85,20 @@ func (s *signer) pledge(draft *netfile.File, keyFile string) error {
 	})
 }
 
+// savedChange names the file in which complete keeps a change.
+func savedChange(rotation int) string { return fmt.Sprintf("rotation-%d.signed", rotation) }
+
+func errComplete(saved string) error {
+	return fmt.Errorf("%s is complete, and nodes may have it: publish that, and then make this change", saved)
+}
+
 // complete gives a draft of a change its last signature, and destroys the key that made it.
 // The change is saved first, since from then on it can only be published, and never withdrawn.
 func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *netfile.File, force bool) ([]byte, error) {
 	if err := checkDraft(ctx, c, draft, force); err != nil {
 		return nil, suggestForce(err)
 	}
-	saved := fmt.Sprintf("rotation-%d.signed", draft.Rotation)
+	saved := savedChange(draft.Rotation)
 	if public, err := publicKeyIn(proposalFile); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	} else if public != draft.Proposal {
@@ -102,7 +109,7 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 		return nil, err
 	}
 	if err := store.Create(saved, signed, readableByAll); errors.Is(err, os.ErrExist) {
-		return nil, fmt.Errorf("%s is complete, and nodes may have it: publish that, and then make this change", saved)
+		return nil, errComplete(saved)
 	} else if err != nil {
 		return nil, err
 	}

@@ -20,4 +20,4 @@ An unsigned file that names more than one publisher must give it. A signed one n
 
 ## Cost
 
-Such a file of an earlier release stops a start until the line is added. An unsigned file with `private` can still lose a floor in its last line, and then has the floor 8.
+Such a file of an earlier release stops a start until the line is added. An unsigned file with `private` can still lose a floor in its last line, and then has the floor 8. That is [refused now](cut-signed-file-starts.md) if it has a serial or publishers.

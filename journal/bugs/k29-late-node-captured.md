@@ -1,6 +1,6 @@
 # A thief of replaced keys captures a node that missed the change
 
-A limit, which [the threat model](../../docs/threat-model.md#publishers) states. Known from the design of signed files.
+Open. It is a limit, which [the threat model](../../docs/threat-model.md#publishers) states. Known from the design of signed files.
 
 ## How it showed
 
@@ -24,6 +24,13 @@ So a rule that frees a captured node breaks the promise that a replaced key has 
 
 With [numbered lists](../key-succession.md) the thief needs over half of the publishers' keys, which can stay offline. A timer's key captures nobody. TUF has the same limit for its root keys.
 
+## Two more forms
+
+Both are the same choice between X and Y, so the argument covers them.
+
+- **Before the first rotation** `min-signatures` keys are enough, and so is an old draft. Earlier releases made real changes that look just so, and a newcomer that refused them would obey the first keys for good.
+- **Publishers can sign two changes themselves,** with `--abandon` or a key that was copied without its record. Without `--abandon`, one lost `proposal.key` would end all changes. And a copy of a key can't know what the original has signed.
+
 ## Tests
 
-`TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`.
+`TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`, and `TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome`, which is expected to fail.

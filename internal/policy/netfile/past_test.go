@@ -32,3 +32,11 @@ func TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned(t *testing.T) {
 	err := chainOf(t, second.change(t, third, 3)).TakePast([]byte(first.change(t, second, 2)))
 	knownbug.Shows(t, "change-behind-new-list-forgotten", err != nil, "the verdict is: %v", err)
 }
+
+func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {
+	local := trio.text(1, 100)
+	east, west := chainOf(t, local, trio.change(t, boardOf(2, dave), 2)), chainOf(t, local, trio.change(t, boardOf(2, mallory), 2))
+	catchUp(east, west)
+	catchUp(west, east)
+	knownbug.Shows(t, "k29-late-node-captured", east.Rank() != west.Rank(), "they hold %v and %v", east.Rank(), west.Rank())
+}

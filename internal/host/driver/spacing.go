@@ -24,6 +24,8 @@ const (
 	mostHeld = 64
 	// A node that holds packets means to step again within 20 ms. If that takes over lateStep, it holds none for waiverTime.
 	lateStep, waiverTime = 60 * time.Millisecond, time.Second
+	// A packet leaves once it has waited for longestYield, since anyone can draw the answers that go ahead of it.
+	longestYield = 100 * time.Millisecond
 	// spacingTime is how long a loss keeps a voter's spaced, since it is awake anyway. Behind a policer it costs one burst each time.
 	spacingTime = 45 * time.Second
 	// spacedTime is how long after that a poll may still be late for it.
@@ -36,6 +38,8 @@ type spacing struct {
 	sends, bytes smoother
 	// heldAt is the time of the last flush if that left packets waiting, and otherwise poll.Never.
 	heldAt, waivedUntil core.Instant
+	// yielding has since when each packet that yields has been held, in order.
+	yielding []core.Instant
 }
 
 func newSpacing(now core.Instant) spacing {
@@ -64,16 +68,42 @@ func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool)
 	if voting && now < s.waivedUntil {
 		count = len(waiting)
 	}
+	count = max(count, s.overdue(now, waiting))
 	size := 0
 	for _, p := range waiting[:count] {
-		size += units(p)
+		if size += units(p); len(s.yielding) > 0 && yields(p) {
+			s.yielding = s.yielding[1:]
+		}
 	}
+	s.noteHeld(now, waiting[count:])
 	s.sends.note(now, count)
 	s.bytes.note(now, size)
-	if s.heldAt = now; count == len(waiting) {
-		s.heldAt = poll.Never
+	return count
+}
+
+// overdue returns how many of the waiting packets must leave, so that none has yielded for too long.
+func (s *spacing) overdue(now core.Instant, waiting []udp.Packet) (count int) {
+	for _, since := range s.yielding {
+		if now-since >= longestYield {
+			count += 1 + slices.IndexFunc(waiting[count:], yields)
+		}
 	}
 	return count
+}
+
+func (s *spacing) noteHeld(now core.Instant, held []udp.Packet) {
+	if s.heldAt = now; len(held) == 0 {
+		s.heldAt = poll.Never
+	}
+	known := len(s.yielding)
+	for _, p := range held {
+		if !yields(p) {
+			continue
+		}
+		if known--; known < 0 {
+			s.yielding = append(s.yielding, now)
+		}
+	}
 }
 
 func units(p udp.Packet) int { return (len(p.Data) + byteUnit - 1) / byteUnit }

@@ -101,3 +101,26 @@ func TestATakeThatWaitsInVainLeavesAWholeLease(t *testing.T) {
 		}
 	})
 }
+
+func TestNoFloodOfTheSamplerHoldsAQueryForLong(t *testing.T) {
+	const longest = 100 * time.Millisecond
+	for _, kind := range []wire.Kind{wire.Cookie, wire.Answer} {
+		for _, count := range []int{4, 10, 75} {
+			s := newStage(t)
+			s.voting.active = true
+			s.space(0)
+			for range 40 {
+				s.out.add(s.queryFrom(1))
+			}
+			for ; s.time <= longest; s.time += 5 * time.Millisecond {
+				for range count {
+					s.out.add(udp.Packet{Data: testWire.AppendMarshal(nil, &wire.Packet{Kind: kind})})
+				}
+				s.flush(s.time, true)
+			}
+			if slices.ContainsFunc(s.out.packets, func(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() }) {
+				t.Errorf("behind %d packets of kind %d a second, a query is held for over %v", 200*count, kind, longest)
+			}
+		}
+	}
+}

@@ -148,3 +148,25 @@ func TestALateReplyIsNotTakenForALostOne(t *testing.T) {
 		t.Errorf("replies after 120 ms start the spacing: %v", cut)
 	}
 }
+
+func TestOverloadedPeersLeaveFourPollsASecondBesideASlowClient(t *testing.T) {
+	for _, slow := range []time.Duration{time.Second, 2 * time.Second, 3 * time.Second} {
+		const span = 30 * time.Second
+		w, made := newInternet(t, fastestRoundTrip, 0), 0.0
+		for _, peer := range w.peers {
+			peer.signs, peer.steps.overloaded = true, true
+		}
+		for _, gap := range []time.Duration{time.Second / 4, slow} {
+			for at := gap / 10; at < 2*span; at += gap {
+				w.after(at+time.Duration(w.random.Int64N(int64(GatherTime))), func() {
+					_, err := w.caller.Start(w.now, Request{Peers: w.caller.sampled(w.peers[:200]...), Places: 200, Timeout: usualTimeout, Owner: Owner{Client: gap}, Changed: func() {}})
+					made += oneIf(err == nil && at >= span)
+					w.caller.advance()
+				})
+			}
+		}
+		if w.finish(); made < 4*span.Seconds() {
+			t.Errorf("beside one poll in %v, it makes %v in %v", slow, made, span)
+		}
+	}
+}

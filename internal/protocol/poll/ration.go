@@ -100,10 +100,12 @@ func (c *Core) allowance(now time.Duration) float64 {
 
 // withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
-	if c.catchUp(now); c.ration.ahead[payer(o)] > mostAhead && now >= c.ration.owedAt-owedEarly {
+	owed := now >= c.ration.owedAt-owedEarly
+	if c.catchUp(now); owed && c.ration.ahead[payer(o)] > mostAhead {
 		c.ration.forgive(now)
 	}
-	if c.ration.ahead[payer(o)] <= mostAhead {
+	// The client whose turn it is may not be asking, and a node with CPU to spare does not wait to see.
+	if c.ration.ahead[payer(o)] <= mostAhead || owed && !c.shortOfCPU(now) {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -123,9 +125,10 @@ func (c *Core) spendRation(now time.Duration, p *Poll) {
 	if c.shortOfCPU(now) {
 		gap = longestGap
 	}
-	r.owedAt, r.turnEnds = min(max(r.owedAt, now+gap-time.Second)+gap, now+gap), now
+	r.owedAt, r.turnEnds = min(max(r.owedAt, now+gap-time.Second)+gap, now+gap+usualGap), now
 	if c.allowance(now) > 0 {
-		r.ahead[payer(p.request.Owner)] += float64(len(p.Ballots))
+		o, queries := payer(p.request.Owner), float64(len(p.Ballots))
+		r.ahead[o] = min(r.ahead[o], mostAhead+queries) + queries
 	}
 }
 

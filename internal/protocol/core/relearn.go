@@ -17,6 +17,12 @@ const (
 	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts.
 	relearnAfter = 5 * time.Second
 	relearnGap   = 2 * time.Minute
+	// A cut looks just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
+	hiddenAfter = 15 * time.Second
+	// After longAbsence without a reply, any of its hosts may have been replaced.
+	longAbsence = 2 * time.Minute
+	// Under leastHidden of what it needs, they are not why it refuses.
+	leastHidden = 1.0 / 20
 )
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
@@ -25,15 +31,20 @@ func (c *Core) shedDead(now Instant) {
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
-	if now < c.relearnAt {
+	c.past.wasAway = c.past.wasAway && !c.serving
+	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
+		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
+	}
+	if now < c.relearnAt && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}
-	c.relearnAt = now + relearnGap
+	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
 		seeds = append(seeds, seed.Host)
 	}
-	c.startLearning(slices.Collect(c.hosts), seeds)
+	known, _ := c.known()
+	c.startLearning(slices.Collect(known), seeds)
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
 	for nth := range c.winners.Len() {
@@ -42,6 +53,14 @@ func (c *Core) shedDead(now Instant) {
 		}
 	}
 	c.gate.Restart(now)
+}
+
+// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
+// shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
+func (c *Core) deadMayHide() bool {
+	o, needed := c.view.Outcomes(), c.gate.Needed()
+	least := leastHidden * needed
+	return c.gate.Lacks() && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

@@ -13,6 +13,9 @@ type past struct {
 	met float64
 	// families are those in which a host has replied to the node, or was named to it, in this run.
 	families prefix.Family
+	// replied is when one last did. WasAway is set from a long time without any, until the node serves.
+	replied Instant
+	wasAway bool
 }
 
 const bothFamilies = prefix.IPv4 | prefix.IPv6
@@ -20,6 +23,8 @@ const bothFamilies = prefix.IPv4 | prefix.IPv6
 // noteSettled hears of each reply to a request.
 func (c *Core) noteSettled(r *exchange.Reply) {
 	c.self.NoteSettled(r)
+	c.past.wasAway = c.past.wasAway || c.x.Now() >= c.past.replied+longAbsence
+	c.past.replied = c.x.Now()
 	c.past.families |= r.Host.Family()
 }
 

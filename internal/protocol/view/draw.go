@@ -228,6 +228,7 @@ func (v *View) tryHost(i int) {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
 				v.choking.noteWinner(v.x.Now(), i, host)
+				v.noteOutcome(a, true)
 				v.hooks.Drawn(s.drawn, r)
 			}
 		default:
@@ -264,6 +265,7 @@ func (v *View) passHost(i int, host prefix.Host) {
 	default:
 		s.search.attempt, v.alarms[i] = nil, v.x.Now()
 		v.owe(i)
+		v.noteOutcome(a, false)
 		v.hooks.Missed(s.drawn, host)
 	}
 }

@@ -10,16 +10,16 @@ import (
 
 const (
 	// Two runs of draws show a change of size if their counts differ by changeShare, which is more than
-	// churn does, and by changeSigmas standard errors beyond that, which chance does once in 15,000 tests.
+	// churn does, and by changeSigmas standard errors beyond that, which chance seldom does at any of a census's hundreds of steps.
 	changeShare  = 0.02
-	changeSigmas = 4
+	changeSigmas = 5
 	// A smaller change goes unseen, and leaves the mean of a run behind by about driftShare.
 	driftShare = changeShare / 2
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// ampleDraws for each prefix miss one in 3,000.
-	ampleDraws = 8
+	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
+	ampleDraws, sureDraws = 8, 14
 	// mostCounted prefixes get ampleDraws each in 2 minutes. Over a longer time churn would spoil a count.
 	mostCounted = int(2*time.Minute/time.Second) * core.DefaultDraws / ampleDraws
 )
@@ -53,7 +53,9 @@ func presentOf(draws []draw, now core.Instant) present {
 	}
 	// A capped AS counts for fewer prefixes than are drawn.
 	if canCount(p.live, len(p.winners)) && !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
-		live := stillAnswering(draws)
+		// The memory can drop a prefix at a miss that is not among these draws, and it is then never drawn again.
+		latest := p.winners[max(len(p.winners)-sureDraws*p.live, 0)]
+		live := stillAnswering(since(draws, latest.began))
 		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
 		p.live, p.liveError, p.counted = len(live), 0, true
 	}
@@ -65,14 +67,16 @@ func canCount(live, answered int) bool {
 	return live > 0 && live <= mostCounted && answered >= ampleDraws*live
 }
 
-// stillAnswering returns the prefixes that answered their latest draw.
+// stillAnswering returns the prefixes that have answered since they last missed a draw. A draw
+// may use an earlier answer again, so one that is answered just after a miss shows nothing.
 func stillAnswering(draws []draw) map[prefixID]bool {
-	live := map[prefixID]bool{}
+	live, missed := map[prefixID]bool{}, map[prefixID]core.Instant{}
 	for _, d := range draws {
-		if d.answered() {
-			live[d.prefix] = true
-		} else {
+		if at, found := missed[d.prefix]; !d.answered() {
 			delete(live, d.prefix)
+			missed[d.prefix] = d.began
+		} else if !found || d.began > at+settleTime {
+			live[d.prefix] = true
 		}
 	}
 	return live
@@ -83,7 +87,8 @@ func findChange(draws []draw) (change int) {
 	var before moments
 	after, clearest := sum(draws), 0.0
 	for i := range draws {
-		if before.n >= shortestRun && after.n >= shortestRun && differ(before, after) {
+		// The draws of one step are recorded answers first, so no change lies among them.
+		if before.n >= shortestRun && draws[i-1].began < draws[i].began && after.n >= shortestRun && differ(before, after) {
 			// This is the least-squares fit of one step.
 			gap := before.mean() - after.mean()
 			clarity := gap * gap * before.n * after.n

@@ -1,0 +1,125 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// wantBackInAMinute fails the test if the victim refuses from a minute after a change on.
+func (s *siege) wantBackInAMinute() {
+	s.t.Helper()
+	var last time.Duration
+	for start := s.now; s.now < start+4*time.Minute; {
+		if s.pass(Step); !s.serving() {
+			last = s.now - start
+		}
+	}
+	if s.t.Logf("it last refuses after %v", last); last > time.Minute {
+		s.t.Error(s.describe())
+	}
+}
+
+func TestTheDeadHideTheLivingForUnderAMinute(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{100, 1000, 4900} {
+		for seed, crowd := range []float64{0.5, 1, 3, 0.35} {
+			run := func(name string, test func(*siege, Config)) {
+				t.Run(fmt.Sprint(name, size, crowd), func(t *testing.T) {
+					t.Parallel()
+					s := newSiege(t, size, uint64(seed))
+					s.hostile = 0
+					test(s, Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(size - 1)}})
+					s.wantBackInAMinute()
+				})
+			}
+			atFifty := prefix.Rules{AS: byIndex(func(i int) int { return i % 50 })}
+			run("a crowd at the same providers ", func(s *siege, cfg Config) {
+				cfg.Rules, s.prefixes = atFifty, int(float64(size)*(1+crowd))
+				s.settle(cfg)
+				s.pass(5 * time.Minute)
+				s.prefixes = size
+			})
+			run("a crowd in the same prefixes ", func(s *siege, cfg Config) {
+				s.neighbours = func(int) int { return int(4 + 4*crowd) }
+				s.settle(cfg)
+				s.neighbours = nil
+			})
+			for name, rules := range map[string]prefix.Rules{"mapped": atFifty, "plain": {}} {
+				run("new prefixes for old, "+name, func(s *siege, cfg Config) {
+					cfg.Rules = rules
+					s.settle(cfg)
+					s.blocked = int(float64(size) * crowd / (1 + crowd))
+					s.prefixes, s.hidden = size+s.blocked, s.blocked
+				})
+			}
+		}
+	}
+}
+
+// Such a cut looks like a crowd that has left, so the node sets its memory aside.
+func TestACutAmongCrowdedPrefixesStopsANodeUntilItHeals(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{30 * time.Second, 10 * time.Minute} {
+		s := newSiege(t, 3000, 1)
+		s.neighbours = func(int) int { return 6 }
+		s.settle(Config{})
+		s.blocked, s.hidden = 1200, s.hostile+1200
+		s.passUntil(false, notice)
+		s.passWhile(false, length)
+		if kept := len(s.victim.Snapshot().Hosts); kept < s.prefixes {
+			t.Errorf("it would save only %d hosts", kept)
+		}
+		s.blocked, s.hidden = 0, 0
+		s.wantBackInAMinute()
+		s.pass(5*time.Minute).wantAtMost(t, 12)
+	}
+}
+
+func TestANodeThatHasSleptWhileNearlyEveryHostWasReplacedIsBackInAMinute(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 12_000, 1)
+	s.neighbours = func(int) int { return 2 } // so no prefix is full
+	s.settle(Config{})
+	s.pass(10 * time.Minute)
+	s.pause(2 * time.Hour)
+	// Each prefix but the seed's now has only its fourth host.
+	var to prefix.Host
+	s.neighbours, s.sent = func(int) int { return 3 }, func(d datagram) { to = d.to }
+	s.passes = func() bool {
+		return s.isHostile(to) || to == s.host(s.prefixes-1) || to == beside(s.host(indexOf(to)), 2)
+	}
+	s.honest = func(i int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Peers {
+			hosts := s.holders(i, plainHolders)
+			for k, host := range hosts {
+				hosts[k] = beside(s.host(indexOf(host)), 2)
+			}
+			reply.Tips = wire.AppendTips(nil, hosts)
+		}
+		return 0
+	}
+	s.wantBackInAMinute()
+	if dead := s.known() - s.hostile; dead > s.prefixes/10 {
+		t.Errorf("it still has %d of its old hosts", dead)
+	}
+}
+
+// Peers rest as the node does, so an answer can take two of its steps.
+func TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost(t *testing.T) {
+	t.Parallel()
+	for _, lag := range []time.Duration{0, Rest, 2 * Rest} {
+		s := newSiege(t, 10_000, 1)
+		s.lag, s.neighbours = lag, func(int) int { return 3 }
+		s.settle(Config{})
+		s.pass(10 * time.Minute)
+		s.neighbours, s.blocked = nil, 1000
+		s.passWhile(true, time.Minute)
+		if s.victim.status().Live < 8500 {
+			t.Errorf("with a lag of %v: %s", lag, s.describe())
+		}
+	}
+}

@@ -2,45 +2,24 @@ package exchange
 
 import "time"
 
-const (
-	// latenessReplies is about how many replies lateness is averaged over.
-	latenessReplies = 32
-	// Requests that were sent within one cohortTime are compared with each other. So many cohorts cover the longest wait.
-	cohortTime, cohorts = 500 * time.Millisecond, 16
-)
+// latenessReplies is about how many replies lateness is averaged over.
+const latenessReplies = 32
 
-// lateness finds the share of recent requests that were settled after the first wait. Attackers can hold their
-// replies and send them together. So those that are read together weigh the same, whichever comes last.
-// And a late one raises the share only up to that among the requests of its own time.
+// lateness is the share of the latest replies that took a repeat. Those
+// that are read together weigh the same, or attackers would count for more by coming last.
 type lateness struct {
-	share   float64
-	cohorts [cohorts]cohort
+	share float64
 	// Of the replies that were read at one time, so many were late. They have replaced a part of the share from before.
 	at                          time.Duration
 	replies, late, part, before float64
 }
 
-type cohort struct {
-	number        time.Duration
-	replies, late float64
-}
-
-func (l *lateness) note(now, sent time.Duration, late bool) {
-	number := sent / cohortTime
-	c := &l.cohorts[uint64(number)%cohorts]
-	if c.number != number {
-		*c = cohort{number: number}
-	}
+func (l *lateness) note(now time.Duration, late bool) {
 	if now != l.at {
-		l.at, l.before, l.replies, l.late, l.part = now, l.share, 0, 0, 0
+		*l = lateness{at: now, before: l.share}
 	}
-	l.replies++
-	if c.replies++; late {
-		if c.late++; l.share < c.late/c.replies {
-			l.late++
-		} else {
-			l.late += c.late / c.replies
-		}
+	if l.replies++; late {
+		l.late++
 	}
 	l.part += (1 - l.part) / latenessReplies
 	l.share = l.before + l.part*(l.late/l.replies-l.before)

@@ -236,7 +236,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	reply.Late = r.tries > 1
 	if !r.Aside {
-		x.requests.lateness.note(x.now, r.sent, reply.Late)
+		x.requests.lateness.note(x.now, reply.Late)
 	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {

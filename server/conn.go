@@ -24,6 +24,7 @@ type conn struct {
 	asked atomic.Bool
 	// process names the client's process, or over TCP its host.
 	process string
+	refused atomic.Pointer[refusal]
 
 	// handled counts the bytes that net/http has read and come back from, and written those that were sent.
 	handled, written atomic.Uint64
@@ -35,6 +36,8 @@ type conn struct {
 	marking sync.Mutex
 	// busy counts the calls that wait for something other than the client.
 	busy int
+	// idle, unless it is nil, closes a connection that has had no call for long.
+	idle *time.Timer
 }
 
 type connKey struct{}
@@ -84,8 +87,23 @@ func (c *conn) Write(p []byte) (int, error) {
 
 func (c *conn) Close() error {
 	c.closed.Store(true)
+	c.setIdle(false)
 	c.room.leave(&c.occupant)
 	return c.Conn.Close()
+}
+
+// setIdle stands in for net/http's IdleTimeout. That starts its timer anew when an HTTP/2
+// connection ends with a call open, and so keeps all the connection's memory for as long.
+func (c *conn) setIdle(idle bool) {
+	c.marking.Lock()
+	defer c.marking.Unlock()
+	if c.idle != nil {
+		c.idle.Stop()
+		c.idle = nil
+	}
+	if idle && !c.closed.Load() {
+		c.idle = time.AfterFunc(idleTimeout, func() { _ = c.Close() }) // its client calls again
+	}
 }
 
 // unheard reports whether the server has yet to get to what may be the connection's first request.

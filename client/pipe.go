@@ -21,6 +21,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/api/rawconn"
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // maxIdlePipes is for each method.
@@ -37,8 +38,9 @@ type pipes struct {
 	client    *Client
 	procedure string
 	// calls holds a token for each call that is under way.
-	calls   chan struct{}
-	refused atomic.Bool
+	calls chan struct{}
+	// refusedUntil is the reading of clock.Now at which a daemon without this pipe is asked again, since it may have been upgraded.
+	refusedUntil atomic.Int64
 
 	mu   sync.Mutex
 	idle []*pipeEnd
@@ -206,8 +208,10 @@ func broken(ctx context.Context, err error) error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
+const askAgainAfter = 5 * time.Second
+
 func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
-	if p.refused.Load() {
+	if clock.Now() < time.Duration(p.refusedUntil.Load()) {
 		return nil, errNoPipes
 	}
 	socket, err := p.client.dial(ctx, "", "")
@@ -230,7 +234,7 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	if err != nil {
 		return nil, broken(ctx, err)
 	}
-	p.refused.Store(true)
+	p.refusedUntil.Store(int64(clock.Now() + askAgainAfter))
 	return nil, errNoPipes
 }
 

@@ -21,10 +21,10 @@ func (s *shown) lately(number uint32) bool {
 	return false
 }
 
-// Named, new and nameless callers change their sizes and paces, miss rounds and pause, while seats come and go, also in outages.
+// Named, new and nameless callers change their sizes and paces, miss rounds and pause, while seats come and go, also in outages and under the floor.
 func TestEverySeatThatComesAgainEarlyIsCountedTooSoon(t *testing.T) {
 	var clean, early int
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		random := rand.New(rand.NewPCG(seed, 63))
 		of := func(choices ...int) int { return choices[random.IntN(len(choices))] }
 		prefixes := of(12, 21, 24, 60, 150, 3000)
@@ -60,6 +60,10 @@ func TestEverySeatThatComesAgainEarlyIsCountedTooSoon(t *testing.T) {
 			v.x.Begin(now, nil)
 			v.catchUp(now)
 			v.weighDemand()
+			v.need.pressed = seed%2 == 1 && step%300 < 200
+			for _, u := range v.users {
+				u.client.keepUp.admitted = true
+			}
 
 			caller, count := active[random.IntN(len(active))], size
 			if random.IntN(40) == 0 {

@@ -12,6 +12,7 @@ The first design (cd6c0f66) passed all four of the testers' scripts, and had a f
 |---|---|
 | Answer every new stream at once | Sessions last one round trip, without end |
 | Wait 2 s between outgoing streams | The same, every 2 s: nobody reads the incoming stream meanwhile, so its end goes unseen |
-| Refuse a peer's second start within 2 s | A refusal opens no stream, so the chain ends. Kept |
+| Refuse a peer's second start within 2 s | A refusal opens no stream, so the chain ends. But a tester found that this uses up the four retries of a restarted host of 0.7.1, which kept 3 of its 8 links |
+| Refuse one start in eight | Kept |
 
 The simulated relay at first carried nothing, because the simulator routes by the bytes of an address, and the test gave it 4 for 16.

@@ -24,6 +24,7 @@ Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither stranger
 
 - From 1,024 to 4,096 prefixes a home behind a NAT that filters only by IP address is now announced, though its `status` says "not known". By arithmetic, 44 to 90% of its peers get through.
 - In that range an open node also says "not known" until one real stranger has come.
+- One peer that falsely echoes an advertised address can delay "reachable" by two minutes.
 - An open node of a small network asks for a knock about once a minute.
 - Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced. Under 1,024 prefixes it then also stays "reachable".
 

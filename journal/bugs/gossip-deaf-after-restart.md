@@ -20,4 +20,4 @@ The two streams are one [session](../gossip-sessions.md), and begin and end toge
 
 ## Cost
 
-A link that breaks twice within 2 s is down for the rest of them.
+A link that breaks is down for up to half a second, or for eight round trips if its ends fall out of step.

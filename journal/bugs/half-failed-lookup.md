@@ -21,3 +21,7 @@ A family that vanishes from an answer is asked for by itself. Unless that says t
 ## Cost
 
 One more question while a family fails. A family that has failed since the node's start is not noticed, but the node then learns its IPv4 address from its peers.
+
+## What failed
+
+The second answer was first taken whole. A tester showed that it can come from a wildcard in a search domain, so that the node advertised another host. It can now only confirm an address that the name had: `TestTheSecondQuestionBringsNoNewAddress`.

@@ -21,3 +21,7 @@ Where that can't be had, the node pools 1,600 successive holders, and a winner n
 ## Cost
 
 80 s at the usual rate of draws. Under a fifth nothing is learned: attackers may be all of the IPv4 holders that a node can reach, so their word can't be told from the truth.
+
+## What failed
+
+The first pool never filled. It took the holders of the last 1.5 s of challenges, but a draw becomes a holder after 5.5 s. The model seated them at once, and the script had passed by a lucky quick vote. A second tester found that with three homes.

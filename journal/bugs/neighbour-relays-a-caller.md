@@ -12,7 +12,7 @@ The host had two connections to one ID, and either could be the relayed one. A n
 
 ## Fix
 
-A host answers `/peersample/node/1` with its node's ID. A neighbour counts only if its host names it, or does not speak that protocol. A relay can forge neither answer.
+A host answers `/peersample/node/1` with its node's ID. A neighbour counts only if its host names it, or does not speak that protocol. A relay can forge neither answer. A host that does not speak it is asked again every 10 s, as it may only be starting.
 
 ## Tests
 

@@ -21,3 +21,7 @@ An address of either family stopped the learning of the IPv4 one.
 ## Cost
 
 A home that advertises only IPv6, and forwards its IPv4 port, is now sampled there too.
+
+## What failed
+
+At first a working IPv4 address hid a wrong advertised one from `status`, as a tester found. The advertised one is judged again.

@@ -97,15 +97,23 @@ func (l *links) hold(ctx context.Context, target neighbour) (opened network.Conn
 // use keeps a session on a connection to a neighbour's verified address, for as long as both last.
 func (l *links) use(ctx context.Context, conn network.Conn, node peersample.ID) {
 	defer dial.CloseSide(conn)
-	if !belongsTo(ctx, conn, node) {
+	belongs, sure := belongsTo(ctx, conn, node)
+	if !belongs {
 		return
 	}
 	id, tag := conn.RemotePeer(), fmt.Sprintf("peersample-neighbour-%p", &conn) // several links may lead to one ID
 	l.manager.Protect(id, tag)
 	defer l.manager.Unprotect(id, tag)
 	defer l.sessions.trust(conn)()
-	for ok := true; ok && !conn.IsClosed() && dial.Forbidden(l.swarm, id) == nil; ok = wait(ctx, retryEvery/4) {
+	for ok, asked := true, time.Now(); ok && belongs && !conn.IsClosed() && dial.Forbidden(l.swarm, id) == nil; ok = wait(ctx, retryEvery/4) {
 		l.sessions.call(conn)
+		if !sure && time.Since(asked) >= openTime {
+			belongs, sure = belongsTo(ctx, conn, node)
+			asked = time.Now()
+		}
+	}
+	if current := l.sessions.with(id); !belongs && current != nil && current.conn == conn {
+		current.end()
 	}
 }
 

@@ -92,19 +92,19 @@ func (n *ownNode) meet(ctx context.Context) error {
 }
 
 // belongsTo reports whether a connection's host owns to a node, or has no node that it could name.
-// Any node can publish any host and relay to it, but can't change what the host says.
-func belongsTo(ctx context.Context, conn network.Conn, node peersample.ID) bool {
+// That is not sure, since it may yet start its gossip. Any node can publish any host and relay to it, but can't change what the host says.
+func belongsTo(ctx context.Context, conn network.Conn, node peersample.ID) (belongs, sure bool) {
 	ctx, cancel := context.WithTimeout(ctx, openTime)
 	defer cancel()
 	s, err := conn.NewStream(ctx)
 	if err != nil {
-		return false
+		return false, false
 	}
 	resetAtEnd(ctx, s)
 	if err := multistream.SelectProtoOrFail(nodeProtocol, s); err != nil {
-		return errors.Is(err, multistream.ErrNotSupported[protocol.ID]{})
+		return errors.Is(err, multistream.ErrNotSupported[protocol.ID]{}), false
 	}
 	var named peersample.ID
 	_, err = io.ReadFull(s, named[:])
-	return err == nil && named == node
+	return err == nil && named == node, true
 }

@@ -13,8 +13,13 @@ import (
 	"github.com/multiformats/go-multistream"
 )
 
-// openTime is how long a session may take to get its outgoing stream.
-const openTime = 10 * time.Second
+const (
+	// openTime is how long a session may take to get its outgoing stream.
+	openTime = 10 * time.Second
+	// One of so many starts by a peer is refused, or two hosts that were a session apart would end each
+	// other's sessions for ever. More would use up the four retries of plain gossipsub.
+	refuseEvery = 8
+)
 
 // sessions decides with whom gossipsub talks, and on which connection. The swarm's own choice might
 // pass through a liar who relays. So gossip goes to a neighbour on the connection to its verified
@@ -42,9 +47,8 @@ type session struct {
 	setReady context.CancelFunc
 	// These are under the lock of sessions.
 	hasIn, hasOut bool
-	// asked is when the peer last began a session. It may do so once in retryEvery, or two
-	// hosts that were a session apart would end each other's sessions for ever.
-	asked time.Time
+	// starts counts the peer's, while one follows another.
+	starts int
 }
 
 func (s *sessions) isNeighbour(id peer.ID) bool {
@@ -98,7 +102,7 @@ func (s *sessions) begin(conn network.Conn) *session {
 	id, next := conn.RemotePeer(), &session{conn: conn}
 	if last := s.open[id]; last != nil {
 		last.end()
-		next.asked = last.asked
+		next.starts = last.starts
 	}
 	next.Context, next.end = context.WithCancel(s.ctx)
 	next.ready, next.setReady = context.WithCancel(next)
@@ -111,7 +115,7 @@ func (s *sessions) begin(conn network.Conn) *session {
 		}
 		limit.Stop()
 		<-next.Done()
-		pause(s.ctx) // while asked matters
+		pause(s.ctx) // for the count of starts
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.open[id] == next {
@@ -127,17 +131,18 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 	s.mu.Lock()
 	current := s.live(id)
 	if current == nil || current.hasIn {
-		if last := s.open[id]; last != nil && time.Since(last.asked) < retryEvery {
-			s.mu.Unlock()
-			_ = in.Reset()
-			return
+		if last := s.open[id]; last != nil {
+			if last.starts++; last.starts%refuseEvery == 0 {
+				s.mu.Unlock()
+				_ = in.Reset()
+				return
+			}
 		}
 		conn := in.Conn()
 		if i := slices.IndexFunc(s.verified[id], func(c network.Conn) bool { return !c.IsClosed() }); i >= 0 {
 			conn = s.verified[id][i]
 		}
 		current = s.begin(conn)
-		current.asked = time.Now()
 	}
 	current.hasIn = true
 	s.mu.Unlock()

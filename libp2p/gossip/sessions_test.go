@@ -69,17 +69,24 @@ func TestARelayCarriesNoGossipBetweenAHostAndItsNeighbour(t *testing.T) {
 }
 
 func TestALiarThatIsANeighbourRelaysNothingThatIsSentToACaller(t *testing.T) {
-	withThree(t, Options{}, func(t *testing.T, a, caller, _ *gossiper) {
-		claim, drops := caller.relay()
-		hood := hoodOf(t, caller)
-		hood.Peers[0].Addr, hood.Peers[0].ID = claim.Addr, peersample.ID{66}
-		a.tell(hood)
-		caller.tell(hoodOf(t, a))
-		drops.Store(true)
-		a.publish(8)
-		caller.expect(1, a)
-		a.expect(0)
-	})
+	for _, startsLate := range []bool{false, true} {
+		withThree(t, Options{}, func(t *testing.T, a, caller, _ *gossiper) {
+			claim, drops := caller.relay()
+			hood := hoodOf(t, caller)
+			hood.Peers[0].Addr, hood.Peers[0].ID = claim.Addr, peersample.ID{66}
+			if startsLate {
+				caller.RemoveStreamHandler(nodeProtocol)
+			}
+			a.tell(hood)
+			ownNodeOf(caller.source, caller)
+			caller.tell(hoodOf(t, a))
+			settle()
+			drops.Store(true)
+			a.publish(8)
+			caller.expect(1, a)
+			a.expect(0)
+		})
+	}
 }
 
 func TestGossipOutlastsAnyHistoryOfBrokenStreams(t *testing.T) {

@@ -78,7 +78,10 @@ func complete(ctx context.Context, resolver Resolver, name string, addrs, last [
 	if failure, ok := errors.AsType[*net.DNSError](err); ok && !failure.IsNotFound || errors.Is(err, errTimeout) {
 		return slices.Concat(addrs, lost), err
 	}
-	return slices.Concat(addrs, more), nil
+	// Any other address may be that of a search domain, which only this question has reached.
+	return slices.Concat(addrs, slices.DeleteFunc(lost, func(old netip.Addr) bool {
+		return !slices.ContainsFunc(more, func(a netip.Addr) bool { return a.Unmap() == old.Unmap() })
+	})), nil
 }
 
 func networkOf(a netip.Addr) string {

@@ -162,3 +162,10 @@ func TestAFamilyWhoseLookUpFailsKeepsItsAddressUntilItsRecordIsGone(t *testing.T
 		})
 	}
 }
+
+func TestTheSecondQuestionBringsNoNewAddress(t *testing.T) {
+	six, wildcard := []netip.Addr{netip.IPv6Loopback()}, fixedResolver{netip.MustParseAddr("127.0.0.2")}
+	if got, err := complete(t.Context(), wildcard, "a.test", six, []netip.Addr{netip.MustParseAddr("127.0.0.1")}, func() {}); len(got) != 1 || err != nil {
+		t.Error(got, err)
+	}
+}

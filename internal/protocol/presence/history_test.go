@@ -75,7 +75,9 @@ func TestAnAdvertisedIPv6AddressLeavesAHomeItsIPv4Share(t *testing.T) {
 		l := newLine(t, peers, own6)
 		l.forwarded = home
 		l.run(promised)
-		l.wantSampled(home)
+		if l.wantVerdict(own6, Unreachable); l.now-l.sampled[home] > time.Second {
+			t.Errorf("among %d it is not sampled", peers)
+		}
 	}
 }
 
@@ -88,7 +90,7 @@ func (l *line) runAmongIPv6(duration time.Duration, share float64, seen prefix.H
 		if l.random.Float64() < share {
 			contact = exchange.Contact{Host: l.anyPeer(), Observed: seen}
 		}
-		l.holders = append(l.holders[max(0, len(l.holders)-slots):], exchange.Reply{Contact: contact, Peer: exchange.Peer{Host: contact.Host, Challenged: l.now}})
+		l.holders = append(l.holders[max(0, len(l.holders)-slots):], exchange.Reply{Contact: contact, Peer: exchange.Peer{Host: contact.Host, Challenged: l.now - 5500*time.Millisecond}})
 		l.noteReply(contact)
 	}
 }
@@ -105,4 +107,14 @@ func TestAQuarterOfTheHoldersCanGiveAHomeItsAddressAndAttackersCannot(t *testing
 	if l.runAmongIPv6(promised, 0.24, home); !l.Owns(home, none) {
 		t.Error("it has not learned its address")
 	}
+	if l.runAmongIPv6(promised, 0.24, other); !l.Owns(other, none) {
+		t.Error("it has not followed its address")
+	}
+}
+
+func TestAnOpenHostOfATinyNetworkIsSoonCalledReachable(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.direct, l.forwarded = true, home
+	l.run(time.Second)
+	l.wantSampled(home)
 }

@@ -26,7 +26,7 @@ func (r Reachability) String() string { return [...]string{"unknown", "reachable
 // even if the node is sampled at another.
 func (p *Presence) Verdict() (prefix.Host, Reachability) {
 	address, verdict := p.judgeCandidate(ipv4)
-	if verdict != Reachable && !p.candidateIn(ipv6).IsZero() {
+	if (verdict != Reachable || !p.isTold()) && !p.candidateIn(ipv6).IsZero() {
 		if second, itsVerdict := p.judgeCandidate(ipv6); !p.isTold() || itsVerdict == Reachable {
 			address, verdict = second, itsVerdict
 		}

@@ -1,6 +1,7 @@
 package presence
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/limit"
@@ -22,16 +23,17 @@ const (
 	// Attackers in an eighth of the draws are over four standard deviations short of the first, and nine of the second.
 	quickPart, pooledPart = 3, 5
 	pooledHolders         = 1600
+	// A draw holds its slot poolAge after its challenge, and is pooled then.
+	poolAge = 10 * time.Second
 )
 
 // pool gathers the ballots of successive holders, where too few are IPv4 for a quick vote.
 type pool struct {
 	// tooFew says that this is so.
-	tooFew  bool
-	ballots []prefix.Host
-	// holders counts those who were challenged before next.
-	holders int
-	next    time.Duration
+	tooFew bool
+	// pooled has the latest ballots, and a zero for each holder of IPv6. They were challenged before next.
+	pooled []prefix.Host
+	next   time.Duration
 }
 
 // vote learns the outside IPv4 address from the slot holders. Attackers want the
@@ -52,21 +54,20 @@ func (p *Presence) vote(fair bool) {
 		p.nextVote = now + firstVotePeriod
 	}
 
-	ballots, holders := p.collectBallots(make([]prefix.Host, 0, mostHolders), p.fairSince)
+	all := p.appendBallots(make([]prefix.Host, 0, mostHolders), p.fairSince, now-voteAge)
+	holders := len(all)
 	if holders < leastHolders {
 		return
 	}
-	if len(ballots) >= leastVoters && quickPart*len(ballots) >= holders {
+	if ballots := slices.DeleteFunc(all, prefix.Host.IsZero); len(ballots) >= leastVoters && quickPart*len(ballots) >= holders {
 		p.pool = pool{}
 		p.count(ballots, float64(holders)/quickPart)
 		return
 	}
-	ballots, holders = p.collectBallots(p.ballots, max(p.fairSince, p.next))
-	if p.pool = (pool{true, ballots, p.holders + holders, now - voteAge + 1}); p.holders >= pooledHolders {
-		if pooledPart*len(ballots) >= p.holders {
-			p.count(ballots, float64(p.holders)/pooledPart)
-		}
-		p.ballots, p.holders = nil, 0
+	p.pooled = p.appendBallots(p.pooled, max(p.fairSince, p.next), now-poolAge)
+	p.pool = pool{true, p.pooled[max(0, len(p.pooled)-pooledHolders):], now - poolAge + 1}
+	if ballots := slices.DeleteFunc(slices.Clone(p.pooled), prefix.Host.IsZero); pooledPart*len(ballots) >= pooledHolders {
+		p.count(ballots, pooledHolders/pooledPart)
 	}
 }
 
@@ -95,21 +96,22 @@ func (p *Presence) adopt(winner prefix.Host) {
 	p.voted, p.disputed = winner, longAgo
 }
 
-// collectBallots appends where each IPv4 holder sees the node, and counts the holders of both families.
-func (p *Presence) collectBallots(ballots []prefix.Host, since time.Duration) (_ []prefix.Host, holders int) {
+// appendBallots appends where the holders that were challenged in a span see the node, or zero for those of IPv6.
+func (p *Presence) appendBallots(ballots []prefix.Host, from, to time.Duration) []prefix.Host {
+	most := len(ballots) + mostHolders
 	for peer, contact := range p.view.Holders() {
-		if peer.Challenged < since || p.x.Now()-peer.Challenged < voteAge {
+		if peer.Challenged < from || peer.Challenged > to {
 			continue
 		}
+		var ballot prefix.Host
 		if peer.Host.Is4() {
-			ballots = append(ballots, p.ballot(contact.Observed))
+			ballot = p.ballot(contact.Observed)
 		}
-		holders++
-		if holders == mostHolders {
+		if ballots = append(ballots, ballot); len(ballots) == most {
 			break
 		}
 	}
-	return ballots, holders
+	return ballots
 }
 
 // ballot counts all the host's own addresses as one, or two uplinks would look like a NAT that scatters its packets.

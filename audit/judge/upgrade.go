@@ -22,7 +22,7 @@ func (r *run) upgrades() *Verdict {
 			if lastRelease != "" && release == "" {
 				v.Checked++
 				opened[lastRelease]++
-				if saved == 0 || int(now.RememberedPrefixes) < saved || now.UsualPrefixes < last.UsualPrefixes-1 || now.DiskError != "" {
+				if saved == 0 || now.RememberedPrefixes < saved || now.UsualPrefixes < last.UsualPrefixes-1 || now.DiskError != "" {
 					v.fail(n, e.T, "remembers %d prefixes and a usual size of %d, where %s had %d and %d; disk error %q",
 						now.RememberedPrefixes, now.UsualPrefixes, lastRelease, saved, last.UsualPrefixes, now.DiskError)
 				}

@@ -130,10 +130,10 @@ type Event struct {
 	// Release is the commit that an Up runs, if that is an earlier one.
 	Release string `json:"release,omitempty"`
 	// Saved is the number of IPv4 prefixes on the disk before an Up.
-	Saved int `json:"saved,omitempty"`
-	Query   string `json:"query,omitempty"`
-	Reply   string `json:"reply,omitempty"`
-	Quorum  int    `json:"quorum,omitempty"`
+	Saved  int    `json:"saved,omitempty"`
+	Query  string `json:"query,omitempty"`
+	Reply  string `json:"reply,omitempty"`
+	Quorum int    `json:"quorum,omitempty"`
 
 	// Serial, Seeds and MinPrefixes are the settings of a black-box daemon.
 	Serial      int      `json:"serial,omitempty"`

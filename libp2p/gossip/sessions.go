@@ -18,7 +18,8 @@ const (
 	openTime = 10 * time.Second
 	// One of so many starts by a peer is refused, or two hosts that were a session apart would end each
 	// other's sessions for ever. More would use up the four retries of plain gossipsub.
-	refuseEvery = 8
+	refuseEvery  = 8
+	shortSession = 4 * time.Second
 )
 
 // sessions decides with whom gossipsub talks, and on which connection. The swarm's own choice might
@@ -47,8 +48,9 @@ type session struct {
 	setReady context.CancelFunc
 	// These are under the lock of sessions.
 	hasIn, hasOut bool
-	// starts counts the peer's, while one follows another.
+	// starts counts the peer's, while each session is shorter than shortSession.
 	starts int
+	began  time.Time
 }
 
 func (s *sessions) isNeighbour(id peer.ID) bool {
@@ -99,7 +101,7 @@ func (s *sessions) with(id peer.ID) *session {
 
 // begin replaces a peer's session. The caller holds mu.
 func (s *sessions) begin(conn network.Conn) *session {
-	id, next := conn.RemotePeer(), &session{conn: conn}
+	id, next := conn.RemotePeer(), &session{conn: conn, began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
 		next.starts = last.starts
@@ -132,6 +134,9 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 	current := s.live(id)
 	if current == nil || current.hasIn {
 		if last := s.open[id]; last != nil {
+			if time.Since(last.began) >= shortSession {
+				last.starts = 0
+			}
 			if last.starts++; last.starts%refuseEvery == 0 {
 				s.mu.Unlock()
 				_ = in.Reset()

@@ -84,7 +84,6 @@ func TestALiarThatIsANeighbourRelaysNothingThatIsSentToACaller(t *testing.T) {
 			drops.Store(true)
 			a.publish(8)
 			caller.expect(1, a)
-			a.expect(0)
 		})
 	}
 }

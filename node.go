@@ -236,6 +236,8 @@ func (n *Node) logChanges(ctx context.Context) {
 func (n *Node) Close() error { return n.close() }
 
 func (n *Node) shutDown() error {
+	// It may have begun to serve since its last step.
+	n.driver.Do(func(c *core.Core, now core.Instant) { n.disk.Watch(now, c.Serving(now), c.Usual()) })
 	err := n.driver.Close()
 	n.disk.Save(context.Background())
 	return errors.Join(err, n.disk.Close())

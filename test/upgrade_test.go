@@ -106,6 +106,7 @@ func upgradeKeepsTheMemory(t *testing.T, previous, current string) {
 	l := newLoopback(t, previous)
 	l.awaitAllSampleAll()
 	d := l.nodes[1]
+	d.AwaitMemory() // earlier releases save none if they stop within a step of their first sample
 	d.Stop()
 	l.nodes[0].Stop()
 	d.Run(current, "--listen", l.address(loopbackNodes)).AwaitServing(rig.Recovery)

@@ -71,6 +71,15 @@ func (d *Daemon) Stop() {
 	}
 }
 
+// AwaitMemory fails unless the daemon saves its memory soon after its start.
+func (d *Daemon) AwaitMemory() {
+	d.host.t.Helper()
+	Await(d.host.t, d.Started.Add(Recovery), func() error {
+		_, err := os.Stat(filepath.Join(d.dir, "state", "memory"))
+		return err
+	})
+}
+
 // Log returns what all of its runs have logged.
 func (d *Daemon) Log() string {
 	text, _ := os.ReadFile(filepath.Join(d.dir, "log"))

@@ -834,3 +834,7 @@ Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had on
 | ADamagedSavedFileLeavesTheLocalOne, NeitherAThiefsFileNorALostOneErasesTheUsualSize | They damage or remove `network.copy` too, since that now stands in for the first file. Their claims are the same |
 | TheNextVersionKeepsAllThatIsNotSet | It compares the text without the new `# kept` line |
 | NoLaterResultCountsForAReaderThatHangsUpAtAResult | be855608 had weakened it after a failure, from an exact count to any from one up. It demands an exact count again, in two more cases. That count is up to the first result at which the reader may have hung up, which is lower than before be855608 in two of the three old cases |
+
+## A memory across an upgrade
+
+`TestUpgradeKeepsTheMemory` waits until the earlier release has saved one, since that [may save none at an early stop](bugs/early-stop-saves-nothing.md).

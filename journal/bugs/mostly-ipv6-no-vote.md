@@ -4,7 +4,7 @@ Fixed. Found by a tester of homes.
 
 ## How it showed
 
-With 10 IPv4 and 32 IPv6 prefixes, a forwarded address was in no sample for 150 s. It now takes 84 s.
+With 10 IPv4 and 32 IPv6 prefixes, a forwarded address was in no sample for 150 s. Three homes now take 68 to 71 s.
 
 ## Cause
 
@@ -12,7 +12,7 @@ A winner needed a third of 160 holders, since attackers could have fewer by luck
 
 ## Fix
 
-Where that can't be had, the node pools 1,600 successive holders, and a winner needs a fifth. That is further beyond attackers' luck than the quick vote is.
+Where that can't be had, the node pools its latest 1,600 holders, and a winner needs a fifth. That is further beyond attackers' luck than the quick vote is.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A crowd inside the network's own prefixes halts nodes when it leaves
 
-The halt of minutes is fixed, and a refusal of about 20 s remains. Found by a tester of serving.
+Open. The halt of minutes is fixed, and a refusal of about 25 s remains. Found by a tester of serving.
 
 ## How it showed
 

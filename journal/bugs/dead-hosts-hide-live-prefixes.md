@@ -1,6 +1,6 @@
 # When three quarters of all hosts leave, live prefixes count as lost
 
-Not fixed. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Open. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ Four minutes after nodes had joined, three of each prefix's four hosts left. The
 
 ## Cause
 
-The tester read it as the fourth host being asked too late. More likely the nodes had yet to hear of the host that stayed: a modelled node that knows all four serves throughout.
+The tester read it as the fourth host being asked too late. More likely the nodes had yet to hear of the host that stayed: a modelled node that knows all four serves throughout. So did seven of eight real daemons that had run for 20 minutes. The eighth refused for 18 s, on a busy machine, which was not traced.
 
 ## Fix
 

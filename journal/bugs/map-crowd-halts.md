@@ -20,7 +20,7 @@ The view keeps the share of tries that were silent at a capped provider, or in a
 
 ## Cost
 
-The node refuses for about 20 s. A real cut that looks the same costs one crawl, and its heal is then that of a restart.
+The node refuses for about 25 s. A real cut that looks the same costs one crawl, and its heal is then that of a restart.
 
 ## What failed, and what is left
 

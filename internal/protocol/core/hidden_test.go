@@ -5,14 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// wantBackInAMinute fails the test if the victim refuses from a minute after a change on.
-func (s *siege) wantBackInAMinute() {
+// wantBackInAMinute fails the test if the victim refuses from a minute after a change on, and returns when it last did.
+func (s *siege) wantBackInAMinute() (last time.Duration) {
 	s.t.Helper()
-	var last time.Duration
 	for start := s.now; s.now < start+4*time.Minute; {
 		if s.pass(Step); !s.serving() {
 			last = s.now - start
@@ -21,6 +21,7 @@ func (s *siege) wantBackInAMinute() {
 	if s.t.Logf("it last refuses after %v", last); last > time.Minute {
 		s.t.Error(s.describe())
 	}
+	return last
 }
 
 func TestTheDeadHideTheLivingForUnderAMinute(t *testing.T) {
@@ -121,5 +122,44 @@ func TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost(t *testing.T) {
 		if s.victim.status().Live < 8500 {
 			t.Errorf("with a lag of %v: %s", lag, s.describe())
 		}
+	}
+}
+
+// afterACrowd returns a siege whose victim has joined among so many guests in each prefix, who have just left.
+func afterACrowd(t *testing.T, prefixes, guests int) *siege {
+	s := newSiege(t, prefixes, 1)
+	s.neighbours = func(int) int { return guests }
+	s.join(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)})
+	s.passUntil(true, time.Minute)
+	s.pass(30 * time.Second)
+	s.neighbours = nil
+	return s
+}
+
+func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile(t *testing.T) {
+	t.Parallel()
+	t.Run("for want of places", func(t *testing.T) {
+		last := afterACrowd(t, 3000, 6).wantBackInAMinute()
+		knownbug.Shows(t, "crowd-in-same-prefixes-halts", last > 0, "it refuses after %v", last)
+	})
+	t.Run("for want of time", func(t *testing.T) {
+		s := afterACrowd(t, 12_500, 3)
+		s.blocked = 1500
+		last := s.wantBackInAMinute()
+		knownbug.Shows(t, "dead-hosts-hide-live-prefixes", last > 0, "it refuses after %v", last)
+	})
+}
+
+func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{MinPeers, 70, 875} {
+		s := newSiege(t, 2*left, 1)
+		s.hostile, s.floor = 0, RightFloor(left*8/7)
+		s.settle(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(0)}})
+		s.prefixes = left
+		for end := s.now + 2*time.Minute; s.now < end; {
+			s.step()
+		}
+		s.passWhile(true, 10*time.Minute)
 	}
 }

@@ -250,7 +250,9 @@ func TestNewSeedsBoundWhatTradingPrefixesGains(t *testing.T) {
 	expected := 1 - 9/trades*math.Log(1+trades/10)
 	standardError := math.Sqrt(expected * (1 - expected) / float64(MaxNeighbours**hoodHours))
 	t.Logf("%.1f%% ± %.1f are expected", 100*expected, 100*standardError)
-	s.watchNeighbours(time.Duration(*hoodHours)*time.Hour).wantAtMost(t, 100*(expected+3*standardError))
+	got := s.watchNeighbours(time.Duration(*hoodHours) * time.Hour)
+	got.wantAtMost(t, 100*(expected+3*standardError))
+	knownbug.Shows(t, "traded-prefixes-gain-neighbours", got.percent() > 15, "a tenth has %.1f%% of the slots", got.percent())
 }
 
 // The cloud keeps the prefixes that hold slots, and shows a few others for a minute each. So the quota sees few at a time.

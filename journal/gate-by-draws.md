@@ -29,7 +29,7 @@ In the first attempt restarted nodes still stopped every few seconds. Among few 
 
 ## Starts
 
-A node hastens while its latest tries give hope, and adds 160 soundings a second to its proof. A network that lies within about a point under 74% keeps its nodes at that pace for much of the time.
+A node hastens while its latest tries give hope, and adds 160 soundings a second to its proof. A network that lies within about a point under 74% keeps its nodes at that pace for much of the time, and even at 69% a node hastens now and then in vain.
 
 | Seconds to serve after 70 s without a link; median and slowest of 20 | 22% lost | 24% | 25% |
 |---|---|---|---|
@@ -47,7 +47,7 @@ We had blamed too few tries. A trace showed a true count of 73% where 76% were l
 | And soundings three times as fast from 16 answers behind | 16.8 | 20.5 |
 | And a stricter test for the first 10 s under the floor | 14.5 | 18.5 |
 
-The last stopped none of 60 nodes in a sudden loss of 24%, and one in a loss of 25%. Fast soundings from 8 answers behind gained under a second, and cost nodes behind small routers up to 6 points of service.
+The last stopped none of 60 nodes in a sudden loss of 24%, and one in a loss of 25%. It also stopped a quarter of a small network in a brief dip, so it now begins only at 40 answers behind. These figures are from before that. Fast soundings from 8 answers behind gained under a second, and cost nodes behind small routers up to 6 points of service.
 
 Attackers who answered only repeats could have the soundings called off. Lateness was averaged in the order of arrival, and their answers came last in a step. Replies that are read together now weigh the same. To leave soundings out of that average failed the tests of thin links.
 
@@ -68,5 +68,7 @@ The last is the product. A false alarm, a replaced router or a few seconds of dr
 
 - A router that a node has filled stays full for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
 - A start [within a point of the least share](bugs/slow-proof-in-a-loss.md) can take over a minute.
-- A caller that retries fast and then takes its rounds slowly gets a few.
+- [A slow caller that retries fast](bugs/retrying-slow-caller-unfair.md) gets short spells.
+- At a quarter, [single nodes stop by chance](bugs/chance-stops-at-a-quarter.md).
+- After an accepted loss a node still knows the old size for a time. It then draws 30 a second, and can't serve under the new floor.
 - A warned newcomer with a stale floor makes the most draws, but has no count to stop by if its link holds them back.

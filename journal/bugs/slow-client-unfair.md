@@ -14,7 +14,7 @@ At a reach of 75%, all 20 clients that waited for their nodes and then took one 
 
 [The gate now judges only its draws](../gate-by-draws.md), and each user has an account of its own pace. None of the 20 clients is served. The cost is that slow callers get nothing under the floor, even beside a fast one.
 
-A caller that retries fast and takes its rounds slowly looks like a usual one until it has been served. It gets a round or two after each trial, and the trials grow to 32 s.
+A caller that retries fast and takes its rounds slowly looks like a usual one until it has been served. It gets a few rounds after each trial, and the trials grow to 50 s. [That is still open](retrying-slow-caller-unfair.md).
 
 ## Test
 

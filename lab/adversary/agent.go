@@ -60,6 +60,12 @@ type Agent struct {
 	buf      [wire.MaxPacket]byte
 }
 
+// SinglesOut reports whether a node of a scenario's plan is one of attack.victims.
+func SinglesOut(s *scenario.Scenario, node int) bool {
+	lot := newRandom(s.Seed, streamVictim+uint64(node))
+	return lot.fraction() < s.Attack.Victims
+}
+
 // Agent returns an agent for a node of the plan, whose process starts now.
 func (a *Army) Agent(node int, now time.Duration) *Agent {
 	seed, n := a.plan.Scenario.Seed, &a.plan.Nodes[node]
@@ -67,8 +73,7 @@ func (a *Army) Agent(node int, now time.Duration) *Agent {
 	if len(a.plan.Fakes) == 0 {
 		return g
 	}
-	lot := newRandom(seed, streamVictim+uint64(node))
-	g.singledOut = lot.fraction() < a.attack.Victims
+	g.singledOut = SinglesOut(a.plan.Scenario, node)
 	g.natted = behindNAT(n)
 	if a.attack.Uses(scenario.Flatter) || a.attack.Uses(scenario.Neighbours) && a.plan.InHostilePrefix(n.Addr) {
 		g.flatteryRate = flatteryPerSecond

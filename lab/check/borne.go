@@ -9,7 +9,7 @@ import (
 )
 
 // A loss of up to a quarter must be borne: nodes that are asked for enough draw more, and serve on.
-// One on a poor link can't, so the promise is about the rounds of all such nodes together.
+// Each is judged. One that has a poor link or is shunned reaches less than the plan says, so it counts only in the sum.
 const (
 	// borneShare of the network is three quarters, less the prefixes that churn keeps empty.
 	// No node may count on under leastShare.
@@ -26,7 +26,7 @@ func (s *stretch) borne() bool {
 }
 
 // bear adds a stretch of a cut to the times that must be borne, if it is shallow enough. After a
-// deeper loss those begin a window later, since a node starts under its floor only once in a window.
+// deeper loss those begin once the nodes have had their time to serve again.
 func (s *side) bear(at *stretch, cut Span) {
 	last := len(s.borne) - 1
 	switch {
@@ -36,7 +36,7 @@ func (s *side) bear(at *stretch, cut Span) {
 	case at.From == cut.From:
 		s.borne = append(s.borne, at.Span)
 	default:
-		s.borne = append(s.borne, Span{at.From + FairWindow, at.To})
+		s.borne = append(s.borne, Span{at.From + Grace, at.To})
 	}
 }
 
@@ -86,15 +86,20 @@ func (s *Summary) judgeBorne(r *run, v *verdict) {
 	var asked, served int
 	var starts []float64
 	for _, row := range r.rows {
+		sound := !r.world.Nodes[row.Node].Slow && !r.world.Nodes[row.Node].Shunned
 		for _, b := range row.Life.Bearings {
 			if asked, served = asked+b.Asked, served+b.Served; b.Asked > 0 {
 				sum.Nodes++
 			}
 			if float64(b.Served) < borneRounds*float64(b.Asked) {
-				sum.Short++
+				if sum.Short++; sound {
+					v.fail("short in a loss", row.Node, b.Span, float64(b.Asked-b.Served), "served %d of %d rounds in a loss of at most a quarter (need %.0f%%)", b.Served, b.Asked, 100*borneRounds)
+				}
 			}
 			if b.Waited > Grace {
-				sum.Late++
+				if sum.Late++; sound {
+					v.fail("late in a loss", row.Node, b.Span, b.Waited.Seconds(), "had not served %.0fs after its start in a loss of at most a quarter", b.Waited.Seconds())
+				}
 			}
 			if b.Started && (b.Waited > Grace || b.Waited < b.To-b.From) {
 				starts = append(starts, b.Waited.Seconds())

@@ -13,7 +13,7 @@ func TestALossOfAQuarterMustBeBorneAndADeeperOneNeedNot(t *testing.T) {
 		"[" + loss + "0.1}]":  nil,
 		"[" + loss + "0.27}]": {{100 * sec, Forever}},
 		"[" + loss + "0.3}]":  nil,
-		"[" + loss + `0.27}, {kind = "split", share = 0.5, at = "200s", for = "10s"}]`: {span(100, 200), {510 * sec, Forever}},
+		"[" + loss + `0.27}, {kind = "split", share = 0.5, at = "200s", for = "10s"}]`: {span(100, 200), {270 * sec, Forever}},
 	} {
 		w, _ := worldOf(t, "churn = 0.0\nduration = \"10m\"\nfault = "+faults)
 		if got := w.Nodes[0].Borne; !slices.Equal(got, want) {
@@ -27,10 +27,11 @@ func TestMostRoundsMustBeServedInALossThatMustBeBorne(t *testing.T) {
 	for _, c := range []struct {
 		name, want string
 		// One node in so many refuses in the loss. A shunned node is never sampled.
-		oneIn   int
-		shunned bool
+		oneIn          int
+		shunned, sound bool
 	}{
-		{name: "a few refuse", oneIn: 25},
+		{name: "a few on poor links refuse", oneIn: 25},
+		{name: "a sound one refuses", oneIn: 150, sound: true, want: "steady/short in a loss"},
 		{name: "too many refuse", oneIn: 15, want: "steady/not borne"},
 		{name: "one starves", oneIn: 25, shunned: true, want: "recovery/starved"},
 	} {
@@ -39,6 +40,7 @@ func TestMostRoundsMustBeServedInALossThatMustBeBorne(t *testing.T) {
 			w.Splits = []string{"loss"}
 			for i := range w.Nodes {
 				w.Nodes[i].Exposures, w.Nodes[i].Borne = []Exposure{{Span: loss, Cut: true}}, []Span{loss}
+				w.Nodes[i].Slow = !c.sound && i%c.oneIn == 0
 			}
 			d := newIdeal(w)
 			d.tamper = func(node int, t time.Duration, a *act) {

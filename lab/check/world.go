@@ -110,6 +110,8 @@ type Node struct {
 	Unreachable, NoClient bool
 	// Slow nodes have a poor link.
 	Slow bool
+	// Attackers go silent toward a Shunned node, which adds a tenth to any loss.
+	Shunned bool
 	// Rate is how many samples a second its client asks for. Zero means MinRate.
 	Rate int
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.

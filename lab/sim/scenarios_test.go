@@ -189,8 +189,8 @@ func skipUnlessAll(t *testing.T) {
 func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
-		// floor-half-cut has a test of its own.
-		if name == "floor-half-cut" || !isChosen(name) {
+		// These have tests of their own.
+		if name == "floor-half-cut" || atTheEdge[name] > 0 || !isChosen(name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
@@ -200,10 +200,6 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 			nodes, outcome := gateNodes, check.Held
 			if name == "split-hour" || raceDetector {
 				nodes /= 3
-			}
-			// Among gateNodes, the rounding of the floor and a node's own prefix use up the two points between 75% and 73%.
-			if name == "quarter-lost" {
-				nodes *= 4
 			}
 			if slices.Contains(beyondThePromise, name) {
 				outcome = check.Outside

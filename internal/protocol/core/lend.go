@@ -26,9 +26,7 @@ func (c *Core) PollPeer(peer *Peer) poll.Peer {
 // They no longer count toward the rest of its other seats. No seat comes again sooner for it.
 func (c *Core) Discount(client *Client, samples int) {
 	c.view.Discount(client, samples)
-	if client != nil {
-		c.view.NoteUnused(client, samples)
-	}
+	c.view.NoteMissed(client, samples)
 }
 
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // take asks for rounds whose samples are not judged.
@@ -162,4 +164,38 @@ func TestSamplesThatAreNotUsedCostAUserOnlyWhatTheyHadPaid(t *testing.T) {
 			o.during(3*time.Minute).wantServed(t, 100, 100)
 		})
 	}
+}
+
+// So does sample.py, which repeats the growing count until a call succeeds.
+func TestCallerThatReportsRefusalsAsMissedIsBackWithItsNode(t *testing.T) {
+	t.Parallel()
+	o, missed := newOutage(t, 1000, *sweepSeed), 0
+	o.ask = func() {
+		o.victim.Discount(&o.victim.client, 20*missed)
+		missed++
+		if o.round(&o.victim.client); o.steps[len(o.steps)-1].all > 0 {
+			missed = 0
+		}
+	}
+	o.settle(Config{})
+	o.loseLink()
+	o.passUntil(true, time.Minute)
+	o.during(time.Minute).wantServed(t, 100, 100)
+}
+
+func TestSlowCallerThatRetriesFastCanBeServedUnderTheFloor(t *testing.T) {
+	t.Parallel()
+	o, next := newOutage(t, 2000, 1), Instant(0)
+	o.ask = func() {
+		if o.now < next {
+			return
+		}
+		if o.round(&o.victim.client); o.steps[len(o.steps)-1].all > 0 {
+			next = o.now + time.Second
+		}
+	}
+	o.lose(24)
+	o.join(Config{})
+	got := o.during(5 * time.Minute)
+	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < luckyMargin, "%.0f samples have a margin of %.1f", got.all, got.margin())
 }

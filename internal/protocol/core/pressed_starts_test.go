@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // The floor is unconfirmed and outgrown, so those that serve through the loss warn of it.
@@ -70,4 +72,20 @@ func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 		o.victim.down = false
 		o.passUntil(true, time.Minute)
 	}
+}
+
+// Pressed peers of release 0.7 warn a braced node too.
+func TestNodeThatStartsAmongOlderPressedPeersRefuses(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 1000, 1)
+	o.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer {
+			reply.Flags |= wire.Warning
+		}
+		return 0
+	}
+	o.lose(22)
+	o.join(Config{MinPrefixes: 760})
+	o.during(2 * time.Minute)
+	knownbug.Shows(t, "upgrade-in-loss-halts", !o.serving(), "it says %v", o.victim.status().Refusal)
 }

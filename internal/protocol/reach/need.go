@@ -48,6 +48,8 @@ const (
 	pressedOdds, pressedTries = 1e4, 130
 	// But for fallTime after it has fallen under its floor, it has yet to show anything. Those odds are then of a network with borneShare.
 	fallTime, borneShare = 10 * time.Second, 0.76
+	// A small network is counted so exactly that a brief dip would fail that test, so it begins at fallAllowance answers behind.
+	fallAllowance = 40
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
@@ -156,7 +158,7 @@ func (g *Gate) judge() {
 		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
 	}
 	b := bar{g.least(), 1, pressedOdds, mayLack, pressedTries}
-	if g.advanced < g.need.falling {
+	if g.advanced < g.need.falling && m.shortfall > fallAllowance {
 		b.bearable = borneShare / LeastShare
 	}
 	if found, short := m.findShortfall(b); short {

@@ -15,10 +15,10 @@ const (
 	// A user is admitted once its requests, served or refused, have kept up for firstTrial.
 	firstTrial = 4 * time.Second
 	// One that retries fast but takes its rounds slowly would pass every trial. So each
-	// stay of under settledTime doubles the next trial, up to mostDoublings times.
-	settledTime   = time.Minute
-	mostDoublings = 3
-	// A user may be leastLag behind, and one lagParts of its stay more, up to a tenth of the promise's window.
+	// stay of under settledTime doubles the next trial, up to longestTrial.
+	settledTime  = time.Minute
+	longestTrial = 50 * time.Second
+	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
 	lagParts          = 3
 	// A burst finds no more new seats than the view has gathered. So requests pay for at most
@@ -31,13 +31,16 @@ const (
 // keepUp is one user's account. The zero value is that of a user who has yet to ask.
 type keepUp struct {
 	asked, admitted bool
-	doublings       uint8
+	// trial is the length of its next, or zero for the first.
+	trial time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
 	since, paidUntil time.Duration
 	// emptied is when the view would have had no new seat for it, had it asked for none since.
 	emptied time.Duration
 	// unpaid is what its requests have been worth beyond what they could pay, since it last had any taken back.
 	unpaid time.Duration
+	// dealt counts its samples since it last reported any as missed.
+	dealt int
 }
 
 // KeepsUp notes a request for so many samples by a user, or by nil. If the
@@ -65,6 +68,15 @@ func (v *View) NoteUnused(c *Client, samples int) {
 	k.unpaid = 0
 }
 
+// NoteMissed is NoteUnused for a user's own report. A client may count refusals
+// as missed, and repeat its count, so no more are taken back than were dealt meanwhile.
+func (v *View) NoteMissed(c *Client, samples int) {
+	if c != nil && samples > 0 && c.keepUp.dealt > 0 {
+		v.NoteUnused(c, min(samples, c.keepUp.dealt))
+		c.keepUp.dealt = 0
+	}
+}
+
 func lasting(samples, pace float64) time.Duration {
 	return time.Duration(samples / pace * float64(time.Second))
 }
@@ -73,19 +85,19 @@ func lasting(samples, pace float64) time.Duration {
 func (k *keepUp) review(now time.Duration, pressed bool) {
 	lag := leastLag
 	if k.admitted {
-		lag = min(leastLag+(now-k.since)/lagParts, mostLag)
+		lag = min(max((now-k.since)/lagParts, leastLag), mostLag)
 	}
 	switch {
 	case !k.asked:
 		*k = keepUp{asked: true, since: now, paidUntil: now, emptied: now - mostAhead}
 	case now > k.paidUntil+lag:
 		if !pressed || k.admitted && k.paidUntil-k.since >= settledTime {
-			k.doublings = 0
+			k.trial = 0
 		} else if k.admitted {
-			k.doublings = min(k.doublings+1, mostDoublings)
+			k.trial = min(2*max(k.trial, firstTrial), longestTrial)
 		}
 		k.admitted, k.since, k.paidUntil = false, now, now
-	case !k.admitted && now-k.since >= firstTrial<<k.doublings && now <= k.paidUntil:
+	case !k.admitted && now-k.since >= max(k.trial, firstTrial) && now <= k.paidUntil:
 		// Refused requests have given no samples, so they pay for nothing ahead.
 		k.admitted, k.since, k.paidUntil = true, now, now
 	}

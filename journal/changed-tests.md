@@ -780,7 +780,6 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 
 ## Revisions on every socket
 
-- `TestCallThatWasGivenUpChangesNothing` wanted the daemon to see a hang-up before each change. It no longer looks ([why](bugs/k1-late-call-wins.md)), so that test keeps only `TakeQueries`. For the changes, `TestNoLateChangeIsMadeOnTheUnixSocket` has no hang-up come at all. A call that is given up with no later change behind it may now take effect, as it always could if its hang-up was late.
 - Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by [a patch](finds/revisions.patch). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
 
 ## Knocks
@@ -835,3 +834,7 @@ Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had on
 | ADamagedSavedFileLeavesTheLocalOne, NeitherAThiefsFileNorALostOneErasesTheUsualSize | They damage or remove `network.copy` too, since that now stands in for the first file. Their claims are the same |
 | TheNextVersionKeepsAllThatIsNotSet | It compares the text without the new `# kept` line |
 | NoLaterResultCountsForAReaderThatHangsUpAtAResult | be855608 had weakened it after a failure, from an exact count to any from one up. It demands an exact count again, in two more cases. That count is up to the first result at which the reader may have hung up, which is lower than before be855608 in two of the three old cases |
+
+## A memory across an upgrade
+
+`TestUpgradeKeepsTheMemory` waits until the earlier release has saved one, since that [may save none at an early stop](bugs/early-stop-saves-nothing.md).

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"connectrpc.com/connect"
@@ -24,6 +25,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 func newTCPRig(t *testing.T) (fake *fakeNode, address string) {
@@ -241,4 +243,48 @@ func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The near caller tries to make a change in each round trip of the far one.
+func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		nearConn, farConn := openConn(t), openConn(t)
+		synctest.Test(t, func(t *testing.T) {
+			s := newSubject()
+			caller := func(c *conn) func() bool {
+				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: c}}), uint64(0)
+				return func() bool {
+					next, err := s.change(ctx, &known, func() error { return nil })
+					if known, _ = apiconv.DecodeStale(err); err == nil {
+						known = *next
+					}
+					return err == nil
+				}
+			}
+			near, far, began := caller(nearConn), caller(farConn), time.Now()
+			var busy sync.WaitGroup
+			busy.Go(func() {
+				for range 300 {
+					near()
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			made := false
+			for try := 1; try <= 2 || returns && try == 3; try++ {
+				made = far()
+				time.Sleep(300 * time.Millisecond)
+			}
+			if busy.Wait(); made != returns || time.Since(began) > 4*time.Second {
+				t.Errorf("the far change was made: %v; the near ones took %v", made, time.Since(began))
+			}
+		})
+	}
+}
+
+// openConn returns a connection whose other end stays open.
+func openConn(t *testing.T) *conn {
+	socket, err := net.Dial("unix", newRig(t).path)
+	check(t, err)
+	t.Cleanup(func() { socket.Close() })
+	return &conn{Conn: rawconn.New(socket)}
 }

@@ -28,7 +28,7 @@ const (
 	// But the signs can be chance or a trick, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// a lower reach. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving under its floor for clearTime clears it.
 	routerTime, clearTime  = time.Hour, time.Minute
-	firstHold, longestHold = 25 * time.Second, 400 * time.Second
+	firstHold, longestHold = 30 * time.Second, 400 * time.Second
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 )

@@ -19,7 +19,7 @@ import (
 
 func main() {
 	runtime.GOMAXPROCS(1)
-	node := peersample.Config{Logger: slog.New(slog.DiscardHandler)}
+	node := peersample.Config{ASMapSHA256: "none", Logger: slog.New(slog.DiscardHandler)}
 	api := server.Config{Logger: node.Logger}
 	flag.StringVar(&node.Network, "network", "", "")
 	flag.IntVar(&node.MinPrefixes, "min-prefixes", 0, "")

@@ -814,6 +814,8 @@ In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 pre
 | `TestMarginHoldsHoweverTheSamplesAreShared` | **A point shallower.** Two cases that served slow users became cases of the tests of slow callers and of their neighbours. Seven usual users are new, and the greedy case wants 100% for 70 |
 | `TestNodeInALossServesWithinAMinuteOfAShortFault`, `TestMostNodesThatRestartInALossServeWithinAMinute`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | **Up to a point shallower.** They fail at their old depths |
 | `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked` | An idle node may draw more, and a new caller has 5 s to be admitted |
+| `TestCutOffSurvivesARestartUntilReset`, and its like in settings_test.go | They wait until the whole node refuses, and not only their slow caller |
+| `TestEveryBuiltinScenarioKeepsItsPromises` | The judge is stricter. Three scenarios [fail its new checks](bugs/chance-stops-at-a-quarter.md), and moved to a test that allows only those to fail |
 | `TestWindowHasOnlyOneStartUnderTheFloor` | Gone, with the ban |
 | `TestMemoryUnderTheFloorStopsANodeAtOnce` | It is pressed at once under the floor, and stops at once under the least share |
 | `TestNodeThatHasChokedDrawsByNeedAgainInAnHour` | Stricter: within a minute |

@@ -60,7 +60,8 @@ We did not build one budget in place of the hearings. A table stays full for its
 | [An hour's hold](full-routers.md) | 83 | 76 | 58 |
 | 15 s, doubling, and forgotten after a calm minute | 73 | 65 | 44 |
 | 240 s, and forgotten likewise | 74 | 78 | 63 |
-| Stop at the floor for an hour, but try a proof after 25 s of refusing, then 100 and 400 | 82 | 78 | 55 |
+| Stop at the floor for an hour, but try a proof after 25 s of refusing, then 100 and 400 | 82 | 78 | 54 |
+| After 30 s, then 120 and 400 | Over 79 | 78 | 56 |
 
 The last is the product. A false alarm, a replaced router or a few seconds of dropped flows now cost under a minute, once.
 

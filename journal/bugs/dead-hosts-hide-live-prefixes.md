@@ -25,3 +25,5 @@ None.
 ## What failed, and what is left
 
 452dac74 asked all the other hosts together after 1.5 s. The counts of real daemons stayed the same, so it was taken back.
+
+A modelled node that has served for only 30 s last refuses 65 s after such a fault, where a newcomer would serve. Few of its prefixes are full, so it does not [set its memory aside](map-crowd-halts.md). Having every young node do so in any cut was not tried. `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile` shows it.

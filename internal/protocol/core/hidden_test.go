@@ -10,16 +10,20 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// wantBackInAMinute fails the test if the victim refuses from a minute after a change on, and returns when it last did.
-func (s *siege) wantBackInAMinute() (last time.Duration) {
-	s.t.Helper()
+// lastRefusal returns when the victim last refuses in the next 4 minutes, or zero.
+func (s *siege) lastRefusal() (last time.Duration) {
 	for start := s.now; s.now < start+4*time.Minute; {
 		if s.pass(Step); !s.serving() {
 			last = s.now - start
 		}
 	}
-	if s.t.Logf("it last refuses after %v", last); last > time.Minute {
-		s.t.Error(s.describe())
+	return last
+}
+
+func (s *siege) wantBackInAMinute() (last time.Duration) {
+	s.t.Helper()
+	if last = s.lastRefusal(); last > time.Minute {
+		s.t.Errorf("it still refuses after %v: %s", last, s.describe())
 	}
 	return last
 }
@@ -145,7 +149,7 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile(t *testing.T) {
 	t.Run("for want of time", func(t *testing.T) {
 		s := afterACrowd(t, 12_500, 3)
 		s.blocked = 1500
-		last := s.wantBackInAMinute()
+		last := s.lastRefusal()
 		knownbug.Shows(t, "dead-hosts-hide-live-prefixes", last > 0, "it refuses after %v", last)
 	})
 }
@@ -162,4 +166,12 @@ func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
 		}
 		s.passWhile(true, 10*time.Minute)
 	}
+}
+
+func TestAMuchHigherFloorStopsAMappedNodeForSeconds(t *testing.T) {
+	t.Parallel()
+	s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, 1)
+	s.victim.SetFloors(s.now, Floors{All: 800, Confirmed: time.Unix(1e9, 0)})
+	last := s.wantBackInAMinute()
+	knownbug.Shows(t, "higher-floor-stops-mapped-node", last > 0, "it refuses after %v", last)
 }

@@ -27,3 +27,5 @@ The node refuses for about 25 s. A real cut that looks the same costs one crawl,
 Marking each silent prefix would take a draw for each, and a node in a cut makes ten a second. Only lists tell thousands of the living from the dead within a minute.
 
 The short refusal remains. Until a node has new addresses, half of its draws are silent and attackers have twice their share of the rest, so it must not serve.
+
+At first the old memory was audited like a disk. One with a third of dead hosts passed by luck and came back whole, so a modelled node refused for a minute. It is now only a source of ways in.

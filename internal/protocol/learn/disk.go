@@ -31,7 +31,12 @@ type disk struct {
 	taken bool
 	// doubted says that it has been taken, but is not known to be fresh.
 	doubted bool
+	// setAside says that it is never to be taken.
+	setAside bool
 }
+
+// SetDiskAside has the saved hosts used only as ways in, since too many are known to be dead.
+func (l *Learner) SetDiskAside() { l.disk.setAside = true }
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	// A disk is a megabyte, and slices that grew would touch five times as many fresh pages.
@@ -79,7 +84,7 @@ func (l *Learner) readDisk() {
 		return
 	}
 	d.due = l.x.Now() + diskRetry
-	if l.memory.Population() >= l.need.Prefixes {
+	if d.setAside || l.memory.Population() >= l.need.Prefixes {
 		// A bad disk passes now and then by luck, and would dilute a memory that no longer needs it.
 		for _, host := range l.usable(l.pick(d.firsts, diskPings)) {
 			l.ping(host, exchange.Once, func(*exchange.Contact) {})

@@ -32,6 +32,6 @@ The comment alone is not enough, since after a race no single file has both sett
 ## What is left
 
 - Nodes of 0.7.1 go by the newest file alone until the next, which the timer makes within a day. Meanwhile whichever kind is fewer warns that most peers have another file.
-- A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys in power for good, since they can always sign one of the old rotation. Its node warns.
+- A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys [in power until each setting is published anew](bugs/stricter-keys-undo-cure.md), since they can always sign one of the old rotation. Its node warns.
 - The commands of 0.7.1 set everything, and so does a file that was edited by hand.
 - The loser of a true race is told in her node's log, since her command has ended by then. A restart of that node forgets whom to tell, but `publish` of her file still says so.

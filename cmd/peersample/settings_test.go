@@ -121,7 +121,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		if k.key == "state" || k.key == "log-level" { // load gives the one, and the other is not the daemon's
 			continue
 		}
-		if k.key == "moved-min-prefixes" || k.key == "unmoved-confirmed" { // they act only in a signed file, which reaches the daemon as text
+		if k.key == "moved-min-prefixes" || k.key == "unmoved-confirmed" || k.key == "unmoved-unit" { // they act only in a signed file, which reaches the daemon as text
 			continue
 		}
 		if retired(k) {

@@ -47,7 +47,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	var list error
 	e.Driver.Do(func(*core.Core, core.Instant) {
 		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
-		list = e.Chain.DoubtList(f)
+		list, f = e.Chain.DoubtList(f), e.Chain.Outcome(f)
 	})
 	// A publisher gives the file to several nodes, and it may outrun her.
 	if err != nil || force || inForce {

@@ -44,14 +44,18 @@ func Shelved(local *File, kept [][]byte) *Chain {
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	c := &Chain{private: private || local.Private}
-	var earlier, later, beside, past []*File
+	var earlier, later, beside, past, last []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
 	for _, entry := range kept {
 		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
 		signed, isPast := bytes.CutPrefix(signed, []byte(pastMark))
-		switch f, err := Parse(signed); {
-		case err != nil || f.Signed == nil:
+		f, err := Parse(signed)
+		if err != nil || f.Signed == nil {
+			continue
+		}
+		last = []*File{f}
+		switch {
 		case f.Network != local.Network:
 			c.shelf = append(c.shelf, entry)
 		case isPast:
@@ -84,7 +88,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 		before = f
 	}
-	c.settle(slices.Concat(earlier, beside)...)
+	// Only what counted before goes on counting. Installing an outranked file does no more than publishing it would.
+	c.beside = beside
+	c.settle(last...)
 	for _, f := range slices.Backward(past) {
 		_ = c.TakePast(f.Signed) // the local file may be another now
 	}
@@ -204,12 +210,21 @@ func (c *Chain) Holds(f *File) bool {
 	return f.Edition == c.Newest().Edition || slices.ContainsFunc(c.merged, func(m *File) bool { return m.Edition == f.Edition })
 }
 
+var errStillCounts = errors.New("it has settings that nobody has published since, and a new node that starts from it would bring them into force: " +
+	"to end that, give the right ones to `peersample network set`")
+
 // CheckPublish returns what Publish would, and changes nothing.
 func (c *Chain) CheckPublish(f *File) error {
 	last := len(c.files) - 1
 	if c.Newest().Rank().After(f.Rank()) && c.Newest().vouchesFor(f) {
 		// She may be repeating a publication, to learn what has become of it.
-		if lost := c.inForce.Overrules(f); lost != nil {
+		trial := c.Clone()
+		trial.settle(f)
+		lost := trial.inForce.Overrules(f)
+		if trial.Holds(f) && !c.Holds(f) {
+			return errors.Join(f.checkOrder(c.files[last]), lost, errStillCounts)
+		}
+		if lost != nil {
 			return errors.Join(f.checkOrder(c.files[last]), lost)
 		}
 		if c.Holds(f) {
@@ -238,6 +253,15 @@ func (c *Chain) Publish(f *File) error {
 	return err
 }
 
+// Outcome returns the file by whose settings a publication is to be judged. For a complete change of keys,
+// which can't be made again, that is what would be in force after it.
+func (c *Chain) Outcome(f *File) *File {
+	if trial := c.Clone(); f.Proposal != "" && trial.Publish(f) == nil {
+		return trial.inForce
+	}
+	return f
+}
+
 // Next returns the signed file that a node of that rank needs first, or nil.
 func (c *Chain) Next(held wire.Rank) []byte {
 	for _, f := range c.past {
@@ -261,9 +285,7 @@ func (c *Chain) Signed() [][]byte {
 		kept = append(kept, append([]byte(pastMark), f.Signed...))
 	}
 	for _, f := range c.beside {
-		if !slices.ContainsFunc(c.files, func(link *File) bool { return link.Edition == f.Edition }) {
-			kept = append(kept, append([]byte(besideMark), f.Signed...))
-		}
+		kept = append(kept, append([]byte(besideMark), f.Signed...))
 	}
 	for _, f := range c.files {
 		if f.Signed != nil {

@@ -2,6 +2,8 @@ package netfile
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"testing"
 )
 
@@ -24,6 +26,48 @@ func TestANewFloorAfterAMoveNeverLowersThatOfNodesWhichHaveNotMoved(t *testing.T
 		}
 		if f, err := Parse(text); err != nil || f.MinPrefixes != c.unmoved || f.MovedMinPrefixes != c.moved {
 			t.Errorf("%+v gives %s, %v", c, text, err)
+		}
+	}
+}
+
+func TestNoSeriesOfMovesGivesANodeTheFloorOfAnotherUnit(t *testing.T) {
+	moves := []map[string]any{{"family": "ipv4"}, {"family": "ipv6"}, {"family": "both"}, {"asmap": "a.map"}, {"ipv4-prefix": 16}, {"ipv4-prefix": 20}, {"ipv4-prefix": 24}}
+	for seed := range uint64(50) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), parsed(t, "ipv4-prefix = 16\n"+trio.text(1, 100))
+		floors := map[Unit]int{f.Unit(): 100}
+		for floor := 101; floor < 107; floor++ {
+			values, before := maps.Clone(oneOf(random, moves)), f.Unit()
+			values["min-prefixes"] = floor
+			next := made(t, f.Next, values)
+			if next.Unit() == before {
+				continue
+			}
+			f, floors[next.Unit()] = next, floor
+			for unit, want := range floors {
+				if got, _, meant := f.FloorFor(unit); meant != (unit == before || unit == f.Unit()) || meant && got != want {
+					t.Fatalf("seed %d: %+v gets %d (meant: %v), and had %d, from\n%s", seed, unit, got, meant, want, f.Text)
+				}
+			}
+		}
+	}
+}
+
+func TestAnOlderFileDoesNotSetTheUnmovedFloorUnasked(t *testing.T) {
+	first := parsed(t, trio.text(1, 100))
+	for key, value := range map[string]any{"asmap": "a.map", "family": "ipv4"} {
+		for _, floor := range []int{70, 150} {
+			values := map[string]any{key: value, "min-prefixes": 60}
+			inForce := made(t, made(t, first.Next, floorOf(floor)).Next, values)
+			wantError(t, first.DoubtStandIn(inForce, values), fmt.Sprintf("min-prefixes=%d moved-min-prefixes=60", floor))
+			if err := first.DoubtStandIn(made(t, first.Next, values), values); err != nil {
+				t.Error(err)
+			}
+			values["min-prefixes"], values["moved-min-prefixes"] = floor, 60
+			if err := first.DoubtStandIn(inForce, values); err != nil {
+				t.Error(err)
+			}
+			values["ipv4-prefix"] = 24
+			wantError(t, first.DoubtStandIn(made(t, inForce.Next, values), values), "unmoved-unit")
 		}
 	}
 }

@@ -43,6 +43,8 @@ type Settings struct {
 	Confirmed Date `toml:"confirmed" reload:"yes"`
 	// UnmovedConfirmed takes its place at the other nodes, if there is a MovedMinPrefixes.
 	UnmovedConfirmed Date `toml:"unmoved-confirmed" reload:"yes"`
+	// UnmovedUnit says which nodes those are, since after a second move there are several kinds.
+	UnmovedUnit string `toml:"unmoved-unit" reload:"yes"`
 	// ShrunkAt is the serial at which they last accepted a loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.

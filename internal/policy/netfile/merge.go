@@ -106,14 +106,19 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	if err != nil { // only a signed file may have unknown keys, and the commands must be able to read this one
 		body, _ = m.Marshal() // plain values
 	}
-	m.Text = string(m.keeping(body, nil))
+	// A signer picks the values, and may pick some that can't be written again. The newest file's text has the keys too.
+	text := m.keeping(body, nil)
+	if _, err := Parse(text); err == nil {
+		m.Text = string(text)
+	}
 	return &m
 }
 
 // Version is the file's edition, with another digest if other files have been merged into it.
 func (f *File) Version() wire.Edition { return cmp.Or(f.version, f.Edition) }
 
-// InForce returns the newest file, with the later settings of any beside it. The Text of such a merger is not signed.
+// InForce returns the newest file, with the later settings of any beside it. The Text of such a merger is not signed,
+// and always parses: if it would not, it is that of the newest file.
 func (c *Chain) InForce() *File { return c.inForce }
 
 // Version is that of the file in force, or zero if it names no publishers.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // made signs what Next, Step or changeTo makes of some values.
@@ -179,4 +181,69 @@ func TestAnAcceptedLossOutlastsAChangeOfKeysWithALowerSerial(t *testing.T) {
 	if next := made(t, parsed(t, node.InForce().Text).Step, nil, trio.timer); next.ShrunkAt != 5 || next.Serial != 6 {
 		t.Errorf("the next file is\n%s", next.Text)
 	}
+}
+
+func TestNoValueInAMergerPreventsAChangeOfKeys(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	for _, name := range []string{`PRIVATE\u002BKEY+`, `a\u0050RIVATE+KEY+b`, `\n\u2014 publisher ` + strings.Repeat("A", 91) + `=\n`, `\u0000'`} {
+		named := signRaw(t, Heading+string(first.keeping([]byte(trio.text(2, 100)+`asmap = "`+name+"\"\n"), []topic{floorTopic, mapTopic})), trio.timer)
+		node := chainOf(t, first.Text, named, made(t, first.Step, map[string]any{"serial": 3}, trio.timer).Text)
+		if node.InForce().ASMap == "" {
+			t.Fatal("the files are not merged")
+		}
+		text, err := Edit(first.Signed, parsed(t, node.InForce().Text).Rotate(Keys{first.Publishers, nil, 2}, proposer.public))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := node.Publish(parsed(t, signedBy(t, string(text), alice, bob, proposer))); err != nil || node.InForce().ASMap != "" {
+			t.Errorf("%s: %v, with\n%s", name, err, node.InForce().Text)
+		}
+	}
+}
+
+// outrankedDraft returns a node that has gone on from the floor 100, and a file with 160 that it never took.
+func outrankedDraft(t *testing.T) (first, draft *File, node *Chain) {
+	first = parsed(t, trio.file(t, 1, 100))
+	step := made(t, first.Step, map[string]any{"serial": 5}, trio.timer)
+	change := made(t, changeTo(step, first.Keys()), nil, alice, bob, proposer)
+	return first, made(t, first.Next, floorOf(160), alice, bob), chainOf(t, first.Text, step.Text, change.Text)
+}
+
+func TestInstallingAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
+	first, draft, node := outrankedDraft(t)
+	err := node.Publish(draft)
+	if wantError(t, err, "nobody has published since"); err != nil && strings.Contains(err.Error(), "has replaced") {
+		t.Error(err)
+	}
+	for _, local := range []*File{draft, draft, first, draft, node.Newest()} {
+		node = restarted(t, local.Text, node)
+		wantFloor(t, node, 100)
+	}
+}
+
+func TestANewNodeThatStartsFromAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
+	_, draft, node := outrankedDraft(t)
+	fresh := chainOf(t, draft.Text)
+	catchUp(fresh, node)
+	_ = node.Take(fresh.Merged(1))
+	knownbug.Shows(t, "refused-draft-never-dies", node.InForce().MinPrefixes == 160, "the floor is %d", node.InForce().MinPrefixes)
+}
+
+func TestAChangeThatAsksForMoreSignaturesLeavesACure(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	change := made(t, changeTo(first, Keys{first.Publishers, first.Timers, 3}), nil, alice, bob, carol, proposer)
+	floor := chainOf(t, first.Text, made(t, first.Next, floorOf(50), alice, bob).Text, change.Text).InForce().MinPrefixes
+	knownbug.Shows(t, "stricter-keys-undo-cure", floor == 100, "the floor is %d", floor)
+}
+
+func TestACompleteChangeOutlastsTheTimersRuns(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	draft := made(t, changeTo(first, Keys{first.Publishers, first.Timers, 1}), nil, alice, bob)
+	change := parsed(t, signedBy(t, draft.Text, proposer))
+	node := chainOf(t, first.Text, made(t, first.Step, floorOf(101), trio.timer).Text)
+	if err := node.DoubtList(change); err != nil || node.Outcome(change).MinPrefixes != 101 {
+		t.Errorf("it is judged by the floor %d, with the doubt %v", node.Outcome(change).MinPrefixes, err)
+	}
+	wantError(t, node.DoubtList(draft), "rotate` again")
+	wantError(t, chainOf(t, first.Text, trio.file(t, 2, 50)).DoubtList(change), "force it")
 }

@@ -31,7 +31,7 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
+	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
 	stepTopic:  {"step", nil},
 	mapTopic:   {"map", []string{"asmap", "asmap-sha256"}},
 	{"seeds", []string{"seeds"}},
@@ -63,6 +63,13 @@ func (f *File) compareOn(t topic, other *File) int {
 		return f.origins[t].compare(other.origins[t])
 	}
 	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[stepTopic].compare(other.origins[stepTopic]))
+}
+
+// onlyStepsFrom reports whether no person's publication lies between two files.
+func (f *File) onlyStepsFrom(other *File) bool {
+	origins := f.origins
+	origins[stepTopic] = other.origins[stepTopic]
+	return origins == other.origins
 }
 
 // mapsLike reports whether both files name some map, or both say none, or both leave that open.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 )
 
 // Which file may follow which. The rule for keys is that of The Update Framework's root:
@@ -78,8 +79,12 @@ func (c *Chain) DoubtList(f *File) error {
 		return errors.New("its publishers may be those of an old draft: " + useRotate)
 	case f.Rotation != newest.Rotation+1 || f.Proposal == "":
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
-	case f.Serial <= newest.Serial && !newest.spent():
-		return fmt.Errorf("it was not made from the file in force, which has serial %d, so nodes of earlier releases would miss one of the two: run `peersample network rotate` again", newest.Serial)
+	case f.Serial <= newest.Serial && !newest.spent() && (f.IsDraft() || !f.onlyStepsFrom(c.inForce)):
+		advice := "since it is complete and can't be made again, force it, and then run `peersample network set` with any value that it has taken back"
+		if f.IsDraft() {
+			advice = "run `peersample network rotate` again"
+		}
+		return fmt.Errorf("it was not made from the file in force, which has serial %d, so nodes of earlier releases would miss one of the two: %s", newest.Serial, advice)
 	case newest.Rotation == 0 && newest.Approve(f) == nil:
 		return c.doubtReach(f)
 	}
@@ -96,7 +101,31 @@ func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
 			doubts = append(doubts, fmt.Errorf("it has %s, and the file in force %s: give the right one", spell(key, own[key]), spell(key, theirs[key])))
 		}
 	}
-	return errors.Join(doubts...)
+	if doubts != nil {
+		return errors.Join(doubts...)
+	}
+	return f.doubtUnmoved(inForce, values)
+}
+
+// doubtUnmoved asks likewise for the floor of nodes that have not moved, which a floor that is given alone does not set.
+func (f *File) doubtUnmoved(inForce *File, values map[string]any) error {
+	all := map[string]any{"serial": int64(MaxSerial)} // which any shrunk-at fits
+	maps.Copy(all, values)
+	text, err := Edit([]byte(f.Text), all)
+	if err != nil {
+		return err
+	}
+	next, _ := Parse(text) // as Edit has done
+	_, both := values["moved-min-prefixes"]
+	_, named := values["unmoved-unit"]
+	switch moving := next.MovedMinPrefixes != 0; {
+	case !both && (moving != (inForce.MovedMinPrefixes != 0) || moving && next.MinPrefixes != inForce.MinPrefixes):
+		return fmt.Errorf("nodes that have not moved would get the floor %d, and the file in force has min-prefixes=%d %s: give the right value of both",
+			next.MinPrefixes, inForce.MinPrefixes, spell("moved-min-prefixes", given(inForce.MovedMinPrefixes)))
+	case moving && !named && inForce.UnmovedUnit != "" && next.UnmovedUnit != inForce.UnmovedUnit:
+		return fmt.Errorf("it would give unmoved-unit=%s, and the file in force has unmoved-unit=%s: give the right one", next.UnmovedUnit, inForce.UnmovedUnit)
+	}
+	return nil
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

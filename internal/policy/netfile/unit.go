@@ -48,6 +48,19 @@ func (f *File) Differences(node Unit) (keys []string) {
 	return keys
 }
 
+// nameOf spells a node's unit for unmoved-unit. A choice that the file leaves to each node makes no difference.
+func (f *File) nameOf(node Unit) string {
+	differs, own := f.Differences(node), f.Unit()
+	by := func(key string) Unit {
+		if slices.Contains(differs, key) {
+			return node
+		}
+		return own
+	}
+	return fmt.Sprintf("family:%s,asmap:%t,private:%t,prefixes:%d/%d",
+		by("family").Family, by("asmap").Mapped, by("private").Private, by("ipv4-prefix").Bits4, by("ipv6-prefix").Bits6)
+}
+
 // Drops returns the keys of the unit that an earlier file gives, and that f leaves to each node.
 func (f *File) Drops(earlier *File) []string {
 	return slices.DeleteFunc(earlier.Differences(f.Unit()), func(key string) bool { return slices.Contains(f.Differences(earlier.Unit()), key) })
@@ -74,10 +87,10 @@ func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
 	switch moves := len(f.Differences(node)); {
 	case moves == 0:
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
-	case moves == 1 && f.MovedMinPrefixes != 0:
+	case f.MovedMinPrefixes != 0 && (f.UnmovedUnit == f.nameOf(node) || f.UnmovedUnit == "" && moves == 1):
 		return f.MinPrefixes, f.UnmovedConfirmed, true
 	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
-		return f.MinPrefixes, f.Confirmed, true
+		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
 }
@@ -92,11 +105,17 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	}
 	floor, given := values["min-prefixes"].(int)
 	_, both := values["moved-min-prefixes"]
+	_, named := values["unmoved-unit"]
+	moves := f.MinPrefixes != 0 && len(next.Differences(f.Unit())) > 0
+	onlyMaps := moves && !given && !both && next.Unit().Mapped && next.differsOnlyByMap(f.Unit())
 	values = maps.Clone(values)
+	if moves && !named && (given || onlyMaps || both && f.MovedMinPrefixes == 0) {
+		values["unmoved-unit"] = next.nameOf(f.Unit())
+	}
 	switch {
 	case both && next.MovedMinPrefixes == 0:
-		values["unmoved-confirmed"] = nil
-	case !given && !both && f.MinPrefixes != 0 && next.Unit().Mapped && next.differsOnlyByMap(f.Unit()):
+		values["unmoved-confirmed"], values["unmoved-unit"] = nil, nil
+	case onlyMaps:
 		// Both kinds of node keep the floor.
 		floor = cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
 		values["moved-min-prefixes"], values["min-prefixes"], values["unmoved-confirmed"] = floor, floor, f.Confirmed
@@ -105,7 +124,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		if values["confirmed"] != nil {
 			values["unmoved-confirmed"] = next.Confirmed
 		}
-	case f.MinPrefixes != 0 && len(next.Differences(f.Unit())) > 0:
+	case moves:
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
 		values["unmoved-confirmed"] = f.Confirmed
 	case f.MovedMinPrefixes != 0:

@@ -1,0 +1,21 @@
+# A change to more signatures takes back a cure
+
+Open. Found by a tester of [signed files](../files-at-once.md).
+
+## How it showed
+
+At a cut-off node the publishers added two keys, and raised `min-signatures` to 3. Elsewhere two of them, who both stayed, cured a loss. After the heal the old floor was back, and 0 of 13 served. The cure's node logged that, and the manual says to publish it again.
+
+## Cause
+
+A file counts beside the newest only with as many signatures as the keys in force demand.
+
+## Tests
+
+`TestAChangeThatAsksForMoreSignaturesLeavesACure` is expected to fail.
+
+## What is left
+
+Two keys can sign the same bytes before the change or after it, and a node that gets the change first can't tell which. So any rule that keeps the cure lets two keys set a floor where three are demanded.
+
+That power would not last for good: an origin of the old rotation loses to any of the new. But it would last until three keys have set each topic, and a change that did so at once would take back the cure again. Dropping the cure is the refusal, so it stays.

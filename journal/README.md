@@ -89,6 +89,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [libp2p-adapter.md](libp2p-adapter.md) | Dialling ahead within libp2p's limits |
 | [neighbours.md](neighbours.md) | Lasting neighbours that stay fair, since holding a slot counts for nothing |
 | [gossipsub.md](gossipsub.md) | A one-way mesh of neighbours, and why scores, quotas and direct peers lost |
+| [cost-of-fixes.md](cost-of-fixes.md) | What the fixes of 0.8.0 cost in CPU and traffic |
 | [knocks.md](knocks.md) | How a node of a small network tests its port |
 | [gossip-sessions.md](gossip-sessions.md) | Which connection gossip travels on, and why its two streams end together |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |

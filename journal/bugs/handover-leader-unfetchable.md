@@ -12,7 +12,7 @@ Two things. A reply held a lock or single votes, never both, so an asker that co
 
 ## Fix
 
-A reply has the lock and as many votes as fit. A signer commits only once some peer has named the block too. Withholding a commit can't cause a fork. Having signers fetch a leader's block before they support it was considered: it needs a third held block, and in a large network each signer would have to poll the leader itself.
+A reply has the lock and as many votes as fit. A round's leader commits only after another signer has, which shows that the block can be fetched. Withholding a commit can't cause a fork. Having signers fetch a leader's block before they support it was considered: it needs a third held block, and in a large network each signer would have to poll the leader itself.
 
 ## Tests
 
@@ -20,8 +20,10 @@ A reply has the lock and as many votes as fit. A signer commits only once some p
 
 ## Cost
 
-A liar who names the leader's block can still have it bind itself.
+One more exchange of votes in rounds with a leader. A second signer behind the leader's firewall, or a lying one, can still have it bind itself.
 
 ## What failed
 
 The first rule wanted half of a poll to name the block. A tester halted seven sound signers with that, by 19 validators that could fetch nothing and so named their own blocks. `TestValidatorsThatCanFetchNothingDoNotHoldUpTheSigners` now holds that case, and the tester's chain has three blocks after 44 s.
+
+The second rule wanted one peer to name the block. Another tester put a validator behind the leader's firewall, and the halt was back. Both rules had asked peers who sign nothing. The handover's test now has up to four such neighbours.

@@ -23,10 +23,15 @@ func TestFiveSignersHandOverThoughOneTakesNoCallsForBlocks(t *testing.T) {
 	simulation(t)
 	for seed := range *seeds {
 		for closed := range honestSigners {
-			n := newNetwork(t, seed, 16, 16, 2, silent)
-			n.warm()
-			n.hosts[closed].closed = true
-			n.check(func(n *network) { n.handOver(n.hosts[:honestSigners]) }, seed)
+			for _, neighbours := range []int{0, 1, 4} {
+				n := newNetwork(t, seed, 16, 16, 2, silent)
+				n.warm()
+				n.hosts[closed].closed = true
+				for _, h := range n.hosts[16-neighbours:] {
+					h.closed = true
+				}
+				n.check(func(n *network) { n.handOver(n.hosts[:honestSigners]) }, seed)
+			}
 		}
 	}
 }

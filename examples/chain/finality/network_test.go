@@ -44,7 +44,7 @@ type host struct {
 	up             bool
 	// slowness is how many more ticks each block takes to reach it.
 	slowness int
-	// closed says that it takes no calls for blocks, and idle that it makes none.
+	// closed says that it takes calls for blocks only from other such hosts, and idle that it makes none.
 	closed, idle bool
 	// executed is the last height that its application has had.
 	executed uint64
@@ -197,7 +197,7 @@ func (n *network) sends(from, to *host) bool {
 	if from == nil {
 		return !n.liars.withhold()
 	}
-	return from.up && !from.closed && from.side&to.side != 0
+	return from.up && (!from.closed || to.closed) && from.side&to.side != 0
 }
 
 func (n *network) fetch(h *host, x transfer) {

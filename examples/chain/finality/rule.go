@@ -52,10 +52,6 @@ type rule struct {
 	latest [maxSigners]vote
 	// These count polls: at this height, in the candidate's streak, and in the signer's round.
 	polls, streak, waited int
-	// spread is the last candidate that a peer has named too, and scarce says that peers name only other blocks.
-	// A signer does not bind itself to a scarce block, since it may be the only one who can get that.
-	spread block.ID
-	scarce bool
 }
 
 // needed is over two thirds of the signers.
@@ -71,12 +67,6 @@ func (r *rule) tally(named []block.ID) (place int, found bool) {
 		return count(named, id)
 	}
 	own := backers(r.candidate)
-	if own > 0 {
-		r.spread = r.candidate
-	}
-	if count(named, none) < len(named) {
-		r.scarce = r.spread != r.candidate
-	}
 	if r.streak++; own < streakVotes {
 		r.streak = 0
 	}
@@ -108,7 +98,7 @@ func (r *rule) takeLock(v vote) {
 // vote has a higher step than the last.
 func (r *rule) move() {
 	round := r.own.step.round()
-	leader := int((r.height + uint64(round)) % uint64(r.signers))
+	leader := r.leaderOf(round)
 	length := roundPolls * min(round+1, maxRoundPolls/roundPolls)
 	// A round's time runs only while enough signers are in it, so that none runs far ahead.
 	if r.polls++; r.reachedBy(needed(r.signers)) >= max(stepOf(round, ready), stepOf(0, support)) {
@@ -122,7 +112,7 @@ func (r *rule) move() {
 	led := r.latest[leader]
 
 	switch {
-	case r.lockStep > 0 && r.own.step <= r.lockStep && !r.scarce:
+	case r.lockStep > 0 && r.own.step <= r.lockStep && !r.awaitsAFollower():
 		r.own, r.bound = vote{stepOf(r.lockStep.round(), commit), r.candidate}, true
 	case othersRound > round:
 		r.own = vote{step: stepOf(othersRound, ready)}
@@ -137,6 +127,16 @@ func (r *rule) move() {
 	if r.own.step.round() > round {
 		r.waited = 0
 	}
+}
+
+func (r *rule) leaderOf(round int) int { return int((r.height + uint64(round)) % uint64(r.signers)) }
+
+// awaitsAFollower says whether the lock is of a round that this signer has led, and no other has committed to its block.
+// They have supported it unseen, and may be unable to fetch it.
+func (r *rule) awaitsAFollower() bool {
+	follows := func(v vote) bool { return v.step.phase() == commit && v.block == r.candidate }
+	round := r.lockStep.round()
+	return round > 0 && r.leaderOf(round) == r.me && !slices.ContainsFunc(r.latest[:], follows)
 }
 
 // reachedBy returns the highest step that so many signers have reached.

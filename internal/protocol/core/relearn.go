@@ -45,6 +45,7 @@ func (c *Core) shedDead(now Instant) {
 	}
 	known, _ := c.known()
 	c.startLearning(slices.Collect(known), seeds)
+	c.learn.DoubtSaved()
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
 	for nth := range c.winners.Len() {

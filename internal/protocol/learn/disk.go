@@ -31,6 +31,8 @@ type disk struct {
 	taken bool
 	// doubted says that it has been taken, but is not known to be fresh.
 	doubted bool
+	// A memory that was setAside for its dead must not pass by luck, so it is forgiven half as many.
+	setAside bool
 }
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
@@ -51,6 +53,9 @@ func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	}
 	return disk{firsts: hosts[:firsts], further: hosts[further:], due: x.Now()}
 }
+
+// DoubtSaved says that the saved hosts are a memory that was set aside for its dead.
+func (l *Learner) DoubtSaved() { l.disk.setAside = true }
 
 // Saved returns the hosts of the earlier run, until the node has served, and so has a better memory to save.
 func (l *Learner) Saved() []prefix.Host {
@@ -88,6 +93,9 @@ func (l *Learner) readDisk() {
 	}
 	firsts := l.usable(d.firsts)
 	check := checkOf(diskPings, len(firsts))
+	if d.setAside {
+		check.forgiven /= 2
+	}
 	check.counted = func(answers int) {
 		if d.doubted && answers >= check.pings-check.pings/freshOdds {
 			d.doubted = false

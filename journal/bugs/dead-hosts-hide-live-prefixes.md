@@ -1,6 +1,6 @@
 # When three quarters of all hosts leave, live prefixes count as lost
 
-Not fixed. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Open. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ Four minutes after nodes had joined, three of each prefix's four hosts left. The
 
 ## Cause
 
-The tester read it as the fourth host being asked too late. More likely the nodes had yet to hear of the host that stayed: a modelled node that knows all four serves throughout.
+The tester read it as the fourth host being asked too late. More likely the nodes had yet to hear of the host that stayed: a modelled node that knows all four serves throughout. So did seven of eight real daemons that had run for 20 minutes. The eighth refused for 18 s, on a busy machine, which was not traced.
 
 ## Fix
 
@@ -25,3 +25,5 @@ None.
 ## What failed, and what is left
 
 452dac74 asked all the other hosts together after 1.5 s. The counts of real daemons stayed the same, so it was taken back.
+
+A modelled node that has served for only 30 s last refuses 65 s after such a fault, where a newcomer would serve. Few of its prefixes are full, so it does not [set its memory aside](map-crowd-halts.md). Having every young node do so in any cut was not tried. `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile` shows it.

@@ -5,22 +5,27 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// wantBackInAMinute fails the test if the victim refuses from a minute after a change on.
-func (s *siege) wantBackInAMinute() {
-	s.t.Helper()
-	var last time.Duration
+// lastRefusal returns when the victim last refuses in the next 4 minutes, or zero.
+func (s *siege) lastRefusal() (last time.Duration) {
 	for start := s.now; s.now < start+4*time.Minute; {
 		if s.pass(Step); !s.serving() {
 			last = s.now - start
 		}
 	}
-	if s.t.Logf("it last refuses after %v", last); last > time.Minute {
-		s.t.Error(s.describe())
+	return last
+}
+
+func (s *siege) wantBackInAMinute() (last time.Duration) {
+	s.t.Helper()
+	if last = s.lastRefusal(); last > time.Minute {
+		s.t.Errorf("it still refuses after %v: %s", last, s.describe())
 	}
+	return last
 }
 
 func TestTheDeadHideTheLivingForUnderAMinute(t *testing.T) {
@@ -122,4 +127,51 @@ func TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost(t *testing.T) {
 			t.Errorf("with a lag of %v: %s", lag, s.describe())
 		}
 	}
+}
+
+// afterACrowd returns a siege whose victim has joined among so many guests in each prefix, who have just left.
+func afterACrowd(t *testing.T, prefixes, guests int) *siege {
+	s := newSiege(t, prefixes, 1)
+	s.neighbours = func(int) int { return guests }
+	s.join(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)})
+	s.passUntil(true, time.Minute)
+	s.pass(30 * time.Second)
+	s.neighbours = nil
+	return s
+}
+
+func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile(t *testing.T) {
+	t.Parallel()
+	t.Run("for want of places", func(t *testing.T) {
+		last := afterACrowd(t, 3000, 6).wantBackInAMinute()
+		knownbug.Shows(t, "crowd-in-same-prefixes-halts", last > 0, "it refuses after %v", last)
+	})
+	t.Run("for want of time", func(t *testing.T) {
+		s := afterACrowd(t, 12_500, 3)
+		s.blocked = 1500
+		last := s.lastRefusal()
+		knownbug.Shows(t, "dead-hosts-hide-live-prefixes", last > 0, "it refuses after %v", last)
+	})
+}
+
+func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{MinPeers, 70, 875} {
+		s := newSiege(t, 2*left, 1)
+		s.hostile, s.floor = 0, RightFloor(left*8/7)
+		s.settle(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(0)}})
+		s.prefixes = left
+		for end := s.now + 2*time.Minute; s.now < end; {
+			s.step()
+		}
+		s.passWhile(true, 10*time.Minute)
+	}
+}
+
+func TestAMuchHigherFloorStopsAMappedNodeForSeconds(t *testing.T) {
+	t.Parallel()
+	s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, 1)
+	s.victim.SetFloors(s.now, Floors{All: 800, Confirmed: time.Unix(1e9, 0)})
+	last := s.wantBackInAMinute()
+	knownbug.Shows(t, "higher-floor-stops-mapped-node", last > 0, "it refuses after %v", last)
 }

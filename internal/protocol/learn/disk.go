@@ -31,9 +31,12 @@ type disk struct {
 	taken bool
 	// doubted says that it has been taken, but is not known to be fresh.
 	doubted bool
-	// A memory that was setAside for its dead must not pass by luck, so it is forgiven half as many.
+	// setAside says that it is never to be taken.
 	setAside bool
 }
+
+// SetDiskAside has the saved hosts used only as ways in, since too many are known to be dead.
+func (l *Learner) SetDiskAside() { l.disk.setAside = true }
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	// A disk is a megabyte, and slices that grew would touch five times as many fresh pages.
@@ -53,9 +56,6 @@ func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	}
 	return disk{firsts: hosts[:firsts], further: hosts[further:], due: x.Now()}
 }
-
-// DoubtSaved says that the saved hosts are a memory that was set aside for its dead.
-func (l *Learner) DoubtSaved() { l.disk.setAside = true }
 
 // Saved returns the hosts of the earlier run, until the node has served, and so has a better memory to save.
 func (l *Learner) Saved() []prefix.Host {
@@ -84,7 +84,7 @@ func (l *Learner) readDisk() {
 		return
 	}
 	d.due = l.x.Now() + diskRetry
-	if l.memory.Population() >= l.need.Prefixes {
+	if d.setAside || l.memory.Population() >= l.need.Prefixes {
 		// A bad disk passes now and then by luck, and would dilute a memory that no longer needs it.
 		for _, host := range l.usable(l.pick(d.firsts, diskPings)) {
 			l.ping(host, exchange.Once, func(*exchange.Contact) {})
@@ -93,9 +93,6 @@ func (l *Learner) readDisk() {
 	}
 	firsts := l.usable(d.firsts)
 	check := checkOf(diskPings, len(firsts))
-	if d.setAside {
-		check.forgiven /= 2
-	}
 	check.counted = func(answers int) {
 		if d.doubted && answers >= check.pings-check.pings/freshOdds {
 			d.doubted = false

@@ -25,3 +25,5 @@ A live prefix that loses a draw is left out for 6 s longer.
 ## What failed
 
 That alone left 3 of 20 wrong, since a miss can lie before the run of draws that is counted, or be no draw at all. So an exact count also uses only the latest 14 answers for each prefix. `TestAPrefixThatIsNoLongerDrawnIsNotCounted` shows it.
+
+Beside a capped provider the dead stayed in the list, so a tester of maps saw a loss called a split. They are now dropped there too (`TestACappedProviderDoesNotKeepTheDeadInTheList`).

@@ -21,3 +21,7 @@ A census lowers its suggestion until it is four fifths of the count under its ow
 ## Cost
 
 None.
+
+## What failed
+
+At first a provider was over the cap only if that many of its prefixes had been drawn. A tester of maps showed that this fails from 5,000 prefixes. Where draws seldom repeat, its estimate now decides.

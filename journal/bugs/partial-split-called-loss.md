@@ -1,6 +1,6 @@
 # A split in which nodes miss a seventh is called a loss
 
-Fixed. Found by a tester of the publishers.
+Fixed up to about 10,000 prefixes in reach. Found by a tester of the publishers.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ Both verdicts use the tenth, and what lies between is `unsure`. So are counts th
 ## Cost
 
 A large network may need more draws before its censuses say `loss`.
+
+## What failed, and what is left
+
+A tester of maps showed that a plain loss among 10,000 or more then stayed `unsure` for good: a halted node's 5 minutes of draws leave a margin of 7 to 15 points. So censuses with full windows also agree if each seems to miss under a twentieth, and surely misses under a fifth. By arithmetic, one comparison of a split of a seventh then says `loss` about 4% of the time among 12,000 in reach, and 12% among 27,000. Only more draws would end that, which was not tried.

@@ -13,6 +13,7 @@ import (
 // provider is what an AS counts for, and in which prefixes it was drawn.
 type provider struct {
 	counted  float64
+	draws    int
 	prefixes map[prefix.Key]bool
 }
 
@@ -29,6 +30,7 @@ func providersOf(r *Report, rules *prefix.Rules) providers {
 		if all[as] == nil {
 			all[as] = &provider{prefixes: map[prefix.Key]bool{}}
 		}
+		all[as].draws += s.Draws
 		all[as].counted += s.Prefixes
 		all[as].prefixes[rules.Of(host)] = true
 	}
@@ -40,7 +42,8 @@ func providersOf(r *Report, rules *prefix.Rules) providers {
 func (all providers) excess(floor int) (over float64) {
 	limit := quota.Cap(float64(floor))
 	for _, p := range all {
-		if float64(len(p.prefixes)) > limit {
+		// Where draws seldom repeat a prefix, they have not found them all.
+		if sparse := p.draws < 3*len(p.prefixes); float64(len(p.prefixes)) > limit || sparse && p.counted > limit {
 			over += p.counted - limit
 		}
 	}

@@ -97,12 +97,24 @@ func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 		rival := node
 		rival.MissesOf = other.Name
 		rival.Misses, rival.MissesError = r.misses(&other.Report)
-		same = same && rival.Misses+rival.MissesError < churnShare
+		same = same && rival.reachesAll(r.full() && other.full())
 		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
 			node = rival
 		}
 	}
 	return node, same && node.MissesOf != ""
+}
+
+// reachesAll reports whether a node surely misses under churnShare. In a large network no census has the draws to show
+// that. So once waiting would add none, it is enough to seem to miss under half of it, and surely under twice as much.
+func (n *Compared) reachesAll(full bool) bool {
+	most := n.Misses + n.MissesError
+	return most < churnShare || full && n.Misses < churnShare/2 && most < 2*churnShare
+}
+
+// full reports whether the census has about all the draws that it can hold.
+func (r *Report) full() bool {
+	return time.Duration(r.WindowSeconds)*time.Second >= Window-settleTime || r.Draws >= maxDraws*2/3
 }
 
 func (r *Report) prefixesDrawn() int { return len(r.DrawnPrefixes) + len(r.DrawnASes) }

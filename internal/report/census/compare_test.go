@@ -130,7 +130,7 @@ func TestNodesThatMissOverATenthAreNeverSaidToReachTheSame(t *testing.T) {
 }
 
 func TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap(t *testing.T) {
-	for _, c := range []struct{ large, each, lone int }{{16, 10, 90}, {5, 100, 2000}, {30, 8, 0}, {0, 1, 300}} {
+	for _, c := range []struct{ large, each, lone int }{{16, 10, 90}, {5, 100, 2000}, {30, 8, 0}, {0, 1, 300}, {16, 600, 6000}} {
 		all, owners := scattered(0, c.large*c.each+c.lone), map[netip.Addr]uint32{}
 		for i, host := range all {
 			if owners[host.Addr()] = uint32(1000 + i); i < c.large*c.each {
@@ -154,5 +154,29 @@ func TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap(t *testing.T) {
 		if err != nil || floor < 0.76*counted || floor > 0.84*counted {
 			t.Errorf("%+v: it suggests %v, under which nodes count %v: %v", c, floor, counted, err)
 		}
+	}
+}
+
+func TestALossInALargeNetworkIsCalledOneWithinAFewTries(t *testing.T) {
+	all, losses := scattered(0, 20000), 0
+	for run := range uint64(20) {
+		got, err := Compare([]Named{seenBy(2*run, all, 0, 12000, Window), seenBy(2*run+1, all, 0, 12000, Window), seenBy(100+run, all, 0, 12000, Window)})
+		if err == nil && got.Verdict == Loss {
+			losses++
+		}
+	}
+	if losses < 14 {
+		t.Errorf("only %d of 20 comparisons say so", losses)
+	}
+}
+
+func TestACappedProviderDoesNotKeepTheDeadInTheList(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 60))
+	w.run(time.Minute, nil)
+	w.live = w.live[1:]
+	w.Drawn(w.now, w.live[0], 60, true)
+	w.run(time.Minute, nil)
+	if r := w.report(); len(r.DrawnPrefixes) != 59 {
+		t.Errorf("it lists %d of 59", len(r.DrawnPrefixes))
 	}
 }

@@ -51,13 +51,19 @@ func presentOf(draws []draw, now core.Instant) present {
 		live:      round(all.mean()),
 		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),
 	}
-	// A capped AS counts for fewer prefixes than are drawn.
-	if canCount(p.live, len(p.winners)) && !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
+	if canCount(p.live, len(p.winners)) {
 		// The memory can drop a prefix at a miss that is not among these draws, and it is then never drawn again.
 		latest := p.winners[max(len(p.winners)-sureDraws*p.live, 0)]
 		live := stillAnswering(since(draws, latest.began))
-		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] })
-		p.live, p.liveError, p.counted = len(live), 0, true
+		liveAS := map[uint32]bool{}
+		for _, d := range p.winners {
+			liveAS[d.as] = liveAS[d.as] || live[d.prefix]
+		}
+		// A capped AS's prefixes are drawn too seldom to tell which are left, and it counts for fewer than are drawn.
+		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] && (!d.capped || !liveAS[d.as]) })
+		if !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
+			p.live, p.liveError, p.counted = len(live), 0, true
+		}
 	}
 	return p
 }

@@ -1,6 +1,6 @@
 # A split in which nodes miss a seventh is called a loss
 
-Fixed up to about 10,000 prefixes in reach. Found by a tester of the publishers.
+Open from about 10,000 prefixes in reach, and fixed under that. Found by a tester of the publishers.
 
 ## How it showed
 

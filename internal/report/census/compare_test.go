@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/quota"
 )
@@ -179,4 +180,15 @@ func TestACappedProviderDoesNotKeepTheDeadInTheList(t *testing.T) {
 	if r := w.report(); len(r.DrawnPrefixes) != 59 {
 		t.Errorf("it lists %d of 59", len(r.DrawnPrefixes))
 	}
+}
+
+func TestChanceCanHideAPartialSplitOfAVeryLargeNetwork(t *testing.T) {
+	all, losses := ipv6(0, 60000), 0
+	for run := range uint64(60) {
+		got, err := Compare([]Named{seenBy(2*run, all, 0, 36000, Window), seenBy(2*run+1, all, 4300, 36000, Window)})
+		if err == nil && got.Verdict == Loss {
+			losses++
+		}
+	}
+	knownbug.Shows(t, "partial-split-called-loss", losses > 0, "%d of 60 comparisons call a split of 12%% a loss", losses)
 }

@@ -845,3 +845,11 @@ Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. T
 ## A memory across an upgrade
 
 `TestUpgradeKeepsTheMemory` waits until the earlier release has saved one, since that [may save none at an early stop](bugs/early-stop-saves-nothing.md).
+
+## What callers leave behind
+
+The new contract test failed on a busy machine, with 10 MB more on the heap. A profile showed the quota tables that its other nodes make once, at their first overload. It now fails if each of four batches of callers leaves 6 MB, where one batch was enough.
+
+## The unit of an unmoved floor
+
+The commands' test of settings exempts the new `unmoved-unit`, like the two other keys that act only in a signed file.

@@ -73,18 +73,23 @@ func drain[Event any](events iter.Seq2[Event, error]) {
 	events(func(Event, error) bool { return true })
 }
 
+// The nodes make some tables only when they first need them, as in an overload. A leak grows in every batch.
 func (d daemon) checkLeftovers(t *testing.T) {
-	// Meanwhile the view grows by 2 MB, and the peer that never answers keeps its queries.
-	const visits, mostGrowth = 300, 6 << 20
+	const batches, visits, mostGrowth = 4, 300, 6 << 20
 	d.visit(t, time.Second, false)
-	before := measure(t)
-	for i := range visits {
-		d.visit(t, time.Duration(1+i%10)*5*time.Millisecond, i/10%2 == 0)
+	idle := measure(t)
+	for batch, last := 0, idle; batch < batches; batch++ {
+		for i := range visits {
+			d.visit(t, time.Duration(1+i%10)*5*time.Millisecond, i/10%2 == 0)
+		}
+		before := last
+		harness.Await(t, time.Minute, "the callers have left no goroutine or file", func() bool {
+			last = measure(t)
+			return last.goroutines <= idle.goroutines && last.files <= idle.files
+		})
+		if t.Logf("%+v before, and %+v after", before, last); last.bytes < before.bytes+mostGrowth {
+			return
+		}
 	}
-	var after usage
-	defer func() { t.Logf("%+v before, and %+v after", before, after) }()
-	harness.Await(t, time.Minute, "the callers have left nothing", func() bool {
-		after = measure(t)
-		return after.goroutines <= before.goroutines && after.files <= before.files && after.bytes < before.bytes+mostGrowth
-	})
+	t.Error("every batch of callers has left memory behind")
 }

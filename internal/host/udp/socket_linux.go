@@ -48,8 +48,9 @@ func (s *Socket) open() (err error) {
 	s.inet6 = ip.Is6() || ip.IsUnspecified()
 	// A kernel booted without IPv6 can still serve 0.0.0.0.
 	s.fd, err = s.newSocket()
-	if ip.Is4() && errors.Is(err, unix.EAFNOSUPPORT) {
-		s.inet6 = false
+	if ip.IsUnspecified() && errors.Is(err, unix.EAFNOSUPPORT) {
+		ip = netip.IPv4Unspecified()
+		s.inet6, s.local = false, netip.AddrPortFrom(ip, s.local.Port())
 		s.fd, err = s.newSocket()
 	}
 	if err != nil {

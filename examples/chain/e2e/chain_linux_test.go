@@ -48,7 +48,7 @@ func TestChain(t *testing.T) {
 	c.kill(killed...)
 	c.awaitProgress("a tenth killed, with two signers")
 	must(t, os.RemoveAll(killed[0].state))
-	c.record.forget(killed[0])
+	c.record.forget(killed[0], 0)
 	c.start(killed...)
 	c.awaitProgress("their return, a signer with an empty disk")
 	restore()
@@ -71,12 +71,13 @@ func TestChain(t *testing.T) {
 
 // backUp copies the stores of some voters. It returns what kills them, and starts them from those copies.
 func (c *cluster) backUp(voters []*node) (restore func()) {
-	copies := map[*node][]byte{}
+	copies, heights := map[*node][]byte{}, map[*node]uint64{}
 	c.kill(voters...)
 	for _, n := range voters {
 		var err error
 		copies[n], err = os.ReadFile(filepath.Join(n.state, "chain.db"))
 		must(c.t, err)
+		heights[n] = c.record.highest(n)
 	}
 	c.start(voters...)
 	c.awaitProgress("a stop for a backup")
@@ -84,7 +85,7 @@ func (c *cluster) backUp(voters []*node) (restore func()) {
 		c.kill(voters...)
 		for n, old := range copies {
 			must(c.t, os.WriteFile(filepath.Join(n.state, "chain.db"), old, 0o600))
-			c.record.forget(n)
+			c.record.forget(n, heights[n])
 		}
 		c.start(voters...)
 	}

@@ -85,7 +85,7 @@ func (r *record) note(n *node, e event) {
 		if delete(r.restarted, n); restarted && e.Height == last {
 			return
 		}
-		if last > 0 && e.Height != last+1 {
+		if e.Height != last+1 {
 			r.broken = fmt.Errorf("%s has executed height %d after %d", n.addr, e.Height, last)
 		}
 		r.newest[n] = e
@@ -120,12 +120,12 @@ func (r *record) lastMissed(n *node) time.Time {
 	return locked(r, func() time.Time { return r.missed[n.addr] })
 }
 
-// forget is for a voter that has lost its disk, or gone back to an old one. Each height is timed only the first time.
-func (r *record) forget(n *node) {
+// forget is for a voter that has lost its disk, or gone back to one of an earlier height. Each height is timed only the first time.
+func (r *record) forget(n *node, height uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.lost[n] = r.newest[n].Height
-	delete(r.newest, n)
+	r.newest[n] = event{Height: height}
 }
 
 // finality sums up how long after their making the blocks of a period became final, at each voter.

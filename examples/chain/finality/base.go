@@ -33,7 +33,7 @@ func (l *Ledger) descend(s *stand, from block.Ref) error {
 		return fmt.Errorf("the store's final block %d is not on the chain of the genesis file's base: correct the base, or start with an empty directory", last.Height)
 	}
 	s.missing = block.Ref{}
-	return l.disk.Save(Change{Final: l.baseHeight})
+	return l.disk.Save(Change{Final: l.genesis.base.Height})
 }
 
 // firstMissing follows a block's forebears for as long as the disk has them whole, but not below a height.

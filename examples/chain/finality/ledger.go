@@ -18,10 +18,10 @@ import (
 
 // Ledger is one validator's chain. It is safe for concurrent use. After an error the validator must stop.
 type Ledger struct {
-	key        ed25519.PrivateKey
-	disk       Disk
-	app        Application
-	baseHeight uint64
+	key     ed25519.PrivateKey
+	disk    Disk
+	app     Application
+	genesis Genesis
 	// handover is the payload that HandOver has made.
 	handover       []byte
 	handoverSerial uint32
@@ -37,7 +37,7 @@ type Ledger struct {
 //
 // The key must be kept with that disk and lost with it, since a signer that forgets its votes is faulty.
 func Open(g Genesis, key ed25519.PrivateKey, disk Disk, app Application) (*Ledger, error) {
-	l := &Ledger{key: key, disk: disk, app: app, baseHeight: g.base.Height}
+	l := &Ledger{key: key, disk: disk, app: app, genesis: g}
 	last := disk.Final()
 	s, ok := newStand(g.base, g.first, key), last.Height <= g.base.Height
 	if saved := disk.Stand(g.Hash()); saved != nil {
@@ -91,27 +91,18 @@ func (l *Ledger) finalise(s *stand) error {
 	return l.execute()
 }
 
-// Propose makes a block the validator's candidate and returns it, unless it has one already.
+// Propose makes a block the validator's candidate and returns it, unless it has one already, or a handover.
 func (l *Ledger) Propose(now time.Time, payload []byte) (made *block.Block, err error) {
 	err = l.update(func(s *stand) error {
-		made, err = l.propose(s, now, payload)
+		if s.candidate != none || s.lacksBase() || l.handsOver(s) {
+			return nil
+		}
+		if made, err = block.Make(l.key, s.parent, s.height, now, payload); err == nil {
+			s.take(made, signed{})
+		}
 		return err
 	})
 	return made, err
-}
-
-func (l *Ledger) propose(s *stand, now time.Time, payload []byte) (*block.Block, error) {
-	if s.candidate != none || s.lacksBase() {
-		return nil, nil
-	}
-	if l.handsOver(s) {
-		payload = l.handover
-	}
-	b, err := block.Make(l.key, s.parent, s.height, now, payload)
-	if err == nil {
-		s.take(b, signed{})
-	}
-	return b, err
 }
 
 // Height is that of the next block to become final.

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/examples/chain/block"
 )
 
@@ -40,12 +41,9 @@ type reply struct {
 	news      []signed
 }
 
-// maxReply is the most that a poll carries.
-const maxReply = 1024
-
 // add leaves out news that does not fit. The asker's next query then asks for less.
 func (r *reply) add(news signed) {
-	if len(news.append(r.encode())) <= maxReply {
+	if len(news.append(r.encode())) <= peersample.MaxPollBytes {
 		r.news = append(r.news, news)
 	}
 }

@@ -2,7 +2,6 @@ package finality
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tessellate/peersample/examples/chain/block"
 )
@@ -45,7 +44,7 @@ type Outcome struct {
 }
 
 // Count takes the replies to a query, with nil for each that is missing. A signer then makes its move.
-func (l *Ledger) Count(now time.Time, asked []byte, replies [][]byte) (o Outcome, err error) {
+func (l *Ledger) Count(asked []byte, replies [][]byte) (o Outcome, err error) {
 	parsed, ahead := make([]reply, len(replies)), 0
 	for peer, data := range replies {
 		if parsed[peer] = parseReply(data); parsed[peer].claimsFinal() {
@@ -70,7 +69,7 @@ func (l *Ledger) Count(now time.Time, asked []byte, replies [][]byte) (o Outcome
 		}
 		rival, found := s.choose(parsed)
 		if l.handsOver(s) {
-			if _, err := l.propose(s, now, nil); err != nil {
+			if err := l.preferHandover(s); err != nil {
 				return err
 			}
 		} else if found {

@@ -52,7 +52,7 @@ func (l *Ledger) Parcels(ref block.Ref) iter.Seq[[]byte] {
 			}
 			var next vote
 			switch {
-			case ref.Height <= l.baseHeight:
+			case ref.Height <= l.genesis.base.Height:
 				ref = block.Ref{Height: ref.Height - 1, ID: block.ID(whole)} // a block starts with its parent
 			case next.read(&certificate):
 				ref = block.Ref{Height: ref.Height + 1, ID: next.block}
@@ -97,7 +97,7 @@ func (l *Ledger) Take(a Arrival) (*Want, error) {
 	next := Want{Ref: s.missing, needed: true}
 	if !s.lacksBase() {
 		var certificate signed
-		if a.block.Height <= l.baseHeight || !certificate.read(&a.next) || !s.isNewProof(certificate) {
+		if a.block.Height <= l.genesis.base.Height || !certificate.read(&a.next) || !s.isNewProof(certificate) {
 			return nil, nil
 		}
 		next = s.want(certificate, a.want.Peer)

@@ -106,6 +106,13 @@ func checkSum(tx *bolt.Tx, commit int) error {
 	if own == nil {
 		return nil
 	}
+	// Earlier releases lack some entries, so one with a damaged name would not be missed.
+	known, cursor := [][]byte{seedEntry, finalEntry, joinedEntry, rollEntry, sumEntry, executedEntry}, own.Cursor()
+	for name, _ := cursor.First(); name != nil; name, _ = cursor.Next() {
+		if !slices.ContainsFunc(known, func(k []byte) bool { return bytes.Equal(k, name) }) {
+			return errors.New("the name of an entry has changed")
+		}
+	}
 	if kept := own.Get(sumEntry); bytes.HasPrefix(kept, encode(uint64(commit))) && !bytes.Equal(kept, sum(tx, commit)) {
 		return errors.New("its key, its votes or its final height has changed")
 	}

@@ -25,7 +25,8 @@ var (
 	seedEntry          = []byte("seed")         // of the validator's key
 	finalEntry         = []byte("final")        // the height of the last final block
 	joinedEntry        = []byte("joined")       // unused, but the sum of an older store covers it
-	sumEntry           = []byte("sum")          // of those three, and of the stands
+	rollEntry          = []byte("roll")         // unused
+	sumEntry           = []byte("sum")          // of the first three, and of the stands
 	executedEntry      = []byte("executed")     // how far the application has come, the final height, and a hash of both
 )
 

@@ -110,7 +110,7 @@ func TestAFlippedBitInWhatAVoteIsMadeOfGetsAnErrorWithItsCure(t *testing.T) {
 	must(t, s.Close())
 	whole, err := os.ReadFile(filepath.Join(dir, "chain.db"))
 	must(t, err)
-	entries := [][]byte{slices.Concat(finalEntry, encode(6)), executedValue(0, 6), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
+	entries := [][]byte{slices.Concat(finalEntry, encode(6)), executedEntry, executedValue(0, 6), slices.Concat(chain[:], stand), standsBucket, slices.Concat(seedEntry, s.Key.Seed())}
 	for height, id := range ids {
 		entries = append(entries, append(encode(uint64(height)), id[:]...))
 	}

@@ -79,7 +79,7 @@ func extend(t *testing.T, all ...offline) bool {
 				reply, _ := peer.ledger.Answer(v.ledger.Query())
 				replies = append(replies, reply)
 			}
-			outcome, err := v.ledger.Count(v.ledger.Query(), replies)
+			outcome, err := v.ledger.Count(time.Now(), v.ledger.Query(), replies)
 			must(t, err)
 			for _, want := range outcome.Wants {
 				for parcel := range all[want.Peer].ledger.Parcels(want.Ref) {

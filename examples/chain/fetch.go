@@ -38,6 +38,7 @@ func (v *validator) fetch(ctx context.Context, from *transfer.Client, want final
 	took := time.Since(began)
 	defer end(took, err)
 	if err != nil {
+		v.fetchFault.Store(&err)
 		v.log.Debug("cannot fetch block", "height", want.Height, "why", err)
 		return nil, nil
 	}

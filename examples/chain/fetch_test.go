@@ -1,14 +1,18 @@
 package main
 
 import (
+	"context"
 	"crypto/ed25519"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/examples/chain/finality"
 	"github.com/tessellate/peersample/examples/chain/transfer"
 )
 
@@ -47,5 +51,22 @@ func TestOnePollBringsARunOfBlocksOverOneConnection(t *testing.T) {
 	must(t, behind.jobs.Wait())
 	if tip := behind.disk.Final().Height; tip != length || listener.accepted.Load() != 1 {
 		t.Errorf("%d blocks have come over %d connections", tip, listener.accepted.Load())
+	}
+}
+
+func TestTheLogOfAHaltNamesAFetchThatHasFailed(t *testing.T) {
+	v := openValidator(t)
+	synctest.Test(t, func(t *testing.T) {
+		ended, end := context.WithCancel(t.Context())
+		end()
+		peer := peersample.Peer{Addr: netip.MustParseAddrPort("127.0.0.1:1"), ServicePort: 1}
+		_, err := v.fetch(ended, transfer.NewClient(peer.Addr.Addr(), peer), finality.Want{})
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 150*time.Second)
+		defer cancel()
+		_ = v.reportHalts(ctx) // it ends with ctx
+	})
+	if strings.Count(v.logged.String(), "failed to come: 127.0.0.1:1") != 1 {
+		t.Error(v.logged)
 	}
 }

@@ -29,9 +29,13 @@ func (v *validator) reportHalts(ctx context.Context) error {
 		}
 		if now := v.ledger.Height(); now != height {
 			height, since = now, time.Now()
+			v.fetchFault.Store(nil)
 		} else if time.Since(since) >= time.Minute {
 			since = time.Now()
 			awaited, refusal := v.awaits()
+			if fault := v.fetchFault.Swap(nil); fault != nil {
+				awaited += "; a block has failed to come: " + (*fault).Error()
+			}
 			v.log.Warn("waiting", "height", height, "for", awaited, "refusal", refusal)
 		}
 	}

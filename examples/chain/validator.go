@@ -36,6 +36,8 @@ type validator struct {
 	// undone tells leave that one has been, so that peers may have sampled it.
 	undone  chan struct{}
 	fetches finality.Fetches
+	// fetchFault is the error of the last fetch that has failed, until it is logged.
+	fetchFault atomic.Pointer[error]
 	// polled is the last poll, or nil.
 	polled atomic.Pointer[polled]
 }

@@ -64,7 +64,7 @@ func (v *validator) count(ctx context.Context, event peersample.PollEvent) (fina
 			replies[i] = vote.Reply
 		}
 	}
-	outcome, err := v.ledger.Count(event.Query, replies)
+	outcome, err := v.ledger.Count(time.Now(), event.Query, replies)
 	for _, want := range outcome.Wants {
 		v.startFetch(ctx, want, event.Votes[want.Peer].Peer)
 	}

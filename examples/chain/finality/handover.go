@@ -1,16 +1,11 @@
 package finality
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/crypto/cryptobyte"
-
-	"github.com/tessellate/peersample/examples/chain/block"
 )
 
 // A handover is a new list that over two thirds of the present signers have signed. It travels as
@@ -58,7 +53,7 @@ func (l *Ledger) SignHandover(text []byte) (string, error) {
 }
 
 // HandOver takes a handover's file, before the first poll. Until that is final, the validator makes
-// a block of it at each height, and ignores the polls' choice. Liars could keep it out otherwise.
+// its own block of it at each height, and ignores the polls' choice. Liars could keep it out otherwise.
 func (l *Ledger) HandOver(text []byte) (pending bool, err error) {
 	f, err := parseFile(text, "serial", "signature")
 	if err != nil {
@@ -80,23 +75,3 @@ func (l *Ledger) HandOver(text []byte) (pending bool, err error) {
 }
 
 func (l *Ledger) handsOver(s *stand) bool { return l.handoverSerial == s.list.serial+1 }
-
-// handoverKey is no secret, and vouches for nothing: the payload has the signatures.
-var handoverKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-
-// preferHandover makes the handover's block the candidate, unless that has a lock. With one key and the
-// parent's time, all signers make the very same block, so none of them has to fetch it from another.
-func (l *Ledger) preferHandover(s *stand) error {
-	if own := s.held(s.candidate); s.lockStep > 0 || own != nil && bytes.Equal(own.Payload(), l.handover) {
-		return nil
-	}
-	made := time.Unix(0, 0)
-	if parent, err := block.Parse(l.disk.FinalBlock(s.height - 1)); err == nil { // the first block has none
-		made = parent.Made
-	}
-	b, err := block.Make(handoverKey, s.parent, s.height, made, l.handover)
-	if err == nil {
-		s.take(b, signed{})
-	}
-	return err
-}

@@ -91,18 +91,27 @@ func (l *Ledger) finalise(s *stand) error {
 	return l.execute()
 }
 
-// Propose makes a block the validator's candidate and returns it, unless it has one already, or a handover.
+// Propose makes a block the validator's candidate and returns it, unless it has one already.
 func (l *Ledger) Propose(now time.Time, payload []byte) (made *block.Block, err error) {
 	err = l.update(func(s *stand) error {
-		if s.candidate != none || s.lacksBase() || l.handsOver(s) {
-			return nil
-		}
-		if made, err = block.Make(l.key, s.parent, s.height, now, payload); err == nil {
-			s.take(made, signed{})
-		}
+		made, err = l.propose(s, now, payload)
 		return err
 	})
 	return made, err
+}
+
+func (l *Ledger) propose(s *stand, now time.Time, payload []byte) (*block.Block, error) {
+	if s.candidate != none || s.lacksBase() {
+		return nil, nil
+	}
+	if l.handsOver(s) {
+		payload = l.handover
+	}
+	b, err := block.Make(l.key, s.parent, s.height, now, payload)
+	if err == nil {
+		s.take(b, signed{})
+	}
+	return b, err
 }
 
 // Height is that of the next block to become final.

@@ -49,7 +49,7 @@ func (r *rig) propose(payload []byte) *block.Block {
 }
 
 func (r *rig) hear(news ...signed) []Want {
-	o, err := r.Count(r.Query(), [][]byte{reply{news: news}.encode()})
+	o, err := r.Count(time.Time{}, r.Query(), [][]byte{reply{news: news}.encode()})
 	must(r.t, err)
 	return o.Wants
 }
@@ -68,9 +68,7 @@ func signWith(keys []ed25519.PrivateKey, l list, height uint64, v vote) signed {
 }
 
 func (r *rig) extend(keys []ed25519.PrivateKey, payload []byte) {
-	r.propose(payload)
-	r.hear() // a handover's block comes with a poll
-	r.hear(r.signedBy(keys, stepOf(0, commit), r.shown.Load().candidate))
+	r.hear(r.signedBy(keys, stepOf(0, commit), r.propose(payload).ID))
 }
 
 func (r *rig) give(w Want, parcel []byte) *Want {
@@ -85,7 +83,7 @@ func (r *rig) give(w Want, parcel []byte) *Want {
 func (r *rig) follow(peer *rig) (requests int) {
 	for ; ; requests++ {
 		answer, _ := peer.Answer(r.Query())
-		o, err := r.Count(r.Query(), [][]byte{nil, answer})
+		o, err := r.Count(time.Time{}, r.Query(), [][]byte{nil, answer})
 		if must(r.t, err); len(o.Wants) == 0 {
 			return requests
 		}
@@ -121,7 +119,7 @@ func TestOnlyATrueCertificateFinalises(t *testing.T) {
 		"readiness":        r.signedBy(seven, stepOf(1, ready), v.block),
 	} {
 		for range 100 {
-			_, err := r.Count(r.Query(), slices.Repeat([][]byte{reply{v.block, []signed{wrong}}.encode()}, PollSize))
+			_, err := r.Count(time.Time{}, r.Query(), slices.Repeat([][]byte{reply{v.block, []signed{wrong}}.encode()}, PollSize))
 			must(t, err)
 		}
 		if len(r.finals) > 0 {
@@ -164,7 +162,7 @@ func (r *rig) checkShownOnlyAfterSync(heard []byte, shows func() bool) {
 			}
 			return fault
 		}
-		if _, err := r.Count(r.Query(), [][]byte{heard}); !errors.Is(err, fault) || shows() != (fault == nil) {
+		if _, err := r.Count(time.Time{}, r.Query(), [][]byte{heard}); !errors.Is(err, fault) || shows() != (fault == nil) {
 			r.t.Errorf("after a sync that gave %v: got %v, and shown is %t", fault, err, shows())
 		}
 	}
@@ -185,7 +183,7 @@ func TestASignerThatIsShownToBeBehindOnlyCatchesUp(t *testing.T) {
 		r := newRig(t, seven[6], "")
 		lock := r.signedBy(seven[:5], stepOf(0, support), r.propose(nil).ID)
 		certificate := r.signedBy(seven[:signers], stepOf(1, commit), rivals[0])
-		o, err := r.Count(r.Query(), [][]byte{reply{news: []signed{lock}}.encode(), reply{news: []signed{certificate}}.encode()})
+		o, err := r.Count(time.Time{}, r.Query(), [][]byte{reply{news: []signed{lock}}.encode(), reply{news: []signed{certificate}}.encode()})
 		must(t, err)
 		if own := r.shown.Load().own; (own == vote{}) != behind || (len(o.Wants) == 1) != behind {
 			t.Errorf("shown the commits of %d signers, it votes %v and wants %d blocks", signers, own, len(o.Wants))

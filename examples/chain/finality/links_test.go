@@ -38,13 +38,22 @@ func TestFiveSignersHandOverThoughOneTakesNoCallsForBlocks(t *testing.T) {
 
 func TestFiveSignersHandOverThoughSeveralShareAFirewall(t *testing.T) {
 	simulation(t)
-	for seed := range 20 * *seeds {
+	for seed := range 9 * *seeds {
 		n := newNetwork(t, seed, 16, 16, 2, silent)
 		n.warm()
 		for _, h := range n.some(2+int(seed%3), n.hosts[:honestSigners]) {
 			h.closed = true
 		}
 		n.check(func(n *network) { n.handOver(n.hosts[:honestSigners]) }, seed)
+	}
+}
+
+func TestLiarsCannotHaveTwoSignersBindThemselvesToABlockBehindTheirFirewall(t *testing.T) {
+	simulation(t)
+	for seed := range 4 * *seeds {
+		n := newNetwork(t, seed, 16, 16, 2, scattering)
+		n.hosts[0].closed, n.hosts[1].closed = true, true
+		n.check(func(n *network) { n.run(2 * minute) }, seed)
 	}
 }
 

@@ -183,7 +183,7 @@ func (n *network) work(h *host, hosts int) error {
 		}
 	}
 	poll := &h.polls[n.now%delay]
-	outcome, err := h.Count(poll.query, poll.replies[:])
+	outcome, err := h.Count(n.clock(), poll.query, poll.replies[:])
 	for _, want := range outcome.Wants {
 		n.fetch(h, transfer{want: want, from: poll.peers[want.Peer], due: n.now + delay})
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/text/encoding/unicode"
 
@@ -70,7 +71,7 @@ func FuzzParsers(f *testing.F) {
 			t.Error("a reply has two forms")
 		}
 		r.Answer(data)
-		_, err := r.Count(r.Query(), [][]byte{data})
+		_, err := r.Count(time.Time{}, r.Query(), [][]byte{data})
 		must(t, err)
 		if arrival, err := (Want{Ref: b.Ref}).Unpack(data); err == nil {
 			_, err = r.Take(arrival)

@@ -2,6 +2,7 @@ package finality
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/examples/chain/block"
 )
@@ -44,7 +45,7 @@ type Outcome struct {
 }
 
 // Count takes the replies to a query, with nil for each that is missing. A signer then makes its move.
-func (l *Ledger) Count(asked []byte, replies [][]byte) (o Outcome, err error) {
+func (l *Ledger) Count(now time.Time, asked []byte, replies [][]byte) (o Outcome, err error) {
 	parsed, ahead := make([]reply, len(replies)), 0
 	for peer, data := range replies {
 		if parsed[peer] = parseReply(data); parsed[peer].claimsFinal() {
@@ -69,7 +70,7 @@ func (l *Ledger) Count(asked []byte, replies [][]byte) (o Outcome, err error) {
 		}
 		rival, found := s.choose(parsed)
 		if l.handsOver(s) {
-			if err := l.preferHandover(s); err != nil {
+			if _, err := l.propose(s, now, nil); err != nil {
 				return err
 			}
 		} else if found {

@@ -50,6 +50,8 @@ type rule struct {
 	signers, me int
 	// latest has each signer's highest vote.
 	latest [maxSigners]vote
+	// holds has the last block that each has shown to be its candidate.
+	holds [maxSigners]block.ID
 	// These count polls: at this height, in the candidate's streak, and in the signer's round.
 	polls, streak, waited int
 }
@@ -89,7 +91,9 @@ func (r *rule) lacks(v vote) bool {
 // takeLock makes the block of a higher lock the candidate. Nothing else frees a bound signer.
 func (r *rule) takeLock(v vote) {
 	if r.lacks(v) {
-		r.bound = r.bound && v.block == r.candidate
+		if v.block != r.candidate {
+			r.bound, r.streak = false, 0
+		}
 		r.candidate, r.lockStep = v.block, v.step
 	}
 }
@@ -112,12 +116,12 @@ func (r *rule) move() {
 	led := r.latest[leader]
 
 	switch {
-	case r.lockStep > 0 && r.own.step <= r.lockStep && !r.awaitsAFollower():
+	case r.lockStep > 0 && r.own.step <= r.lockStep && r.lockSpreads():
 		r.own, r.bound = vote{stepOf(r.lockStep.round(), commit), r.candidate}, true
 	case othersRound > round:
-		r.own = vote{step: stepOf(othersRound, ready)}
+		r.own = vote{stepOf(othersRound, ready), r.candidate}
 	case r.waited >= length:
-		r.own = vote{step: stepOf(round+1, ready)}
+		r.own = vote{stepOf(round+1, ready), r.candidate}
 	case r.own.step.phase() != ready: // it has supported a block in this round
 	case (chosen || leads) && r.candidate != none:
 		r.own, r.supported = vote{stepOf(round, support), r.candidate}, r.candidate
@@ -131,12 +135,10 @@ func (r *rule) move() {
 
 func (r *rule) leaderOf(round int) int { return int((r.height + uint64(round)) % uint64(r.signers)) }
 
-// awaitsAFollower says whether the lock is of a round that this signer has led, and no other has committed to its block.
-// They have supported it unseen, and may be unable to fetch it.
-func (r *rule) awaitsAFollower() bool {
-	follows := func(v vote) bool { return v.step.phase() == commit && v.block == r.candidate }
-	round := r.lockStep.round()
-	return round > 0 && r.leaderOf(round) == r.me && !slices.ContainsFunc(r.latest[:], follows)
+// lockSpreads says whether the others can get the lock's block. After round 0 they have supported it
+// unseen, and a signer that bound itself to a block which they can't fetch would halt the chain.
+func (r *rule) lockSpreads() bool {
+	return r.lockStep.round() == 0 || r.streak > 0 || count(r.holds[:], r.candidate) >= needed(r.signers)
 }
 
 // reachedBy returns the highest step that so many signers have reached.

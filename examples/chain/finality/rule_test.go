@@ -131,7 +131,7 @@ func (s search) run() (states int, forks bool) {
 				next := state
 				next.pledges[signer] = m.pledge
 				slices.Sort(next.pledges[:honest])
-				if b := slices.Index(rivals[:], m.vote.block); b >= 0 {
+				if b := slices.Index(rivals[:], m.vote.block); b >= 0 && m.vote.step.phase() != ready {
 					next.votes[m.vote.step][b] = min(enough, next.votes[m.vote.step][b]+1)
 				}
 				if !seen[next] {

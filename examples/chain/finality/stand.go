@@ -45,6 +45,9 @@ func (s *stand) held(id block.ID) *block.Block {
 func (s *stand) hear(v signed) {
 	if signer := v.by[0].signer(); v.step > s.latest[signer].step && s.list.valid(s.list.voteText(s.height, v.vote), v.by) {
 		s.latest[signer], s.latestBy[signer] = v.vote, v.by[0]
+		if v.step.phase() != support {
+			s.holds[signer] = v.block
+		}
 	}
 }
 

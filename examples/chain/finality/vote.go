@@ -13,7 +13,7 @@ import (
 type phase uint32
 
 const (
-	ready   phase = iota // "I have given up the earlier rounds"
+	ready   phase = iota // "I have given up the earlier rounds, and hold this block"
 	support              // "I would take this block"
 	commit               // "I have seen its lock"
 	phases

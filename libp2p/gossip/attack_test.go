@@ -63,5 +63,8 @@ func TestAttackersWhoDialInNeitherEclipseAHostNorSlowItsBlocks(t *testing.T) {
 func TestCallersWhoAskForEveryBlockTakeLittleOfAHostsLink(t *testing.T) {
 	s := scene{crowds: slices.Repeat([]int{1}, 9), attackers: 20, greedy: true, slots: 4, blocks: 3, blockSize: 2048, warmUp: 10 * time.Second, seed: 1, join: joinOurs}
 	copies := s.run(t).copies
+	if copies > float64(s.attackers+len(s.crowds)) {
+		t.Errorf("a host sends each block %.0f times, which is more than it has peers", copies)
+	}
 	knownbug.Shows(t, "gossip-callers-fill-link", copies > 2*float64(s.slots), "a host sends each block %.0f times, and has %d neighbours", copies, s.slots)
 }

@@ -65,7 +65,9 @@ func (a *attacker) besiege(victim host.Host, wait time.Duration) {
 				graft.Reset(pubsub.GossipSubPruneBackoff)
 			}
 			if offers := control.GetIhave(); a.greedy && len(offers) > 0 {
-				send(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: offers[0].GetMessageIDs()}}}})
+				for range pubsub.GossipSubGossipRetransmission {
+					send(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: offers[0].GetMessageIDs()}}}})
+				}
 			}
 		case <-a.ctx.Done():
 			return

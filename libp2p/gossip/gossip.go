@@ -44,7 +44,7 @@ type Options struct {
 
 // New is pubsub.NewGossipSub for a host that keeps connected to the neighbours from source, until ctx ends.
 // The source is a node or a daemon's client, which must publish h: see poller.Service.
-// A daemon is offered to others' samples each time that it starts, which undoes --not-serving.
+// A daemon is offered to others' samples each time that it starts, which undoes --not-serving, unless h has had a poller.
 // While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
@@ -79,6 +79,7 @@ func withMeshOf(count int) pubsub.Option {
 	p.Dlo, p.Dhi, p.Dscore, p.Dout = p.D, p.D+1, 0, 0
 	p.HistoryLength *= int(p.HeartbeatInterval / heartbeat) // it counts heartbeats
 	p.HeartbeatInterval, p.GossipFactor, p.HistoryGossip = heartbeat, 1, 1
+	p.GossipRetransmission = 1   // a caller is told once, and so asks once
 	p.PruneBackoff = time.Second // a neighbour may come back at once
 	p.FanoutTTL = 0              // or a former neighbour would keep its place there
 	return pubsub.WithGossipSubParams(p)

@@ -105,7 +105,7 @@ func (l *links) use(ctx context.Context, conn network.Conn, node peersample.ID) 
 	l.manager.Protect(id, tag)
 	defer l.manager.Unprotect(id, tag)
 	defer l.sessions.trust(conn)()
-	for ok, asked := true, time.Now(); ok && belongs && !conn.IsClosed() && dial.Forbidden(l.swarm, id) == nil; ok = wait(ctx, retryEvery/4) {
+	for ok, asked := true, time.Now(); ok && belongs && !conn.IsClosed() && !dial.Banned(conn); ok = wait(ctx, retryEvery/4) {
 		l.sessions.call(conn)
 		if !sure && time.Since(asked) >= openTime {
 			belongs, sure = belongsTo(ctx, conn, node)

@@ -10,13 +10,13 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multistream"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/libp2p/internal/leased"
 )
 
 // nodeProtocol has a host send the 32 bytes of its own node's ID.
@@ -37,7 +37,7 @@ var (
 
 // ownNode is the node that publishes the host.
 type ownNode struct {
-	host peer.ID
+	host host.Host
 	id   atomic.Pointer[peersample.ID]
 	// daemon is nil for any other source.
 	daemon daemon
@@ -47,7 +47,7 @@ type ownNode struct {
 
 // ownNodeOf has h name its node to anyone who asks, if the source can tell.
 func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
-	n := &ownNode{host: h.ID()}
+	n := &ownNode{host: h}
 	switch source := source.(type) {
 	case daemon:
 		n.daemon = source
@@ -82,7 +82,7 @@ func (n *ownNode) meet(ctx context.Context) error {
 		return err
 	}
 	n.id.Store(&id)
-	if status.GetServiceKey() == hex.EncodeToString([]byte(n.host)) && status.GetUptime().AsDuration() < now.Sub(n.seen) {
+	if !leased.Is(n.host) && status.GetServiceKey() == hex.EncodeToString([]byte(n.host.ID())) && status.GetUptime().AsDuration() < now.Sub(n.seen) {
 		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
 			return err
 		}

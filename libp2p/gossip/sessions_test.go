@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p"
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -21,6 +22,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/libp2p/internal/dial"
+	"github.com/tessellate/peersample/libp2p/poller"
 )
 
 // relay is a liar that passes one caller's datagrams to g and back, until it is told to drop the large ones.
@@ -197,4 +199,18 @@ func TestADaemonIsOfferedOnceAfterEachStart(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestADaemonIsNotOfferedOnceItsPollerHasClosed(t *testing.T) {
+	h, err := libp2p.New(libp2p.ListenAddrStrings("/ip4/127.0.0.1/udp/0/quic-v1"), poller.Limits())
+	must(t, err)
+	defer h.Close()
+	config := peersample.Config{Network: "gossip", Private: true, Listen: "127.0.0.1:0", Logger: quiet}
+	p, err := poller.Start(t.Context(), h, config, poller.Options{Protocol: "/test/1", Logger: quiet, Answer: func(peer.ID, []byte) []byte { return nil }})
+	must(t, err)
+	must(t, p.Close())
+	d := &scriptedDaemon{host: h.ID()}
+	if must(t, ownNodeOf(d, h).meet(t.Context())); d.offered.Load() {
+		t.Error("it is offered")
+	}
 }

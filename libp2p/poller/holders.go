@@ -37,3 +37,15 @@ func (t *leaseTable) has(node peersample.ID) bool {
 	}
 	return false
 }
+
+// allServe reports whether each poller of a node can vote.
+func (t *leaseTable) allServe(node peersample.ID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for l, held := range t.nodes {
+		if held == node && !l.serving.Load() {
+			return false
+		}
+	}
+	return true
+}

@@ -84,7 +84,7 @@ func (l *lease) tell(listening bool) error {
 	l.node = node.id
 	holders.enter(l, l.node)
 	seen, deaf := time.Now(), listenIn(l.host, node.families)
-	if l.serving.Load() {
+	if holders.allServe(l.node) {
 		err = l.sampler.SetStandby(ctx, false, leaseTerm)
 	} else {
 		err = l.sampler.SetStandby(ctx, true, 0)

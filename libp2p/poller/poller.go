@@ -26,6 +26,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/libp2p/internal/leased"
 )
 
 // Defaults and limits.
@@ -102,6 +103,9 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	}
 	p.pool, err = newPool(h, p.room.outbound, options.Wait)
 	if err != nil {
+		return nil, err
+	}
+	if err := leased.Mark(h); err != nil {
 		return nil, err
 	}
 	p.lease = newLease(h, s, !options.NotServing, options.Logger)

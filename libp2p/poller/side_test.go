@@ -163,3 +163,18 @@ func TestNoPollGoesPastTheGater(t *testing.T) {
 		}
 	}
 }
+
+func TestAConnectionByAnotherRoadOpensNoWayPastTheGater(t *testing.T) {
+	for _, connectedBefore := range []bool{false, true} {
+		gater := new(embargo)
+		a, banned := newVoter(t, 1, libp2p.ConnectionGater(gater)), newVoter(t, 2)
+		claim, _ := relay(t, "127.3.0.1", banned)
+		if a.expectVotes(a.announce(claim), banned); connectedBefore {
+			a.expectVotes(a.announce(banned.sample()), banned)
+		}
+		gater.Store(true)
+		if vote := a.poll(a.announce(banned.sample()))[0]; vote.Err == nil {
+			t.Errorf("connected before the ban: %t; its vote is %+v", connectedBefore, vote)
+		}
+	}
+}

@@ -102,3 +102,14 @@ func TestTheNewestOpenPollerOfAProtocolAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeIsOnStandbyWhileAnyOfItsPollersSyncs(t *testing.T) {
+	h, node := newHost(t, 1), new(script)
+	ready, syncing := newLease(h, node, true, quiet), newLease(h, node, false, quiet)
+	for _, open := range []bool{true, false} {
+		must(t, syncing.tell(open))
+		if must(t, ready.tell(true)); node.standby.Load() != open {
+			t.Errorf("the poller that syncs is open: %t, and standby is not", open)
+		}
+	}
+}

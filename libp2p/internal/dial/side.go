@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"sync"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
@@ -28,7 +30,7 @@ type sideConn struct {
 
 // Side opens a connection beside the swarm.
 func Side(ctx context.Context, d Swarm, t Target, addr ma.Multiaddr) (network.Conn, error) {
-	if err := Forbidden(d, t.ID); err != nil {
+	if err := forbidden(d, t.ID); err != nil {
 		return nil, err
 	}
 	if !d.CanDial(t.ID, addr) {
@@ -43,15 +45,26 @@ func Side(ctx context.Context, d Swarm, t Target, addr ma.Multiaddr) (network.Co
 	return c, nil
 }
 
-// Forbidden returns an error if the swarm would refuse to dial an ID: its own, or one that its gater bans.
-func Forbidden(d Swarm, id peer.ID) error {
-	// A swarm does not show its gater. But it makes both checks before it looks at a dial's context.
-	ended, end := context.WithCancel(context.Background())
-	end()
-	if _, err := d.DialPeer(ended, id); errors.Is(err, swarm.ErrDialToSelf) || errors.Is(err, swarm.ErrGaterDisallowedConnection) {
-		return err
+// forbidden returns an error for an ID that the swarm would not dial: its own, or one that its gater bans.
+func forbidden(d Swarm, id peer.ID) error {
+	// A swarm does not export its gater, and DialPeer skips that while the ID has any connection.
+	field := reflect.Indirect(reflect.ValueOf(d)).FieldByName("gater")
+	if !field.CanAddr() || field.Type() != reflect.TypeFor[connmgr.ConnectionGater]() {
+		return fmt.Errorf("cannot ask the gater of a %T", d)
+	}
+	switch gater := *(*connmgr.ConnectionGater)(field.Addr().UnsafePointer()); {
+	case id == d.LocalPeer():
+		return swarm.ErrDialToSelf
+	case gater != nil && !gater.InterceptPeerDial(id):
+		return swarm.ErrGaterDisallowedConnection
 	}
 	return nil
+}
+
+// Banned reports whether a connection is beside the swarm, where ClosePeer can't end it, and its peer has been banned.
+func Banned(conn network.Conn) bool {
+	side, ok := conn.(*sideConn)
+	return ok && forbidden(side.swarm, side.RemotePeer()) != nil
 }
 
 // CloseSide closes a connection if it is beside the swarm, where nobody else would.
@@ -88,7 +101,7 @@ func (c *sideConn) NewStream(ctx context.Context) (network.Stream, error) {
 // adopt counts a stream toward the host's limits. It hangs up on a peer that has been banned
 // since the dial, because the swarm's ClosePeer can't.
 func (c *sideConn) adopt(muxed network.MuxedStream, direction network.Direction) (network.Stream, error) {
-	if err := Forbidden(c.swarm, c.RemotePeer()); err != nil {
+	if err := forbidden(c.swarm, c.RemotePeer()); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	scope, err := c.swarm.ResourceManager().OpenStream(c.RemotePeer(), direction)

@@ -64,7 +64,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
 	trace, isNeighbour := tracer{l.sessions, map[string]bool{}}, l.sessions.isNeighbour
 	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Clone(more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
-		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour, request.Count))...)
+		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
 	if err != nil {
 		return nil, err
 	}
@@ -111,16 +111,12 @@ func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresho
 // withOwnChoice makes the mesh one-way. Gossipsub would answer a caller's graft with a prune, which
 // would take this host out of that caller's mesh. It would also ask everyone who announces a message
 // for a copy, so only neighbours' announcements count.
-func withOwnChoice(isNeighbour func(peer.ID) bool, quota int) pubsub.Option {
-	asked := map[string]int{}
+func withOwnChoice(isNeighbour func(peer.ID) bool) pubsub.Option {
 	return pubsub.WithAppSpecificRpcInspector(func(from peer.ID, rpc *pubsub.RPC) error {
 		if control := rpc.GetControl(); control != nil {
 			control.Graft = nil
 			if !isNeighbour(from) {
 				control.Ihave = nil
-				for _, want := range control.GetIwant() {
-					want.MessageIDs = slices.DeleteFunc(want.GetMessageIDs(), func(id string) bool { asked[id]++; return asked[id] > quota })
-				}
 			}
 		}
 		return nil

@@ -20,7 +20,7 @@ Every simulation now fails if an application misses a height, and `power-cuts` e
 
 ## Cost
 
-One more commit for each block. A line in a log can't be written atomically with that commit, so the example can repeat its last block after a kill. A replayed block carries the newest handover's serial, and not that of its own height.
+One more commit for each block. A line in a log can't be written atomically with that commit, so the example can repeat its last block after a kill.
 
 ## A second reading
 

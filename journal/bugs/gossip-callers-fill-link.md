@@ -10,9 +10,15 @@ With 20 callers that ask for every block, a host of four neighbours sends each b
 
 A host that is nobody's neighbour lives on what it asks for, so every caller is answered.
 
-## Fix
+## What is mended
 
-None was built. A quota needs a ranking of callers, or attackers would use it up.
+A caller could have each block three times, and now has it once. Against callers who repeat themselves that is 23 copies, for 62.
+
+## What failed
+
+79beae8d gave all callers together as many copies as the host has neighbours. With `go test ./gossip -run Attackers -greedy`, a host then sent 6 copies for 35. But 27 of 306 deliveries never came, where none had been lost.
+
+No other quota would do better. An honest caller has drawn this host in secret, and can prove nothing that a hostile one can't. So whatever share of the callers is refused, that share of the honest ones is. A quota for each prefix does nothing against 1,200 prefixes, and starves the crowded prefixes whose hosts depend most on asking.
 
 ## Tests
 

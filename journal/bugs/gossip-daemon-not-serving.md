@@ -20,4 +20,4 @@ Those flags include `--not-serving`, and only a poller undid that.
 
 ## Cost
 
-The daemon stays in others' samples after its application has ended. Beside a poller that is syncing, it can be off standby for up to 2 s after it starts.
+The daemon stays in others' samples after its application has ended.

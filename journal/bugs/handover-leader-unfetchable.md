@@ -20,7 +20,7 @@ A reply has the lock and as many votes as fit. A round's leader commits only aft
 
 ## Cost
 
-One more exchange of votes in rounds with a leader. A second signer behind the leader's firewall, or a lying one, can still have it bind itself.
+One more exchange of votes in rounds with a leader. A second signer behind the leader's firewall, or a lying one, could still have it bind itself, so [another rule](follower-next-door-halts.md) has replaced this one.
 
 ## What failed
 

@@ -7,6 +7,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // caller books connections and streams with a host's manager, which only counts. No packet is sent.
@@ -102,4 +104,17 @@ func TestWhatOneHolderLeavesIdleCostsOthersNothing(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWhatManyPrefixesLeaveIdleCostsOthersNothing(t *testing.T) {
+	c := &caller{t: t, manager: newHost(t, 1, Limits()).Network().ResourceManager()}
+	var err error
+	prefixes := 0
+	for ; err == nil && prefixes < 256; prefixes++ {
+		_, err = c.handshake(fmt.Sprintf("10.%d.0.1", prefixes))
+		for i, full := 2, err; full == nil; i++ {
+			_, full = c.handshake(fmt.Sprintf("10.%d.0.%d", prefixes, i%256))
+		}
+	}
+	knownbug.Shows(t, "many-prefixes-fill-adapter", err != nil, "prefix %d gets: %v", prefixes, err)
 }

@@ -35,8 +35,9 @@ func (n *Node) Census() Census {
 	var snapshot *census.Snapshot
 	n.driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
+		prefixes, held := c.Prefixes()
 		snapshot = n.census.Snapshot(now, &census.Subject{
-			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(),
+			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held,
 			Rank: n.policy.File.Rank(), Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
 		})
 	})

@@ -86,7 +86,7 @@ func (s *service) Census(ctx context.Context, request *pb.CensusRequest) (*pb.Ce
 	}
 	report := s.node.Census()
 	if !request.GetIncludeSightings() {
-		report.Sightings, report.DrawnPrefixes = nil, nil
+		report.Sightings, report.DrawnPrefixes, report.Known = nil, nil, nil
 	}
 	return apiconv.EncodeCensus(report)
 }

@@ -2504,7 +2504,7 @@ func (x *Seed) GetError() string {
 
 type CensusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Add the sightings and the drawn prefixes, of which there are up to 8,000 each.
+	// Add the sightings and the drawn prefixes, of which there are up to 8,000 each, and what the node knows of each prefix.
 	IncludeSightings bool `protobuf:"varint,1,opt,name=include_sightings,json=includeSightings,proto3" json:"include_sightings,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -2594,7 +2594,9 @@ type CensusResponse struct {
 	// The live prefixes in the quietest hour that the node has served in the last day, or zero.
 	QuietPrefixes int32 `protobuf:"varint,28,opt,name=quiet_prefixes,json=quietPrefixes,proto3" json:"quiet_prefixes,omitempty"`
 	// The node has found fewer prefixes than it requires, and serves by drawing more.
-	Pressed       bool `protobuf:"varint,29,opt,name=pressed,proto3" json:"pressed,omitempty"`
+	Pressed bool `protobuf:"varint,29,opt,name=pressed,proto3" json:"pressed,omitempty"`
+	// Absent while the node learns the network anew.
+	Known         *Known `protobuf:"bytes,30,opt,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2834,68 @@ func (x *CensusResponse) GetPressed() bool {
 	return false
 }
 
+func (x *CensusResponse) GetKnown() *Known {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+// All that a node knows of single prefixes. It is only for comparing censuses.
+type Known struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed.
+	Prefixes []byte `protobuf:"bytes,1,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	// The share of the prefixes that it has heard of for which the node has room.
+	Held          float64 `protobuf:"fixed64,2,opt,name=held,proto3" json:"held,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Known) Reset() {
+	*x = Known{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Known) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Known) ProtoMessage() {}
+
+func (x *Known) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Known.ProtoReflect.Descriptor instead.
+func (*Known) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Known) GetPrefixes() []byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
+func (x *Known) GetHeld() float64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 // The share of the live prefixes that gives one answer about the network's file.
 type FileShare struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2848,7 +2912,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2860,7 +2924,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2873,7 +2937,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *FileShare) GetKind() string {
@@ -2931,7 +2995,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3007,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3020,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -3027,7 +3091,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3039,7 +3103,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3052,7 +3116,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -3117,7 +3181,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3129,7 +3193,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3142,7 +3206,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -3181,7 +3245,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3257,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3270,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -3253,7 +3317,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3265,7 +3329,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3278,7 +3342,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -3312,7 +3376,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3388,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3401,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3362,7 +3426,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3374,7 +3438,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3451,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3421,7 +3485,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3497,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3510,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3466,7 +3530,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3478,7 +3542,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3491,7 +3555,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -3513,7 +3577,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +3589,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +3602,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -3571,7 +3635,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3647,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3660,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -3637,7 +3701,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3713,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3662,7 +3726,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -3700,7 +3764,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3712,7 +3776,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3725,7 +3789,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -3814,7 +3878,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3890,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3903,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -3880,7 +3944,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3956,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +3969,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -3925,7 +3989,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4001,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4014,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -3970,7 +4034,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4046,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4059,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -4209,7 +4273,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
 	"\rCensusRequest\x12+\n" +
-	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xa3\b\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xcf\b\n" +
 	"\x0eCensusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
@@ -4244,7 +4308,11 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
 	"one_family\x18\x1b \x01(\bR\toneFamily\x12%\n" +
 	"\x0equiet_prefixes\x18\x1c \x01(\x05R\rquietPrefixes\x12\x18\n" +
-	"\apressed\x18\x1d \x01(\bR\apressed\"\x86\x01\n" +
+	"\apressed\x18\x1d \x01(\bR\apressed\x12*\n" +
+	"\x05known\x18\x1e \x01(\v2\x14.peersample.v1.KnownR\x05known\"7\n" +
+	"\x05Known\x12\x1a\n" +
+	"\bprefixes\x18\x01 \x01(\fR\bprefixes\x12\x12\n" +
+	"\x04held\x18\x02 \x01(\x01R\x04held\"\x86\x01\n" +
 	"\tFileShare\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\rR\x06serial\x12\x16\n" +
@@ -4395,7 +4463,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),               // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),            // 1: peersample.v1.SampleRequest
@@ -4429,42 +4497,43 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*Seed)(nil),                     // 29: peersample.v1.Seed
 	(*CensusRequest)(nil),            // 30: peersample.v1.CensusRequest
 	(*CensusResponse)(nil),           // 31: peersample.v1.CensusResponse
-	(*FileShare)(nil),                // 32: peersample.v1.FileShare
-	(*Holder)(nil),                   // 33: peersample.v1.Holder
-	(*Signals)(nil),                  // 34: peersample.v1.Signals
-	(*Reading)(nil),                  // 35: peersample.v1.Reading
-	(*Sighting)(nil),                 // 36: peersample.v1.Sighting
-	(*SetServingRequest)(nil),        // 37: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),       // 38: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),        // 39: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),       // 40: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),            // 41: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 42: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),    // 43: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil),   // 44: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),              // 45: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),           // 46: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),          // 47: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),        // 48: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),       // 49: peersample.v1.ResetReachResponse
-	nil,                              // 50: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 51: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 52: google.protobuf.Duration
+	(*Known)(nil),                    // 32: peersample.v1.Known
+	(*FileShare)(nil),                // 33: peersample.v1.FileShare
+	(*Holder)(nil),                   // 34: peersample.v1.Holder
+	(*Signals)(nil),                  // 35: peersample.v1.Signals
+	(*Reading)(nil),                  // 36: peersample.v1.Reading
+	(*Sighting)(nil),                 // 37: peersample.v1.Sighting
+	(*SetServingRequest)(nil),        // 38: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),       // 39: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),        // 40: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),       // 41: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),            // 42: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 43: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),    // 44: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil),   // 45: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),              // 46: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),           // 47: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),          // 48: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),        // 49: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),       // 50: peersample.v1.ResetReachResponse
+	nil,                              // 51: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 53: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	51, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	51, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	52, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	52, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	52, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	52, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	53, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	53, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	51, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	52, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	3,  // 10: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
 	4,  // 11: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	52, // 12: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	53, // 12: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	11, // 13: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 14: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	9,  // 15: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
@@ -4472,72 +4541,73 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	11, // 17: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
 	10, // 18: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 19: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	52, // 20: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	53, // 20: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	10, // 21: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 22: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	11, // 23: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
 	4,  // 24: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	52, // 25: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	53, // 25: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	24, // 26: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	23, // 27: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
 	4,  // 28: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	52, // 29: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	45, // 30: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	53, // 29: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	46, // 30: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
 	29, // 31: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	52, // 32: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	53, // 32: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
 	27, // 33: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	52, // 34: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	50, // 35: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	53, // 34: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	51, // 35: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
 	28, // 36: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	34, // 37: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	52, // 38: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	33, // 39: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	33, // 40: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	34, // 41: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	35, // 42: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	36, // 43: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	32, // 44: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	52, // 45: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	52, // 46: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 47: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 48: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 49: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	25, // 50: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	30, // 51: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	37, // 52: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	39, // 53: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	43, // 54: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	46, // 55: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	48, // 56: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 57: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 58: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 59: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 60: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 61: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 62: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	41, // 63: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 64: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 65: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 66: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	26, // 67: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	31, // 68: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	38, // 69: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	40, // 70: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	44, // 71: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	47, // 72: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	49, // 73: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 74: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 75: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 76: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 77: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 78: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	22, // 79: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	42, // 80: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	64, // [64:81] is the sub-list for method output_type
-	47, // [47:64] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	35, // 37: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	53, // 38: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	34, // 39: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	34, // 40: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	35, // 41: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	36, // 42: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	37, // 43: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	33, // 44: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	32, // 45: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	53, // 46: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	53, // 47: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 48: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 49: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 50: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	25, // 51: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	30, // 52: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	38, // 53: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	40, // 54: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	44, // 55: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	47, // 56: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	49, // 57: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 58: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 59: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 60: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 61: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	19, // 62: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	21, // 63: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	42, // 64: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 65: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 66: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 67: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	26, // 68: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	31, // 69: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	39, // 70: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	41, // 71: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	45, // 72: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	48, // 73: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	50, // 74: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 75: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 76: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 77: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 78: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	20, // 79: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	22, // 80: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	43, // 81: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	65, // [65:82] is the sub-list for method output_type
+	48, // [48:65] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4570,8 +4640,7 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[18].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[32].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[36].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[33].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
@@ -4579,17 +4648,18 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[45].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[46].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[47].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[48].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[49].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

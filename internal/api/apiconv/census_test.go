@@ -28,6 +28,9 @@ func fill(v reflect.Value, last *int) {
 	case v.Kind() == reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		fill(v.Index(0), last)
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem(), last)
 	case v.Kind() == reflect.Struct:
 		for about, field := range v.Fields() {
 			if about.IsExported() {

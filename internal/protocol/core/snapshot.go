@@ -44,6 +44,11 @@ func (c *Core) remembered() int {
 	return max(c.memory.Len(), c.learn.SavedPrefixes())
 }
 
+// Prefixes returns those that the node draws from, and their share of all that it has heard of.
+func (c *Core) Prefixes() (keys []prefix.Key, held float64) {
+	return slices.AppendSeq(make([]prefix.Key, 0, c.memory.Len()), c.memory.Prefixes), c.memory.Held()
+}
+
 // hosts yields all that the memory holds.
 func (c *Core) hosts(yield func(prefix.Host) bool) {
 	var places [memory.Places]prefix.Host

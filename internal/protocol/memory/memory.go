@@ -80,6 +80,9 @@ func (p *Memory) Len() int { return p.table.len }
 // It is less than Len where an AS is over its cap, and after an overflow includes those that did not fit.
 func (p *Memory) Population() float64 { return p.weight() * p.standsFor() }
 
+// Held returns the share of the prefixes for which there is room.
+func (p *Memory) Held() float64 { return 1 / p.standsFor() }
+
 // standsFor estimates how many prefixes there are for each one held.
 func (p *Memory) standsFor() float64 { return math.MaxUint64 / float64(p.bar) }
 

@@ -81,7 +81,11 @@ func (w *ideal) join(hosts []prefix.Host) {
 }
 
 func (w *ideal) report() Report {
-	return w.Snapshot(w.now, &Subject{Status: w.status, Rank: ownRank}).Report()
+	node := &Subject{Status: w.status, Rank: ownRank, Held: 1}
+	for _, host := range slices.Concat(w.live, w.dead) {
+		node.Prefixes = append(node.Prefixes, w.rules.Of(host))
+	}
+	return w.Snapshot(w.now, node).Report()
 }
 
 // cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Equal counts prove nothing, since both sides of an even split have them. So a comparison asks whether
@@ -74,10 +75,18 @@ func Compare(reports []Named) (Comparison, error) {
 	if err := checkComparable(reports); err != nil {
 		return Comparison{}, err
 	}
+	all := make([]compared, len(reports))
+	for i := range reports {
+		outcomes, err := reports[i].Known.outcomes()
+		if err != nil {
+			return Comparison{}, fmt.Errorf("%s: %w", reports[i].Name, err)
+		}
+		all[i] = compared{&reports[i], outcomes}
+	}
 	var c Comparison
 	sure := true
 	for i := range reports {
-		node, same := compareOne(&reports[i], reports)
+		node, same := compareOne(&all[i], all)
 		c.Nodes = append(c.Nodes, node)
 		sure = sure && same && reports[i].firm()
 	}
@@ -85,8 +94,14 @@ func Compare(reports []Named) (Comparison, error) {
 	return c, nil
 }
 
+// compared is a census with what it knows unpacked.
+type compared struct {
+	*Named
+	outcomes map[prefix.Key]outcome
+}
+
 // compareOne also reports whether the node surely reaches what each of the others does.
-func compareOne(r *Named, reports []Named) (node Compared, same bool) {
+func compareOne(r *compared, reports []compared) (node Compared, same bool) {
 	node = Compared{Name: r.Name, Serving: r.Serving, LivePrefixes: r.LivePrefixes, LiveError: r.LiveError, MinPrefixes: r.MinPrefixes}
 	same = true
 	for i := range reports {
@@ -96,8 +111,8 @@ func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 		}
 		rival := node
 		rival.MissesOf = other.Name
-		rival.Misses, rival.MissesError = r.misses(&other.Report)
-		same = same && rival.reachesAll(r.full() && other.full())
+		rival.Misses, rival.MissesError = r.misses(other)
+		same = same && rival.Misses+rival.MissesError+r.unseen(other) < churnShare
 		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
 			node = rival
 		}
@@ -105,16 +120,15 @@ func compareOne(r *Named, reports []Named) (node Compared, same bool) {
 	return node, same && node.MissesOf != ""
 }
 
-// reachesAll reports whether a node surely misses under churnShare. In a large network no census has the draws to show
-// that. So once waiting would add none, it is enough to seem to miss under half of it, and surely under twice as much.
-func (n *Compared) reachesAll(full bool) bool {
-	most := n.Misses + n.MissesError
-	return most < churnShare || full && n.Misses < churnShare/2 && most < 2*churnShare
-}
+// byPrefix reports whether both censuses say what they know of each prefix.
+func (r *compared) byPrefix(other *compared) bool { return r.Known != nil && other.Known != nil }
 
-// full reports whether the census has about all the draws that it can hold.
-func (r *Report) full() bool {
-	return time.Duration(r.WindowSeconds)*time.Second >= Window-settleTime || r.Draws >= maxDraws*2/3
+// unseen returns the share of another node's prefixes among which an even split would not show.
+func (r *compared) unseen(other *compared) float64 {
+	if r.byPrefix(other) {
+		return 0
+	}
+	return float64(len(other.DrawnASes)) / float64(other.prefixesDrawn())
 }
 
 func (r *Report) prefixesDrawn() int { return len(r.DrawnPrefixes) + len(r.DrawnASes) }
@@ -125,24 +139,34 @@ func (r *Report) chance() float64 {
 }
 
 // misses estimates the share of another node's prefixes that this one does not reach, and its error.
-func (r *Report) misses(other *Report) (share, margin float64) {
-	if r.Draws == 0 || r.LivePrefixes == 0 {
+func (r *compared) misses(other *compared) (share, margin float64) {
+	switch {
+	case r.Draws == 0 || r.LivePrefixes == 0:
 		return 1, 0
+	case r.byPrefix(other):
+		share, margin = r.missesKnown(other)
+	default:
+		share, margin = r.missesDrawn(&other.Report)
 	}
-	live, chance := float64(r.LivePrefixes), r.chance()
-	// One of theirs may be its own, which a node does not draw.
-	reached := (r.reachedOf(other) + 1) / float64(other.prefixesDrawn())
-	drawing := z95 * standardError(chance, other.prefixesDrawn()) / chance
-	counting := (1 - chance) * float64(r.LiveError) / live
-	share, margin = max(1-reached, 0), math.Hypot(drawing, counting)
 
-	// A cut inside a capped AS shows only in the counts.
+	// A cut inside a capped AS may show only in the counts.
+	live := float64(r.LivePrefixes)
 	theirs := float64(max(other.LivePrefixes, 1))
 	fewer, fewerMargin := 1-(live+1)/theirs, math.Hypot(float64(r.LiveError), float64(other.LiveError))/theirs
 	if fewer > churnShare && fewer-fewerMargin > share-margin {
 		return fewer, fewerMargin
 	}
 	return share, margin
+}
+
+// missesDrawn is misses by the answered draws alone.
+func (r *Report) missesDrawn(other *Report) (share, margin float64) {
+	chance := r.chance()
+	// One of theirs may be its own, which a node does not draw.
+	reached := (r.reachedOf(other) + 1) / float64(other.prefixesDrawn())
+	drawing := z95 * standardError(chance, other.prefixesDrawn()) / chance
+	counting := (1 - chance) * float64(r.LiveError) / float64(r.LivePrefixes)
+	return max(1-reached, 0), math.Hypot(drawing, counting)
 }
 
 // reachedOf estimates how many of the prefixes that another node has drawn this one reaches.
@@ -187,6 +211,9 @@ func (c *Comparison) judge(reports []Named, sure bool) {
 	if !sure {
 		c.Verdict = Unsure
 		c.Advice = "Take all the censuses again in two minutes, at the same time, since these do not show whether the nodes reach the same prefixes."
+		if i := slices.IndexFunc(reports, func(r Named) bool { return r.Known == nil }); i >= 0 {
+			c.Advice += fmt.Sprintf(" If %s is from a release before 0.8.0, upgrade that node and its peersample command, or leave it out: it says too little for a large network.", reports[i].Name)
+		}
 		return
 	}
 	live := median(reports, func(r *Named) int { return r.LivePrefixes })

@@ -1,13 +1,13 @@
 package census
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/quota"
 )
@@ -158,16 +158,19 @@ func TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap(t *testing.T) {
 	}
 }
 
-func TestALossInALargeNetworkIsCalledOneWithinAFewTries(t *testing.T) {
-	all, losses := scattered(0, 20000), 0
-	for run := range uint64(20) {
-		got, err := Compare([]Named{seenBy(2*run, all, 0, 12000, Window), seenBy(2*run+1, all, 0, 12000, Window), seenBy(100+run, all, 0, 12000, Window)})
-		if err == nil && got.Verdict == Loss {
-			losses++
+func TestALossInALargeNetworkIsCalledOne(t *testing.T) {
+	for _, size := range []int{20000, 45000} {
+		all := ipv6(0, size)
+		for run := range uint64(10) {
+			wantVerdict(t, []Named{seenBy(2*run, all, 0, size*3/5, Window), seenBy(2*run+1, all, 0, size*3/5, Window), seenBy(100+run, all, 0, size*3/5, Window)}, Loss)
 		}
 	}
-	if losses < 14 {
-		t.Errorf("only %d of 20 comparisons say so", losses)
+}
+
+func wantVerdict(t *testing.T, reports []Named, either ...string) {
+	t.Helper()
+	if got, err := Compare(reports); err != nil || !slices.Contains(either, got.Verdict) {
+		t.Errorf("want %v: %+v, %v", either, got, err)
 	}
 }
 
@@ -182,13 +185,78 @@ func TestACappedProviderDoesNotKeepTheDeadInTheList(t *testing.T) {
 	}
 }
 
-func TestChanceCanHideAPartialSplitOfAVeryLargeNetwork(t *testing.T) {
-	all, losses := ipv6(0, 60000), 0
-	for run := range uint64(60) {
-		got, err := Compare([]Named{seenBy(2*run, all, 0, 36000, Window), seenBy(2*run+1, all, 4300, 36000, Window)})
-		if err == nil && got.Verdict == Loss {
-			losses++
+func TestChanceHidesNoPartialSplitOfAVeryLargeNetwork(t *testing.T) {
+	all := ipv6(0, 60000)
+	var east, west []Named
+	for run := range uint64(10) {
+		east, west = append(east, seenBy(2*run, all, 0, 36000, Window)), append(west, seenBy(2*run+1, all, 4300, 36000, Window))
+	}
+	for _, a := range east {
+		for _, b := range west {
+			wantVerdict(t, []Named{a, b}, Split, Unsure)
+			b.Known = nil // as from 0.7
+			wantVerdict(t, []Named{a, b}, Split, Unsure)
 		}
 	}
-	knownbug.Shows(t, "partial-split-called-loss", losses > 0, "%d of 60 comparisons call a split of 12%% a loss", losses)
+}
+
+// haltedAmong returns the census of a halted node that has heard of only these hosts.
+func haltedAmong(seed uint64, rules prefix.Rules, live, dead []prefix.Host) Named {
+	w := newIdeal(seed, nil, live)
+	w.Regroup(rules, nil)
+	w.dead = dead
+	w.halt()
+	w.run(Window, nil)
+	r := w.report()
+	r.Node = fmt.Sprint(seed)
+	return Named{r.Node, r}
+}
+
+func TestAnEvenSplitShowsInsideCappedASesAndWhetherOrNotTheOtherSideIsRemembered(t *testing.T) {
+	atTen := prefix.Rules{AS: func(addr netip.Addr) uint32 { return 1 + uint32(addr.As4()[0]%10) }}
+	for _, size := range []int{60, 1000, 12000} {
+		all := scattered(0, size)
+		both, east, west := all[:size*6/10], all[size*6/10:size*8/10], all[size*8/10:]
+		for _, rules := range []prefix.Rules{{}, atTen} {
+			for _, remembered := range []int{0, len(east) / 2, len(east)} {
+				a := haltedAmong(1, rules, slices.Concat(both, east), west[:remembered])
+				b := haltedAmong(2, rules, slices.Concat(both, west), east[:remembered])
+				wantVerdict(t, []Named{a, haltedAmong(3, rules, slices.Concat(both, east), west)}, Loss)
+				wantVerdict(t, []Named{a, b}, Split)
+				b.Known = nil
+				wantVerdict(t, []Named{a, b}, Split, Unsure)
+			}
+		}
+	}
+}
+
+func TestNodesWithoutRoomForAllPrefixesAreNotCalledSplit(t *testing.T) {
+	all := scattered(0, 4000)
+	reports := []Named{haltedAmong(1, prefix.Rules{}, all[:2000], nil), haltedAmong(2, prefix.Rules{}, all[1000:3000], nil)}
+	reports[0].Known.Held, reports[1].Known.Held = 0.5, 0.5
+	wantVerdict(t, reports, Loss)
+}
+
+func TestANodeThatLearnsTheNetworkAnewDoesNotSayWhatItKnows(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 12000))
+	w.run(Window, nil)
+	if w.live = w.live[:500]; w.report().Known != nil {
+		t.Error("it does")
+	}
+}
+
+func FuzzKnown(f *testing.F) {
+	a, b := haltedAmong(1, prefix.Rules{}, scattered(0, 20), nil), haltedAmong(2, prefix.Rules{}, scattered(0, 20), nil)
+	f.Add(b.Known.Prefixes, 1.0)
+	f.Add([]byte{1}, 1.0)
+	f.Add([]byte{}, 0.0)
+	f.Add(b.Known.Prefixes, 1e-320)
+	f.Fuzz(func(t *testing.T, prefixes []byte, held float64) {
+		b.Known = &Known{prefixes, held}
+		if got, err := Compare([]Named{a, b}); err == nil {
+			if _, err := json.Marshal(got); err != nil {
+				t.Errorf("%+v: %v", got, err)
+			}
+		}
+	})
 }

@@ -172,7 +172,8 @@ func (w *watch) expectTruth(t *testing.T) {
 }
 
 func (n *watched) report() census.Report {
-	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock)}).Report()
+	prefixes, held := n.Prefixes()
+	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock), Prefixes: prefixes, Held: held}).Report()
 }
 
 func (n *watched) ranThroughout() bool {

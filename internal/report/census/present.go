@@ -1,6 +1,7 @@
 package census
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -28,8 +29,8 @@ const (
 type present struct {
 	// start is when it took its present size, or else the time of the oldest draw.
 	start core.Instant
-	// winners are the answered draws since then.
-	winners []draw
+	// tries are the draws since then, and winners the answered ones.
+	tries, winners []draw
 	// live estimates the prefixes that answer, unless they were counted one by one.
 	live, liveError int
 	counted         bool
@@ -41,12 +42,29 @@ func presentOf(draws []draw, now core.Instant) present {
 	for change := findChange(draws); change > 0; change = findChange(draws) {
 		draws = draws[change:]
 	}
+	return presentIn(draws, now)
+}
+
+// afterCut drops a count that the node has since disproved. It needs fewer draws to find a cut than a census does.
+func (p present) afterCut(node *core.Status, now core.Instant) present {
+	if cut := node.Refusal; cut != nil && errors.Is(cut, core.ErrCutOff) && cut.Have < cut.Need && cut.Need <= p.live && p.start < node.Since {
+		if after := since(p.tries, node.Since); len(after) >= shortestRun {
+			return presentIn(after, now)
+		}
+		p.start, p.live, p.liveError, p.counted = node.Since, cut.Have, max(cut.Have, cut.Need-cut.Have), false
+	}
+	return p
+}
+
+// presentIn counts from a run of draws.
+func presentIn(draws []draw, now core.Instant) present {
 	if len(draws) == 0 {
 		return present{start: now}
 	}
 	all := sum(draws)
 	p := present{
 		start:     draws[0].began,
+		tries:     draws,
 		winners:   slices.DeleteFunc(slices.Clone(draws), func(d draw) bool { return !d.answered() }),
 		live:      round(all.mean()),
 		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),

@@ -162,3 +162,25 @@ func TestAPrefixThatIsNoLongerDrawnIsNotCounted(t *testing.T) {
 		t.Errorf("it counts %d ± %d of 59", r.LivePrefixes, r.LiveError)
 	}
 }
+
+func TestACensusIsNotBehindItsNodesRefusal(t *testing.T) {
+	for _, size := range []int{30, 300, 12000} {
+		readings, missed, left := 0, 0, size*2/3
+		for seed := range uint64(10) {
+			w := newIdeal(seed, nil, scattered(0, size))
+			w.run(Window, nil)
+			w.kill(size - left)
+			w.run(7*time.Second, nil)
+			w.status.Since, w.status.Refusal = w.now, &core.Refusal{Reason: core.ErrCutOff, Have: left, Need: size * 4 / 5}
+			w.run(15*time.Second, func() {
+				r := w.report()
+				if readings++; max(r.LivePrefixes-left, left-r.LivePrefixes) > r.LiveError {
+					missed++
+				}
+			})
+		}
+		if missed > readings/10 {
+			t.Errorf("among %d, %d of %d intervals miss the truth", size, missed, readings)
+		}
+	}
+}

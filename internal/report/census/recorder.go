@@ -91,7 +91,7 @@ func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float6
 
 // Missed implements core.Observer.
 func (r *Recorder) Missed(began core.Instant, host prefix.Host) {
-	r.draws.Add(draw{prefix: r.identify(host), began: began})
+	r.draws.Add(draw{host: host, prefix: r.identify(host), began: began})
 }
 
 // Appeared implements core.Observer.

@@ -75,6 +75,8 @@ type Report struct {
 	DrawnPrefixes []netip.Prefix `json:"drawnPrefixes"`
 	// DrawnASes has the AS of each prefix that answered inside a capped one.
 	DrawnASes []uint32 `json:"drawnAses"`
+	// Known tells that from far fewer draws. It is nil while the node learns the network anew.
+	Known *Known `json:"known,omitempty"`
 	// Sightings let ByAS apply any map to the report.
 	Sightings []Sighting `json:"-"`
 }
@@ -98,6 +100,9 @@ type Subject struct {
 	Published int
 	// OneFamily is that of the Report.
 	OneFamily bool
+	// Prefixes are those in its memory, which has room for the share Held of all that it has heard of.
+	Prefixes []prefix.Key
+	Held     float64
 }
 
 // Snapshot is a copy of what a recorder knows, and shares nothing with it that changes.
@@ -119,13 +124,13 @@ func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
 
 // Report is the other half, and needs no lock.
 func (s *Snapshot) Report() Report {
-	node, p := &s.subject, presentOf(s.draws, s.now)
+	node, p := &s.subject, presentOf(s.draws, s.now).afterCut(&s.subject.Status, s.now)
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, Pressed: node.Pressed, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,
 		LivePrefixes: p.live, LiveError: p.liveError, QuietPrefixes: s.quiet, Draws: len(p.winners),
 		Signals: signals(s.points, p.live, largest(p.winners)),
-		TopAS:   []Holder{}, History: s.history(),
+		TopAS:   []Holder{}, History: s.history(), Known: s.known(&p),
 	}
 	r.DrawnPrefixes, r.DrawnASes = s.drawn(p.winners)
 	r.WindowSeconds = int((s.now - p.start) / time.Second)

@@ -853,3 +853,7 @@ The new contract test failed on a busy machine, with 10 MB more on the heap. A p
 ## The unit of an unmoved floor
 
 The commands' test of settings exempts the new `unmoved-unit`, like the two other keys that act only in a signed file.
+
+## Censuses that say what they know
+
+`TestCensusOfAHaltedNetwork` made up the other side of a split by editing the drawn prefixes. It now moves the known ones too, and still tries the census without those. A large loss must be called one in every comparison, where 14 of 20 were enough.

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/json"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/report/census"
 )
 
 // oldCensus has every key that a release without comparisons prints.
@@ -61,7 +63,15 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 		compare(first, tempFile(t, text)).expect(t, 0, "this is a loss", "min-prefixes = 8")
 	}
 	compare("--json", first, tempFile(t, second)).expect(t, 0, `"verdict": "loss"`, `"suggestedMinPrefixes": 8`)
-	compare(first, tempFile(t, strings.ReplaceAll(second, `"127.`, `"10.`))).expect(t, 0, "Do not lower the floor")
+	var elsewhere census.Report
+	check(t, json.Unmarshal([]byte(strings.ReplaceAll(second, `"127.`, `"10.`)), &elsewhere))
+	elsewhere.Known.Prefixes[1] ^= 16 // each key is counted from the one before
+	for _, known := range []*census.Known{elsewhere.Known, nil} {
+		elsewhere.Known = known
+		text, err := json.Marshal(elsewhere)
+		check(t, err)
+		compare(first, tempFile(t, string(text))).expect(t, 0, "Do not lower the floor")
+	}
 
 	for _, c := range [][2]string{
 		{second[:len(second)/2], "not the whole output"},

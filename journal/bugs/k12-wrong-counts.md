@@ -31,7 +31,7 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 
 The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. The live count in `status`, and any count on a slow link, still include some tries from before the cut.
 
-The census was not changed. In the first 20 s of a split only three fifths of its intervals hold the truth, and in a model one count was firm at 11 for 10, 11 s after the loss. The manual promises a right count after 3 minutes. About 4 minutes in, single censuses gave 4 ± 2 and 1 ± 2 for 9, from a handful of draws, before the fix and after it. That was not traced, and has no test.
+The census needed more draws to find a cut than its node did, so in the first 20 s only three fifths of its intervals held the truth. It now drops a count that the node has disproved (`TestACensusIsNotBehindItsNodesRefusal`). Until the node refuses, it tells of the past. The counts of 4 ± 2 and 1 ± 2 for 9 fit [a false step](census-false-step.md), which is fixed.
 
 ## Tests
 

@@ -20,4 +20,4 @@ A census lists the AS of each capped prefix that answered, in `drawnAses`, and t
 
 ## Cost
 
-One new field. A census with a map from the last release is refused. Two sides of equal size *inside* the same capped ASes looked alike. A halted node now [sheds those ASes' dead](map-crowd-halts.md). So, by reasoning, an AS of which a side has less than the cap is listed by prefix, and one that is over the cap on both sides counts the same in the whole network.
+One new field. A census with a map from the last release is refused. Two sides of equal size *inside* the same capped ASes looked alike. Shedding those ASes' dead did not end that, since in a partial split lists keep naming the other side. Censuses are now [compared by prefix there too](partial-split-called-loss.md): `TestAnEvenSplitShowsInsideCappedASesAndWhetherOrNotTheOtherSideIsRemembered`.

@@ -857,3 +857,7 @@ The commands' test of settings exempts the new `unmoved-unit`, like the two othe
 ## Censuses that say what they know
 
 `TestCensusOfAHaltedNetwork` made up the other side of a split by editing the drawn prefixes. It now moves the known ones too, and still tries the census without those. A large loss must be called one in every comparison, where 14 of 20 were enough.
+
+## The chain's record and search
+
+The record of real validators let the first height after a start on an empty or old disk be any. It must now follow that disk's. The search for forks does not count the block that a round's opening vote now names, since the rule makes no proof of such votes. Gossip's greedy callers ask three times.

@@ -18,7 +18,7 @@ import (
 )
 
 // firstFile gives a first file its order, and the choices that are safe in any network. With one family no
-// host has two shares, and no floor can shut out volunteers who lack IPv6. Without votes nobody is skipped.
+// host has two shares, and no floor can shut out volunteers who lack IPv6.
 const firstFile = `network = ''
 serial = 1
 rotation = 1
@@ -26,7 +26,6 @@ publishers = []
 min-signatures = 0
 timers = []
 family = 'ipv4'
-votes = false
 `
 
 func newNetworkInit() *cobra.Command {

@@ -3,6 +3,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,10 +57,12 @@ func TestTheNextFileHasNoneOfANodesOwnSettings(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
 	first := strings.Replace(readFile(t, d.file(2, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
-	d.grow(1, "--config", tempFile(t, first), "--asmap", "../../testdata/upper-loopback.asmap", "--votes", "--ipv4-prefix", "24")
+	const own = "../../testdata/upper-loopback.asmap"
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(t, own))))
+	d.grow(1, "--config", tempFile(t, first), "--asmap", own, "--asmap-sha256", hash, "--votes", "--ipv4-prefix", "24")
 	r := d.shell("peersample network set --key alice.key; peersample network show")
 	r.expect(t, 0, "serial = 3")
-	for _, key := range []string{"asmap", "votes", "private", "ipv4-prefix"} {
+	for _, key := range []string{"asmap", "asmap-sha256", "votes", "private", "ipv4-prefix"} {
 		if strings.Contains(r.out, key+" =") {
 			t.Errorf("it has published its %s", key)
 		}

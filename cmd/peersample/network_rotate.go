@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"slices"
 
@@ -72,8 +71,7 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 	if r.from == "" {
 		return inForce.Change(all, values)
 	}
-	maps.Copy(all, values)
-	return netfile.Edit([]byte(base.Text), all)
+	return inForce.ChangeFrom(base, all, values)
 }
 
 func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {

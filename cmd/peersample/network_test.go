@@ -23,8 +23,9 @@ func TestTheRunbookLaunchesWithSafeChoices(t *testing.T) {
 	writeFile(t, filepath.Join(d.dir, "ip_asn.map"), readFile(t, "../../testdata/upper-loopback.asmap"))
 	launch := runbook(t, "init tessellate")
 	d.shell(launch).expect(t, 0, "Wrote tessellate.signed")
-	d.shell("peersample network show tessellate.signed").expect(t, 0, "rotation = 1", "min-signatures = 2", "family = 'ipv4'", "votes = false",
+	d.shell("peersample network show tessellate.signed").expect(t, 0, "rotation = 1", "min-signatures = 2", "family = 'ipv4'",
 		"asmap = 'ip_asn.map'", "asmap-sha256 = '", "confirmed = ", "signed by "+readFile(t, filepath.Join(d.dir, "carol.pub")))
+	d.shell("echo 'votes = true' > own; peersample check --config own --network-file tessellate.signed").expect(t, 0, "votes = true")
 	d.shell(launch).expect(t, exitFailed, "already exists")
 }
 
@@ -77,7 +78,8 @@ func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	d.shell("floor=8\n"+runbook(t, "--timer timer2.key")).expect(t, 0, "Serial 2 is in force")
 	d.awaitSerial(2, d.nodes...)
 	d.shell("peersample network set --key timer.key").expect(t, exitFailed, "signed by 0")
-	d.shell("peersample network set --key timer2.key; peersample network show").expect(t, 0, "Serial 3 is in force", "rotation = 3", "votes = false")
+	d.shell("peersample network set --key timer2.key; peersample network show").expect(t, 0, "Serial 3 is in force", "rotation = 3")
+	d.shell("peersample network show > shown && ! grep '^votes' shown").expect(t, 0)
 }
 
 func TestANetworkOfAnEarlierReleaseIsLedToAFirstRotationThatSurvivesALostKey(t *testing.T) {

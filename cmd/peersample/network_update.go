@@ -46,7 +46,11 @@ func newNetworkUpdate() *cobra.Command {
 		publish := func(counted *census.Report, values map[string]any) error {
 			rules, mapped := census.CountedBy(counted)
 			rules.Private = inForce.Private
-			draft, err := next(inForce.AsCountedIn(netfile.UnitOf(&rules, mapped), values))
+			unit := netfile.UnitOf(&rules, mapped)
+			if err := inForce.CheckCounted(unit); err != nil {
+				return err
+			}
+			draft, err := next(inForce.AsCountedIn(unit, values))
 			if err != nil {
 				return err
 			}

@@ -27,12 +27,18 @@ type Chain struct {
 	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
 	shelf [][]byte
+	// shipped says that the node has never had another signed file than its local one, and that nobody has published
+	// that at the node. It may be a draft that was given up, so it does not count beside a later file.
+	shipped bool
 	// private says that the node admits private addresses.
 	private bool
 }
 
 // besideMark goes before a kept file that is no link of the chain. Earlier releases then skip it.
 const besideMark = "beside\n"
+
+// shippedMark is kept as if it were a file, while a chain is shipped.
+const shippedMark = "shipped\n"
 
 // Shelved returns the chain of a node that follows no publishers. It has only the local file, and loses none that was kept.
 func Shelved(local *File, kept [][]byte) *Chain {
@@ -47,7 +53,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later, beside, past, last []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
+	var wasShipped bool
 	for _, entry := range kept {
+		wasShipped = wasShipped || string(entry) == shippedMark
 		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
 		signed, isPast := bytes.CutPrefix(signed, []byte(pastMark))
 		f, err := Parse(signed)
@@ -90,6 +98,10 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	}
 	// Only what counted before goes on counting. Installing an outranked file does no more than publishing it would.
 	c.beside = beside
+	c.shipped = local.Signed != nil && len(c.files) == 1 && (wasShipped || len(c.shelf) == len(kept))
+	if wasShipped {
+		last = nil
+	}
 	c.settle(last...)
 	for _, f := range slices.Backward(past) {
 		_ = c.TakePast(f.Signed) // the local file may be another now
@@ -133,6 +145,9 @@ func (c *Chain) admit(f *File, kept bool) error {
 func (c *Chain) push(f *File) {
 	n := len(c.files)
 	last := slices.Clone(c.files[max(n-1, 0):])
+	if c.shipped {
+		last, c.shipped = nil, false
+	}
 	if f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
 		c.files = c.files[:n-1]
 	}
@@ -245,7 +260,7 @@ func (c *Chain) Publish(f *File) error {
 	switch {
 	case err != nil:
 	case f.Edition == c.Newest().Edition:
-		c.files[len(c.files)-1] = f
+		c.files[len(c.files)-1], c.shipped = f, false
 		c.settle()
 	case !c.Holds(f):
 		c.push(f)
@@ -281,6 +296,9 @@ func (c *Chain) Next(held wire.Rank) []byte {
 // Signed returns the files to keep for NewChain.
 func (c *Chain) Signed() [][]byte {
 	kept := slices.Clone(c.shelf)
+	if c.shipped {
+		kept = append(kept, []byte(shippedMark))
+	}
 	for _, f := range c.past {
 		kept = append(kept, append([]byte(pastMark), f.Signed...))
 	}

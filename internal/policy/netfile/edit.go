@@ -34,6 +34,17 @@ func (f *File) Change(change, values map[string]any) ([]byte, error) {
 	return f.amend(all, topicsOf(values))
 }
 
+// ChangeFrom is Change with every setting from another file.
+func (f *File) ChangeFrom(other *File, change, values map[string]any) ([]byte, error) {
+	all := maps.Clone(change)
+	maps.Copy(all, values)
+	body, err := Edit([]byte(other.Text), all)
+	if err != nil {
+		return nil, err
+	}
+	return f.keeping(body, topicsOf(other.values())), nil
+}
+
 func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 	body, err := Edit([]byte(f.Text), values)
 	if err != nil {

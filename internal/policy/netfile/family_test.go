@@ -42,8 +42,18 @@ func TestNoSeriesOfMovesGivesANodeTheFloorOfAnotherUnit(t *testing.T) {
 			if next.Unit() == before {
 				continue
 			}
+			byHand := made(t, next.Next, map[string]any{"unmoved-unit": nil})
+			for _, inForce := range []*File{f, next} {
+				wantError(t, byHand.DoubtUnnamed(inForce), next.UnmovedUnit)
+				if next.DoubtUnnamed(inForce) != nil || byHand.DoubtUnnamed(byHand) != nil {
+					t.Fatalf("seed %d: there is a doubt of\n%s", seed, next.Text)
+				}
+			}
 			f, floors[next.Unit()] = next, floor
 			for unit, want := range floors {
+				if err := f.CheckCounted(unit); (err == nil) != (unit == before || unit == f.Unit()) {
+					t.Fatalf("seed %d: a timer in %+v gets %v from\n%s", seed, unit, err, f.Text)
+				}
 				if got, _, meant := f.FloorFor(unit); meant != (unit == before || unit == f.Unit()) || meant && got != want {
 					t.Fatalf("seed %d: %+v gets %d (meant: %v), and had %d, from\n%s", seed, unit, got, meant, want, f.Text)
 				}

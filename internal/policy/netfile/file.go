@@ -95,6 +95,8 @@ type File struct {
 	version wire.Edition
 	// amends says that the file tells which topics it has kept.
 	amends bool
+	// follows is the Proposal of the last change of keys before this file, if it tells that.
+	follows string
 	// proof holds the signatures of its rank.
 	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.

@@ -98,10 +98,10 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	if m.ShrunkAt > m.Serial { // the serials have started afresh
 		m.ShrunkAt = 0
 	}
-	m.Proposal, m.MinSignatures, m.Targets = "", f.Needed(), nil
+	m.Proposal, m.follows, m.MinSignatures, m.Targets = "", f.keysCameBy(), f.Needed(), nil
 	_, _ = m.readSeeds(), m.readFamily() // as Parse has done, for each of the files
 
-	body, _, _ := Split(f.Signed) // likewise
+	body, _, _ := Split([]byte(f.Text)) // likewise
 	body, err := setKeys(bare(body), m.changesFrom(&f.Settings))
 	if err != nil { // only a signed file may have unknown keys, and the commands must be able to read this one
 		body, _ = m.Marshal() // plain values

@@ -222,11 +222,41 @@ func TestInstallingAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
 }
 
 func TestANewNodeThatStartsFromAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
-	_, draft, node := outrankedDraft(t)
-	fresh := chainOf(t, draft.Text)
-	catchUp(fresh, node)
-	_ = node.Take(fresh.Merged(1))
+	for restarts := range 3 {
+		for published, floor := range map[bool]int{false: 100, true: 160} {
+			_, draft, node := outrankedDraft(t)
+			fresh := chainOf(t, draft.Text)
+			if published && fresh.Publish(draft) != nil {
+				t.Fatal("it can't be published")
+			}
+			for range restarts {
+				fresh = restarted(t, draft.Text, fresh)
+			}
+			wantFloor(t, NewChain(node.Newest(), false, fresh.Signed()), floor)
+			catchUp(fresh, node)
+			_ = node.Take(restarted(t, draft.Text, fresh).Merged(1))
+			wantFloor(t, fresh, floor)
+			wantFloor(t, node, floor)
+		}
+	}
+}
+
+func TestALateNodeThatIsGivenAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
+	first, draft, node := outrankedDraft(t)
+	late := chainOf(t, first.Text, draft.Text)
+	catchUp(late, node)
+	_ = node.Take(late.Merged(1))
 	knownbug.Shows(t, "refused-draft-never-dies", node.InForce().MinPrefixes == 160, "the floor is %d", node.InForce().MinPrefixes)
+}
+
+func TestANodeThatStartsFromTheTextOfAMergerCanMakeTheNextFile(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	seeds, cure := made(t, first.Next, map[string]any{"seeds": []string{"192.0.2.2:1"}}, alice, bob), made(t, first.Next, floorOf(50), alice, bob)
+	shown := chainOf(t, first.Text, seeds.Text, made(t, first.Step, map[string]any{"serial": 3}, trio.timer).Text).InForce().Text
+	next := made(t, parsed(t, chainOf(t, shown, cure.Text).InForce().Text).Next, nil, alice, bob)
+	if !parsed(t, shown).IsMerger() || next.MinPrefixes != 50 || !slices.Equal(next.Seeds, seeds.Seeds) {
+		t.Error(next.Text)
+	}
 }
 
 func TestAChangeThatAsksForMoreSignaturesLeavesACure(t *testing.T) {

@@ -97,6 +97,7 @@ func (f *File) readOrigins(body []byte) {
 			kept[name] = rank
 		}
 	}
+	f.follows = PublicKey(kept[followsName])
 	for t := range topics {
 		o := &f.origins[t]
 		_, err := fmt.Sscanf(kept[topics[t].name], originFormat, &o.rotation, &o.serial, &o.digest)
@@ -113,6 +114,9 @@ func (f *File) keeping(body []byte, set []topic) []byte {
 		if !slices.Contains(set, topic(t)) {
 			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
 		}
+	}
+	if change := f.keysCameBy(); change != "" {
+		line = fmt.Appendf(line, " %s:%s", followsName, change)
 	}
 	return slices.Concat(line, []byte("\n"), body)
 }

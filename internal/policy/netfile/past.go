@@ -1,8 +1,10 @@
 package netfile
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"strings"
 )
 
 // A node that starts from a recent file has none of the changes of keys before it. It fetches them from its peers, the
@@ -10,6 +12,28 @@ import (
 
 // pastMark goes before a kept file of the past. Earlier releases then skip it.
 const pastMark = "past\n"
+
+// followsName marks, in the kept line, the proposal of the last change before a file. That key has signed nothing else.
+const followsName = "keys"
+
+// keysCameBy returns the proposal of the change that brought the file's keys, or nothing.
+func (f *File) keysCameBy() string {
+	// A thief could pad a key's name, and so make every later file too long.
+	if key := cmp.Or(PublicKey(f.Proposal), f.follows); strings.HasPrefix(key, keyName+"+") {
+		return key
+	}
+	return ""
+}
+
+// vouchesForPast reports whether a signed file may be the change before f. Only if f names none will one of its keys do.
+func (f *File) vouchesForPast(signed []byte) bool {
+	count, _ := f.signers.count(signed)
+	if f.follows == "" {
+		return count > 0
+	}
+	named, _ := newQuorum("", []string{f.follows}, 0) // PublicKey has read it
+	return named.approve(signed, "") == nil || count >= f.signers.majority().needed
+}
 
 // Lacks returns the rotation of the latest change of keys before those that the chain has, or zero.
 func (c *Chain) Lacks() int {
@@ -36,7 +60,7 @@ var errNotLacked = errors.New("it is not the change of keys that the chain lacks
 func (c *Chain) TakePast(text []byte) error {
 	_, signed, err := Split(text)
 	oldest := c.oldest()
-	if count, _ := oldest.signers.count(signed); err != nil || count == 0 {
+	if err != nil || !oldest.vouchesForPast(signed) {
 		return errNotLacked
 	}
 	f, err := Parse(signed)

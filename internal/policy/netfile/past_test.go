@@ -1,6 +1,9 @@
 package netfile
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/knownbug"
@@ -28,9 +31,47 @@ func TestAChainTakesIntoItsPastOnlyChangesThatLeadToItsKeys(t *testing.T) {
 }
 
 func TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned(t *testing.T) {
+	for seed := range uint64(10) {
+		random, first := rand.New(rand.NewPCG(seed, 0)), parsed(t, boardOf(1, alice).file(t, 1, 100))
+		f, owner, changes := first, alice, []*File(nil)
+		for i := range byte(4) {
+			heir, proposal := keyOf(20+i), keyOf(30+i)
+			f = made(t, func(map[string]any) ([]byte, error) {
+				change := f.Rotate(Keys{Publishers: []string{heir.public}, MinSignatures: 1}, proposal.public)
+				if random.IntN(2) == 0 {
+					return f.ChangeFrom(first, change, nil)
+				}
+				return f.Change(change, nil)
+			}, nil, owner, heir, proposal)
+			owner, changes = heir, append(changes, f)
+			for range random.IntN(3) {
+				f = made(t, f.Next, nil, owner)
+			}
+		}
+		c, late := chainOf(t, f.Text), chainOf(t, first.Text)
+		for _, change := range slices.Backward(changes) {
+			_ = c.TakePast(change.Signed) // it may be the local file
+		}
+		if catchUp(late, restarted(t, f.Text, c)); late.Rank() != f.Rank() {
+			t.Errorf("seed %d: a late node gets to %v of %v", seed, late.Rank(), f.Rank())
+		}
+	}
+}
+
+func TestAChainLearnsAChangeThatNoLaterFileNames(t *testing.T) {
 	first, second, third := boardOf(1, alice), boardOf(2, bob), boardOf(3, carol)
 	err := chainOf(t, second.change(t, third, 3)).TakePast([]byte(first.change(t, second, 2)))
 	knownbug.Shows(t, "change-behind-new-list-forgotten", err != nil, "the verdict is: %v", err)
+}
+
+func TestOneStolenKeyCannotForgeAPastChange(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	second := made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer)
+	c := chainOf(t, made(t, changeTo(second, first.Keys()), nil, alice, bob, proposer).Text)
+	forged := strings.Replace(boardOf(2, alice).proposal(2), proposer.public, mallory.public, 1)
+	if c.TakePast([]byte(signedBy(t, forged, alice, mallory))) == nil || c.TakePast(second.Signed) != nil {
+		t.Error("the forgery has the place of the true change")
+	}
 }
 
 func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {

@@ -84,15 +84,41 @@ func (f *File) readFamily() (err error) {
 // FloorFor returns the floor of a node that counts in a unit, and when that was confirmed.
 // If the file has none that is meant for that unit, it returns min-prefixes.
 func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
-	switch moves := len(f.Differences(node)); {
-	case moves == 0:
+	switch {
+	case len(f.Differences(node)) == 0:
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
-	case f.MovedMinPrefixes != 0 && (f.UnmovedUnit == f.nameOf(node) || f.UnmovedUnit == "" && moves == 1):
+	case f.hasUnmoved(node):
 		return f.MinPrefixes, f.UnmovedConfirmed, true
 	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
+}
+
+// hasUnmoved reports whether the file tells of a move from a unit.
+func (f *File) hasUnmoved(node Unit) bool {
+	return f.MovedMinPrefixes != 0 && (f.UnmovedUnit == f.nameOf(node) || f.UnmovedUnit == "" && len(f.Differences(node)) == 1)
+}
+
+// CheckCounted refuses a count in neither of the units of a move.
+func (f *File) CheckCounted(unit Unit) error {
+	if keys := f.Differences(unit); f.MovedMinPrefixes != 0 && len(keys) > 0 && !f.hasUnmoved(unit) {
+		return fmt.Errorf("neither floor of the file in force counts what this census does, whose node differs in %s: install the newest file there", strings.Join(keys, " and "))
+	}
+	return nil
+}
+
+// DoubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
+// is that very move, or counts so widely that no node could find its floor too low.
+func (f *File) DoubtUnnamed(inForce *File) error {
+	name := inForce.UnmovedUnit
+	if len(f.Differences(inForce.Unit())) > 0 && (inForce.narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
+		name = f.nameOf(inForce.Unit())
+	}
+	if f.MovedMinPrefixes == 0 || f.UnmovedUnit != "" || name == "" {
+		return nil
+	}
+	return fmt.Errorf("nodes that count in a third way could take its min-prefixes: say which nodes that is for, as by unmoved-unit = %q", name)
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.

@@ -84,6 +84,10 @@ func (r *publication) command(cmd *cobra.Command, edit func(inForce *netfile.Fil
 
 // finish signs a draft and publishes it. If that takes more keys, it prints the draft for their holders.
 func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.Client, inForce *netfile.File, draft []byte) (err error) {
+	if inForce.Signed == nil && !inForce.IsMerger() && inForce.Serial > 1 && inForce.Rotation > 0 && !r.force {
+		return suggestForce(fmt.Errorf("%w: this node's file is neither signed nor a network's first, so it may be a draft, "+
+			"and the next would publish all that it says: use a node that has the signed file", peersample.ErrFileDoubtful))
+	}
 	for _, keyFile := range r.keyFiles {
 		if draft, err = r.sign(draft, keyFile); err != nil {
 			return err

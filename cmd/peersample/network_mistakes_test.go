@@ -56,12 +56,12 @@ func TestCheckRefusesAStateThatWouldStopAStart(t *testing.T) {
 func TestTheNextFileHasNoneOfANodesOwnSettings(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
-	first := strings.Replace(readFile(t, d.file(2, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
+	first := strings.Replace(readFile(t, d.file(1, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
 	const own = "../../testdata/upper-loopback.asmap"
 	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(t, own))))
 	d.grow(1, "--config", tempFile(t, first), "--asmap", own, "--asmap-sha256", hash, "--votes", "--ipv4-prefix", "24")
 	r := d.shell("peersample network set --key alice.key; peersample network show")
-	r.expect(t, 0, "serial = 3")
+	r.expect(t, 0, "serial = 2")
 	for _, key := range []string{"asmap", "asmap-sha256", "votes", "private", "ipv4-prefix"} {
 		if strings.Contains(r.out, key+" =") {
 			t.Errorf("it has published its %s", key)
@@ -109,4 +109,13 @@ func TestARepeatedChangeIsNotAdvisedToAbandonTheCompleteOne(t *testing.T) {
 	const rotate = "peersample network rotate --force --key $key --key $mail/alice.key "
 	at(1, rotate+"--api unix:$mail/1.sock").expect(t, 0, "is in force")
 	at(1, rotate).expect(t, exitFailed, "rotation-2.signed is complete")
+}
+
+func TestNoCommandPublishesADraftThatIsTriedUnsigned(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	d.grow(1, "--network-file", tempFile(t, "rotation = 1\n"+readFile(t, d.file(2, 9, "alice"))))
+	for _, command := range []string{"set seeds=127.1.0.1:7946", "rotate"} {
+		d.shell("peersample network "+command+" --key alice.key").expect(t, exitFailed, "may be a draft")
+	}
 }

@@ -57,7 +57,7 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	f, err := netfile.Parse(shipped.text)
 	if err == nil && s.agreesWith(f) {
-		if f.Signed != nil {
+		if f.Signed != nil || f.IsMerger() {
 			// The node goes by this, so it is what "check" must print.
 			counted, _ := prefix.ParseFamily(s.Family) // Config.Validate reports a bad one
 			rules := prefix.Rules{Family: counted, Private: s.Private, Bits4: s.IPv4Prefix, Bits6: s.IPv6Prefix}

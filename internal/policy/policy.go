@@ -90,7 +90,7 @@ func Decide(local *Local, newest *netfile.File) InForce {
 // FloorUnder returns the floor of a node that counts in a unit, and whose local settings give it a floor of its own.
 func FloorUnder(file *netfile.File, unit netfile.Unit, own int, ignorePublishers bool) int {
 	switch floor, _, meant := file.FloorFor(unit); {
-	case file.Signed == nil, ignorePublishers && own != file.MinPrefixes:
+	case file.Signed == nil && !file.IsMerger(), ignorePublishers && own != file.MinPrefixes:
 		return own
 	case meant:
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.

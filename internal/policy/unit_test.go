@@ -1,6 +1,8 @@
 package policy
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"strings"
 	"testing"
@@ -74,5 +76,14 @@ func TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted(t *testing.T) {
 
 		want("given both floors", Local{}, next(first, move.values, confirm(150, tuesday), map[string]any{"moved-min-prefixes": 84}), 150, tuesday)
 		want("left behind", Local{}, next(moving, confirm(84, friday), map[string]any{"moved-min-prefixes": nil}), 160, "")
+	}
+}
+
+func TestTheTextOfAMergerGivesANodeThatHasMovedItsFloor(t *testing.T) {
+	const body = "serial = 3\nfamily = 'ipv4'\nmin-prefixes = 18\nmoved-min-prefixes = 10\n"
+	sum := sha256.Sum256([]byte(body))
+	f := parsed(t, fmt.Sprintf("# kept %.4x merged:2\n%s", sum[:], body))
+	if floor := Decide(&Local{File: f, Floor: 18, Rules: prefix.Rules{Family: prefix.IPv4}}, f).Floors.All; floor != 10 {
+		t.Errorf("it is %d", floor)
 	}
 }

@@ -23,7 +23,7 @@ type Chain struct {
 	// beside has files of a lower rank that have the last word on some setting. Merged has those whose word the newest lacks.
 	beside, merged []*File
 	inForce        *File
-	// past has changes of keys from before the first of files, in order.
+	// past has the changes of keys that files leaves out.
 	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
 	shelf [][]byte
@@ -86,7 +86,17 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 	}
 	c.push(local)
+	// The local file may be older than the last one. The node has never gone by its past, so that must pass as a peer's file would.
+	slices.SortFunc(past, newerFirst)
+	follow := func(upTo int) {
+		for _, f := range slices.Backward(past) {
+			if f.Rotation <= upTo && f.Rotation > c.Newest().Rotation && c.Take(f.Signed) == nil {
+				before = f
+			}
+		}
+	}
 	for _, f := range later {
+		follow(f.Rotation)
 		// A file that the node took under another list may be an old draft, which the local file is to cure.
 		tookHere := f.Rotation > c.Newest().Rotation || before != nil && before.sameList(c.Newest())
 		// Earlier releases kept a file whatever rotation it claimed. Against a later file, only a whole change is believed.
@@ -96,6 +106,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		}
 		before = f
 	}
+	follow(wire.MaxRotation)
 	// Only what counted before goes on counting. Installing an outranked file does no more than publishing it would.
 	c.beside = beside
 	c.shipped = local.Signed != nil && len(c.files) == 1 && (wasShipped || len(c.shelf) == len(kept))
@@ -103,7 +114,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		last = nil
 	}
 	c.settle(last...)
-	for _, f := range slices.Backward(past) {
+	for _, f := range past {
 		_ = c.TakePast(f.Signed) // the local file may be another now
 	}
 	return c
@@ -279,12 +290,7 @@ func (c *Chain) Outcome(f *File) *File {
 
 // Next returns the signed file that a node of that rank needs first, or nil.
 func (c *Chain) Next(held wire.Rank) []byte {
-	for _, f := range c.past {
-		if f.Rotation > held.Rotation && f.Rank().After(held) && c.files[0].Rank().After(held) {
-			return f.Signed
-		}
-	}
-	for _, f := range c.files {
+	for _, f := range c.links() {
 		hasItsKeys := f.Rotation > 0 && f.Rotation == held.Rotation
 		if f.Signed != nil && f.Rank().After(held) && (!hasItsKeys || f == c.Newest()) {
 			return f.Signed

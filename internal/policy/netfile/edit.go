@@ -50,7 +50,11 @@ func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next, _ := Parse(body); !next.mapsLike(f) { // as Edit has done
+	next, _ := Parse(body) // as Edit has done
+	if err := f.checkMove(next, values); err != nil {
+		return nil, err
+	}
+	if !next.mapsLike(f) {
 		set = append(set, floorTopic, stepTopic)
 	}
 	return f.keeping(body, set), nil

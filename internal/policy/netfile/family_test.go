@@ -81,3 +81,22 @@ func TestAnOlderFileDoesNotSetTheUnmovedFloorUnasked(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveThatIsCalledOffLeavesNobodyItsFloor(t *testing.T) {
+	first := parsed(t, trio.text(1, 100))
+	for _, c := range []struct{ there, back map[string]any }{
+		{map[string]any{"asmap": "a.map"}, map[string]any{"asmap": nil, "asmap-sha256": NoMap}},
+		{map[string]any{"family": "ipv4"}, map[string]any{"family": "both"}},
+	} {
+		c.there["min-prefixes"] = 50
+		moving := made(t, first.Next, c.there)
+		_, err := moving.Next(c.back)
+		wantError(t, err, "give min-prefixes too")
+		byHand := made(t, func(values map[string]any) ([]byte, error) { return Edit([]byte(moving.Text), values) }, c.back)
+		wantError(t, byHand.DoubtUnnamed(moving), "its own unit")
+		c.back["min-prefixes"] = 100
+		if floor, _, _ := made(t, moving.Next, c.back).FloorFor(first.Unit()); floor != 100 {
+			t.Errorf("%v gives the floor %d", c.back, floor)
+		}
+	}
+}

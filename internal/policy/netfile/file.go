@@ -93,8 +93,8 @@ type File struct {
 	// origins says which file set each topic. Version is zero unless the file is a merger of several.
 	origins [len(topics)]origin
 	version wire.Edition
-	// amends says that the file tells which topics it has kept.
-	amends bool
+	// amends says that the file tells which topics it has kept, and merger that it was made of several.
+	amends, merger bool
 	// follows is the Proposal of the last change of keys before this file, if it tells that.
 	follows string
 	// proof holds the signatures of its rank.

@@ -1,6 +1,7 @@
 package netfile
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"reflect"
@@ -108,6 +109,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	}
 	// A signer picks the values, and may pick some that can't be written again. The newest file's text has the keys too.
 	text := m.keeping(body, nil)
+	if f.Signed != nil {
+		text = bytes.Replace(text, []byte("\n"), fmt.Appendf(nil, " %s:%d\n", mergerMark, f.Serial), 1)
+	}
 	if _, err := Parse(text); err == nil {
 		m.Text = string(text)
 	}

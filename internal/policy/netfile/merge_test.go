@@ -249,13 +249,24 @@ func TestALateNodeThatIsGivenAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
 	knownbug.Shows(t, "refused-draft-never-dies", node.InForce().MinPrefixes == 160, "the floor is %d", node.InForce().MinPrefixes)
 }
 
-func TestANodeThatStartsFromTheTextOfAMergerCanMakeTheNextFile(t *testing.T) {
+func TestANodeThatStartsFromTheTextOfAMergerFetchesItsFiles(t *testing.T) {
 	first := parsed(t, trio.file(t, 1, 100))
-	seeds, cure := made(t, first.Next, map[string]any{"seeds": []string{"192.0.2.2:1"}}, alice, bob), made(t, first.Next, floorOf(50), alice, bob)
-	shown := chainOf(t, first.Text, seeds.Text, made(t, first.Step, map[string]any{"serial": 3}, trio.timer).Text).InForce().Text
-	next := made(t, parsed(t, chainOf(t, shown, cure.Text).InForce().Text).Next, nil, alice, bob)
-	if !parsed(t, shown).IsMerger() || next.MinPrefixes != 50 || !slices.Equal(next.Seeds, seeds.Seeds) {
-		t.Error(next.Text)
+	cure := made(t, first.Next, map[string]any{"serial": 3, "min-prefixes": 50}, alice, bob)
+	node := chainOf(t, first.Text, cure.Text, made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer).Text)
+	fresh := chainOf(t, node.InForce().Text)
+	if catchUp(fresh, node); fresh.Take(node.Merged(1)) != nil || fresh.Version() != node.Version() {
+		t.Errorf("it has %v for %v", fresh.Version(), node.Version())
+	}
+	wantFloor(t, restarted(t, node.InForce().Text, node), 50)
+}
+
+func TestADraftThatIsNotSignedNeverPassesForAMerger(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	draft := made(t, first.Step, map[string]any{"serial": 3})
+	for _, f := range []*File{draft, parsed(t, chainOf(t, draft.Text, made(t, first.Next, floorOf(50), alice, bob).Text).InForce().Text)} {
+		if f.IsMerger() || !f.sameKeys(first) {
+			t.Errorf("it does, or has lost its keys:\n%s", f.Text)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -52,7 +53,10 @@ func (f *File) ownOrigin() origin {
 }
 
 // IsMerger reports whether the file was read from the Text of several that count together.
-func (f *File) IsMerger() bool { return f.amends && f.Signed == nil }
+func (f *File) IsMerger() bool { return f.merger }
+
+// mergerMark ends the kept line of such a text, with the serial of the newest of those files.
+const mergerMark = "merged"
 
 // sets reports whether the file is itself the origin of a topic.
 func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
@@ -104,6 +108,10 @@ func (f *File) readOrigins(body []byte) {
 		if err != nil || (origin{rotation: o.rotation, serial: o.serial}).compare(own) > 0 {
 			*o = own
 		}
+	}
+	// As a local file it ranks just under that one, so that the node fetches the signed files.
+	if serial, err := strconv.ParseUint(kept[mergerMark], 10, 32); err == nil && f.Signed == nil {
+		f.merger, f.Edition.Serial = true, uint32(serial)
 	}
 }
 

@@ -35,23 +35,32 @@ func (f *File) vouchesForPast(signed []byte) bool {
 	return named.approve(signed, "") == nil || count >= f.signers.majority().needed
 }
 
-// Lacks returns the rotation of the latest change of keys before those that the chain has, or zero.
+// Lacks returns the rotation of the latest change of keys that the chain lacks, or zero.
 func (c *Chain) Lacks() int {
-	switch oldest := c.oldest(); {
-	case len(c.past) >= MaxChain/2, oldest.Serial == 1: // a network's first file follows no change
-		return 0
-	case oldest.Signed != nil && oldest.Proposal != "":
-		return oldest.Rotation - 1
-	default:
-		return oldest.Rotation
-	}
+	rotation, _ := c.gap()
+	return rotation
 }
 
-func (c *Chain) oldest() *File {
-	if len(c.past) > 0 {
-		return c.past[0]
+// gap also returns the file that comes after that change.
+func (c *Chain) gap() (rotation int, next *File) {
+	links := c.links()
+	for i, f := range slices.Backward(links) {
+		if rotation = f.Rotation; f.Signed != nil && f.Proposal != "" {
+			rotation--
+		}
+		// A network's first file follows no change.
+		if (i == 0 || links[i-1].Rotation < rotation) && f.Serial != 1 && len(c.past) < MaxChain/2 {
+			return rotation, f
+		}
 	}
-	return c.files[0]
+	return 0, links[0]
+}
+
+// links returns the files with their past, in order.
+func (c *Chain) links() []*File {
+	links := slices.Concat(c.past, c.files)
+	slices.SortStableFunc(links, func(a, b *File) int { return a.Rotation - b.Rotation })
+	return links
 }
 
 var errNotLacked = errors.New("it is not the change of keys that the chain lacks")
@@ -59,15 +68,15 @@ var errNotLacked = errors.New("it is not the change of keys that the chain lacks
 // TakePast adds the change that Lacks names, or says why not. As in Take, a signature comes before the TOML parser.
 func (c *Chain) TakePast(text []byte) error {
 	_, signed, err := Split(text)
-	oldest := c.oldest()
-	if err != nil || !oldest.vouchesForPast(signed) {
+	lacks, next := c.gap()
+	if err != nil || !next.vouchesForPast(signed) {
 		return errNotLacked
 	}
 	f, err := Parse(signed)
-	if err != nil || f.Network != oldest.Network || f.Rotation != c.Lacks() || f.Proposal == "" || f.IsDraft() {
+	if err != nil || f.Network != next.Network || f.Rotation != lacks || f.Proposal == "" || f.IsDraft() {
 		return errNotLacked
 	}
-	if !f.sameKeys(oldest) && (f.Rotation == oldest.Rotation || f.Approve(oldest) != nil) {
+	if !f.sameKeys(next) && (f.Rotation == next.Rotation || f.Approve(next) != nil) {
 		return errNotLacked
 	}
 	if err := f.signers.majority().approve(signed, "the publishers that it names"); err != nil {

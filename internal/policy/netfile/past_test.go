@@ -81,3 +81,32 @@ func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {
 	catchUp(west, east)
 	knownbug.Shows(t, "k29-late-node-captured", east.Rank() != west.Rank(), "they hold %v and %v", east.Rank(), west.Rank())
 }
+
+func TestAChainKeepsEveryChangeWhicheverLocalFilesItIsGiven(t *testing.T) {
+	files := []*File{parsed(t, trio.file(t, 1, 100))}
+	for i := range byte(4) {
+		last := files[len(files)-1]
+		change := made(t, changeTo(last, Keys{[]string{alice.public, bob.public, keyOf(20 + i).public}, nil, 2}), nil, alice, bob, proposer)
+		files = append(files, change, made(t, change.Next, nil, alice, bob))
+	}
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var c *Chain
+		var kept [][]byte
+		highest := 0
+		for range 4 {
+			local := random.IntN(len(files))
+			c, highest = NewChain(files[local], false, kept), max(highest, local)
+			for c.Lacks() > 1 {
+				if err := c.TakePast(files[2*c.Lacks()-3].Signed); err != nil {
+					t.Fatal(err)
+				}
+			}
+			late := chainOf(t, files[0].Text)
+			if catchUp(late, c); late.Rank() != files[highest].Rank() || c.Rank() != late.Rank() {
+				t.Fatalf("seed %d: the node has had %v, has %v, and brings a late one to %v", seed, files[highest].Rank(), c.Rank(), late.Rank())
+			}
+			kept = c.Signed()
+		}
+	}
+}

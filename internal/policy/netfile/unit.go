@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -111,6 +112,9 @@ func (f *File) CheckCounted(unit Unit) error {
 // DoubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
 // is that very move, or counts so widely that no node could find its floor too low.
 func (f *File) DoubtUnnamed(inForce *File) error {
+	if f.MovedMinPrefixes != 0 && f.UnmovedUnit == f.nameOf(f.Unit()) {
+		return errors.New("its unmoved-unit is its own unit, so those nodes would take moved-min-prefixes: to call off a move, remove that key")
+	}
 	name := inForce.UnmovedUnit
 	if len(f.Differences(inForce.Unit())) > 0 && (inForce.narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
 		name = f.nameOf(inForce.Unit())
@@ -119,6 +123,16 @@ func (f *File) DoubtUnnamed(inForce *File) error {
 		return nil
 	}
 	return fmt.Errorf("nodes that count in a third way could take its min-prefixes: say which nodes that is for, as by unmoved-unit = %q", name)
+}
+
+// checkMove refuses values that change the unit again, and give no floor for it. A map only lowers the count, so a first one needs none.
+func (f *File) checkMove(next *File, values map[string]any) error {
+	_, both := values["moved-min-prefixes"]
+	keys := next.Differences(f.Unit())
+	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || next.Unit().Mapped && next.differsOnlyByMap(f.Unit()) {
+		return nil
+	}
+	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, as nodes that have the new file will count it", strings.Join(keys, " and "))
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.

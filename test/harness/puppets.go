@@ -68,8 +68,9 @@ type Puppets struct {
 	Asked, inTime         int
 	// LastRepeat is when they ask for the third time.
 	LastRepeat time.Duration
-	// Flooder is a caller whose queries are not counted.
-	Flooder prefix.Host
+	// Flooder is a caller whose queries are not counted, and so are the Flooders.
+	Flooder  prefix.Host
+	Flooders []prefix.Host
 	// trace sums up when the node sent how much to whom. A test that its seed repeats logs the same in each run.
 	trace hash.Hash32
 }
@@ -245,10 +246,14 @@ func (p *Puppets) receivePoll(at prefix.Host, data []byte) {
 		p.query(at, packet.Nonce)
 	case waits && packet.Flags == 0 && p.Now.Sub(began) <= p.Timeout:
 		delete(p.waiting, packet.Nonce)
-		if at != p.Flooder && !began.Before(p.counted) && began.Before(p.countedUntil) {
+		if p.counts(at) && !began.Before(p.counted) && began.Before(p.countedUntil) {
 			p.inTime++
 		}
 	}
+}
+
+func (p *Puppets) counts(caller prefix.Host) bool {
+	return caller != p.Flooder && !slices.Contains(p.Flooders, caller)
 }
 
 func (p *Puppets) query(from prefix.Host, nonce wire.Nonce) {
@@ -275,7 +280,7 @@ func (p *Puppets) AskOnce(from prefix.Host, tries ...time.Duration) {
 	var nonce wire.Nonce
 	binary.LittleEndian.PutUint64(nonce[:], p.Random.Uint64())
 	p.waiting[nonce] = p.Now
-	if from != p.Flooder && p.Now.Before(p.countedUntil) {
+	if p.counts(from) && p.Now.Before(p.countedUntil) {
 		p.Asked++
 	}
 	for _, at := range tries {
@@ -286,6 +291,13 @@ func (p *Puppets) AskOnce(from prefix.Host, tries ...time.Duration) {
 // AskUnproven sends a query without a cookie, which draws a Retry. It is for a function that locked runs.
 func (p *Puppets) AskUnproven(from prefix.Host) {
 	p.send(0, from, p.network.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Target: puppetMaster}))
+}
+
+// Forge sends a request of the sampler's without a cookie. It is for a function that locked runs.
+func (p *Puppets) Forge(from prefix.Host, kind wire.Kind) {
+	request := wire.Packet{Kind: kind, Host: puppetMaster}
+	binary.LittleEndian.PutUint64(request.Nonce[:], p.Random.Uint64())
+	p.send(0, from, p.network.AppendMarshal(nil, &request))
 }
 
 // BetweenSteps is a schedule's NextQuery. A step wakes the schedule, whose poll brings about the next step, so

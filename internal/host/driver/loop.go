@@ -216,7 +216,7 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	if l.voting.active {
+	if l.voting.active && !holdsTrial(l.out.packets) {
 		l.out.putLast(yields)
 	}
 	count := l.spacing.allowance(now, l.out.packets, l.voting.active)

@@ -142,6 +142,17 @@ func (s *spacing) withinRate(now core.Instant, waiting []udp.Packet, voting bool
 
 func isPing(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Ping }
 
+// holdsTrial reports whether the packets include a trial's two volleys, between which all must keep their places.
+func holdsTrial(waiting []udp.Packet) bool {
+	pings := 0
+	for _, p := range waiting {
+		if isPing(p) {
+			pings++
+		}
+	}
+	return pings >= 2*poll.Witnesses
+}
+
 // yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
 func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
 

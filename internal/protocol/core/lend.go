@@ -40,6 +40,7 @@ func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 			c.pingWinner(to, patience, answered)
 		},
 	}, now)
+	c.x.Link = c.polls
 	return c.polls
 }
 

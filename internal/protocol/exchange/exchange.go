@@ -33,6 +33,12 @@ type Outbox interface {
 	Send(from, to prefix.Host, packet []byte)
 }
 
+// Link decides which replies a voter's uplink has room for. Package poll has it.
+type Link interface {
+	RoomToAnswer(now time.Duration, from prefix.Host) bool
+	Carry(now time.Duration, local, to prefix.Host, packet []byte) (atOnce, kept bool)
+}
+
 // Config is who the node is.
 type Config struct {
 	Network string
@@ -60,6 +66,8 @@ type Exchange struct {
 	Config
 	Random   *rand.Rand
 	Counters Counters
+	// Link is nil until the node uses polls.
+	Link Link
 
 	network *wire.Network
 	now     time.Duration
@@ -132,7 +140,17 @@ func (x *Exchange) Replying() (families prefix.Family) {
 func (x *Exchange) Send(local, to prefix.Host, p *wire.Packet) {
 	p.Cookie = x.CookieFor(to)
 	x.NoteReply(to)
-	x.send(local, to, p)
+	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
+	size, atOnce, kept := len(x.buffer), true, false
+	if x.Link != nil {
+		atOnce, kept = x.Link.Carry(x.now, local, to, x.buffer)
+	}
+	switch {
+	case atOnce:
+		x.send(local, to)
+	case kept:
+		x.countSent(size)
+	}
 }
 
 // NoteReply is for a reply that leaves by another way than Send, as those of polls do.
@@ -147,12 +165,16 @@ func (x *Exchange) Call(to prefix.Host, p *wire.Packet) {
 	if x.Called != nil {
 		x.Called(to)
 	}
-	x.send(prefix.Host{}, to, p)
+	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
+	x.send(prefix.Host{}, to)
 }
 
-func (x *Exchange) send(local, to prefix.Host, p *wire.Packet) {
-	x.buffer = x.network.AppendMarshal(x.buffer[:0], p)
-	x.Counters.Sent++
-	x.Counters.SentBytes += uint64(len(x.buffer))
+func (x *Exchange) send(local, to prefix.Host) {
+	x.countSent(len(x.buffer))
 	x.out.Send(local, to, x.buffer)
+}
+
+func (x *Exchange) countSent(size int) {
+	x.Counters.Sent++
+	x.Counters.SentBytes += uint64(size)
 }

@@ -109,7 +109,7 @@ func (x *Exchange) admit(from, local prefix.Host, p *wire.Packet) Fate {
 		x.Counters.Pulls++
 		return x.demandCookie(from, local, p)
 	case wire.Challenge:
-		if x.challenges.AdmitAnyone(x.now) {
+		if (x.Link == nil || x.Link.RoomToAnswer(x.now, from) || x.Proves(p.Cookie, from)) && x.challenges.AdmitAnyone(x.now) {
 			return Taken
 		}
 		if x.demandCookie(from, local, p) != Taken || !x.challenges.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()) {

@@ -121,6 +121,7 @@ type Core struct {
 // New returns a core with no open poll and no reply to give.
 func New(config Config, now time.Duration) *Core {
 	random := config.Random
+	hash := keyed.New(random)
 	c := &Core{
 		config:  config,
 		network: wire.NewNetwork(config.Network),
@@ -129,7 +130,7 @@ func New(config Config, now time.Duration) *Core {
 		strain:  newStrain(now),
 		caller:  caller{held: holdings{byProcess: map[string]process{}}, trustedUntil: Never},
 		responder: responder{
-			quota: newQuota(now, keyed.New(random)), uplink: newUplink(now), repeats: repeats{hash: keyed.New(random)},
+			quota: newQuota(now, hash), uplink: newUplink(now, hash), repeats: repeats{hash: keyed.New(random)},
 			application: newApplication(now, random.Uint64()), standingUntil: now,
 		},
 	}

@@ -35,7 +35,7 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 		c.Counters.Dropped++
 	case !source.Proven:
 		c.Counters.UnprovenQueries++
-		c.send(local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
+		c.sendRetry(now, local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
 	default:
 		c.serve(now, from, local, source.Prefix, query)
 	}
@@ -95,7 +95,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, quer
 	case !c.makeRoom(now, claim, group):
 		c.shedForApplication(now, &a.inbox.lanes[claim])
 	default:
-		sighting.served, sighting.servedAt = true, u.spend(now)
+		sighting.served, sighting.servedAt = true, u.spend(now, u.replySize)
 		return claim
 	}
 	return noClaim

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks again,
@@ -37,9 +40,14 @@ type uplink struct {
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
 	counted            time.Duration
+	// courtesies is the same for the share that those are sure of, and callers counts them while the link is limited.
+	courtesies float64
+	callers    limit.Quotas[uint8]
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
 	replySize float64
 	sampled   uint64
+	// carried is how much of what it has sent since is counted already.
+	carried float64
 	// These say when the node last took a step, was asked, found the queue too long for a query, and for one within its quotas.
 	stepped, asked, fullAt, shortAt time.Duration
 
@@ -55,10 +63,11 @@ type uplink struct {
 	standing, futile bool
 }
 
-func newUplink(now time.Duration) uplink {
+func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	past := now - limitTime
 	return uplink{
 		capacity: newCapacity(now),
+		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
@@ -82,18 +91,10 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	if !u.limited(now) {
 		u.trim()
 	}
+	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
-	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
+	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left, 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
-}
-
-// uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. Anyone can draw those. If they
-// could take it all while readings find no queue, no reply would be left to show that the link has gained room.
-func (u *uplink) uncheckedShare(now time.Duration) float64 {
-	if now-u.gauge.highAt < longestRetrial {
-		return 1
-	}
-	return 0.5
 }
 
 func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds()) }
@@ -118,13 +119,13 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	return !limited || t != nil && t.beyond && t.admitted < t.burst
 }
 
-// spend counts the reply to a query that is admitted, and returns when it will leave.
-func (u *uplink) spend(now time.Duration) (leaves time.Duration) {
+// spend counts a reply that is admitted, and returns when it will leave.
+func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 	u.gauge.replies++
-	if u.backlog += u.replySize; u.gathering == nil {
+	if u.backlog += size; u.gathering == nil {
 		return now
 	}
-	u.gathering.admitted += u.replySize
+	u.gathering.admitted += size
 	return u.released
 }
 
@@ -163,8 +164,9 @@ func (c *Core) watchUplink(now time.Duration) {
 	packets, bytes := c.config.Sent()
 	sampled := bytes + headers*packets
 	u.queue(now)
-	u.addUnchecked(float64(sampled - cmp.Or(u.sampled, sampled)))
-	u.sampled = sampled
+	u.addUnchecked(max(float64(sampled-cmp.Or(u.sampled, sampled))-u.carried, 0))
+	u.sampled, u.carried = sampled, 0
+	u.callers.Release(now)
 
 	u.advanceTrials(now, &c.config)
 	if wasHigh := u.gauge.high; u.gauge.finish(c.steps.readUntil(now)) {

@@ -140,10 +140,10 @@ func wellSized(kind Kind, b []byte) bool {
 	case Challenge:
 		return len(b) == ChallengeSize
 	case Answer:
-		if len(b) < answerSize || len(b) > ChallengeSize {
+		if len(b) < AnswerSize || len(b) > ChallengeSize {
 			return false
 		}
-		path := len(b) - answerSize - int(b[answerSize-1]&^briefMark)
+		path := len(b) - AnswerSize - int(b[AnswerSize-1]&^briefMark)
 		return path >= 0 && path%nonceSize == 0
 	case Pull:
 		// Even a brief one pays for the Cookie that it may get. A crawl's lists are not rationed at first, so it pays for those.

@@ -38,7 +38,7 @@ const (
 	MaxPacket     = 1200
 	MaxServiceKey = 64
 	PingSize      = headerSize + nonceSize + hostSize
-	ChallengeSize = answerSize + MaxServiceKey
+	ChallengeSize = AnswerSize + MaxServiceKey
 	PullSize      = MaxPacket
 	PushSize      = headerSize + hostSize
 	// TipRoom is the space for addresses in a Peers packet; see TipSize.
@@ -52,7 +52,7 @@ const (
 	host4Size  = 6
 	// serviceHeadSize holds the service port, and the length of the service key.
 	serviceHeadSize = 3
-	answerSize      = PingSize + len(sign.Key{}) + len(sign.Signature{}) + serviceHeadSize
+	AnswerSize      = PingSize + len(sign.Key{}) + len(sign.Signature{}) + serviceHeadSize
 	peersSize       = headerSize + nonceSize + 1
 )
 

@@ -1,0 +1,63 @@
+package uplink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/test/harness"
+)
+
+// unproven is a flood of requests without cookies: so many in each period, from one address or from ever new ones.
+type unproven struct {
+	kind   wire.Kind
+	size   int
+	period time.Duration
+	forged bool
+}
+
+func (f unproven) start(p *harness.Puppets) {
+	from := prefix.V4(99<<24|1, 1)
+	var pulse func()
+	pulse = func() {
+		for range f.size {
+			if f.forged {
+				from = prefix.V4(64<<24|p.Random.Uint32()>>3, 1)
+			}
+			if f.kind == wire.Query {
+				p.AskUnproven(from)
+			} else {
+				p.Forge(from, f.kind)
+			}
+		}
+		p.After(f.period, pulse)
+	}
+	p.Locked(pulse)
+}
+
+func TestALinkIsNotForRequestsWithoutCookiesToTake(t *testing.T) {
+	const often = 10 * time.Millisecond
+	for _, queue := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second} {
+		for _, flood := range []unproven{
+			{wire.Ping, 13, often, false}, {wire.Ping, 13, often, true}, {wire.Ping, 50, often, true}, {wire.Query, 20, often, true},
+			{wire.Challenge, 9, often, false}, {wire.Challenge, 20, often, true}, {wire.Pull, 20, often, true},
+			{wire.Query, 3000, 4 * time.Second, false}, {wire.Ping, 500, time.Second / 2, false},
+		} {
+			t.Run(fmt.Sprint(flood, ", queue ", queue), func(t *testing.T) {
+				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+					voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue})
+					time.Sleep(5 * time.Second)
+					flood.start(p)
+					time.Sleep(15 * time.Second)
+					refusals := countRefusals(p, 70*time.Second)
+					share := p.ShareIn(70 * time.Second)
+					if t.Logf("it gives %.1f%% of its votes, and refuses %d rounds", 100*share, refusals.Load()); share < 0.95 || refusals.Load() > 0 {
+						t.Error("want 95%, and none")
+					}
+				})
+			})
+		}
+	}
+}

@@ -30,6 +30,8 @@ const (
 	longestRetrial = 2 * calmPause
 	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
+	overdueTime = 700 * time.Millisecond
+	stubbornTrials, stubbornCut = 4, 0.7
 )
 
 // uplink decides how many replies the node's link can carry.
@@ -43,6 +45,9 @@ type uplink struct {
 	// courtesies is the same for the share that those are sure of, and callers counts them while the link is limited.
 	courtesies float64
 	callers    limit.Quotas[uint8]
+	unheard, spent float64
+	stubborn int
+	stubbornSince time.Duration
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
 	replySize float64
 	sampled   uint64
@@ -93,6 +98,7 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	}
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
+	u.unheard = max(u.unheard-left, 0)
 	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left, 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
 }
@@ -103,6 +109,10 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
 	limited := u.limited(now)
+	if u.queue(now); !limited && u.overdrawn(now) {
+		t := u.gathering
+		return t != nil && t.admitted < t.burst
+	}
 	if queue := u.queue(now); queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
 	}
@@ -119,9 +129,18 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	return !limited || t != nil && t.beyond && t.admitted < t.burst
 }
 
+// overdrawn reports whether the node has sent more than it trusts its link with, and its pings have stopped coming back.
+// A timing would come through the queue that is filling, and too late for the sampler.
+func (u *uplink) overdrawn(now time.Duration) bool {
+	return u.gauge.high && u.unheard > u.rate*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
+		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
+	})
+}
+
 // spend counts a reply that is admitted, and returns when it will leave.
 func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 	u.gauge.replies++
+	u.unheard, u.spent = u.unheard+size, u.spent+size
 	if u.backlog += size; u.gathering == nil {
 		return now
 	}
@@ -142,6 +161,7 @@ func (u *uplink) noteSent(size int, reply bool) {
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
 	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))
+	u.spent += bytes
 	u.backlog, u.unchecked = u.backlog+bytes, u.unchecked+bytes
 }
 
@@ -169,10 +189,12 @@ func (c *Core) watchUplink(now time.Duration) {
 	u.callers.Release(now)
 
 	u.advanceTrials(now, &c.config)
-	if wasHigh := u.gauge.high; u.gauge.finish(c.steps.readUntil(now)) {
+	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
 		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
 		}
+	} else if open != u.gauge.open {
+		u.unheard = 0
 	}
 	if u.stepped = now; now-u.asked >= quietTime {
 		return
@@ -247,6 +269,19 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
 	u.futile = !u.weigh(now, t, u.filled(now))
+	if u.stubborn++; !u.standing || delay < u.delay-margin/2 || u.fell == now {
+		u.stubborn, u.stubbornSince, u.spent = 0, now, 0
+	} else if u.stubborn == stubbornTrials {
+		rate := u.spent / (now - u.stubbornSince).Seconds()
+		if u.limited(now) {
+			rate = u.rate
+		}
+		u.limit(now, max(stubbornCut*rate, leastRate))
+		u.liftable, u.stubborn, u.stubbornSince, u.spent = now+riseTime, 0, now, 0
+	}
+	if was.limited(now) && u.limited(now) && now-u.shortAt > limitTime {
+		u.rate = min(u.rate, was.rate)
+	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()
 	}

@@ -62,6 +62,8 @@ type Puppets struct {
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
+	// challenges has what to call when each of the puppets' is answered.
+	challenges map[wire.Nonce]func()
 	// Timeout is that of the callers. Of the queries that they have asked from counted to countedUntil, inTime had a reply within it.
 	Timeout               time.Duration
 	counted, countedUntil time.Time
@@ -94,7 +96,7 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 		p := &Puppets{
 			T: t, network: wire.NewNetwork("test"), Signers: map[prefix.Host]sign.Signer{}, Random: rand.New(rand.NewPCG(*PuppetSeed, 2)),
 			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, Timeout: peersample.DefaultPollTimeout, LastRepeat: 600 * time.Millisecond,
-			Uplink: func(int) (time.Duration, bool) { return 0, false }, trace: fnv.New32a(),
+			Uplink: func(int) (time.Duration, bool) { return 0, false }, trace: fnv.New32a(), challenges: map[wire.Nonce]func(){},
 		}
 		for i := range count {
 			host := prefix.V4(uint32(20<<8+i)<<16|1, 7946)
@@ -219,12 +221,23 @@ func (p *Puppets) receive(at prefix.Host, data []byte) {
 		reply.ReturnToken(&request)
 		reply.Signature = p.Signers[at].Sign(p.network.AppendTranscript(nil, &reply, at))
 	default:
+		p.receiveReply(at, &request)
 		return
 	}
 	if p.Lag != nil {
 		wait += p.Lag(at)
 	}
 	p.send(wait, at, p.network.AppendMarshal(nil, &reply))
+}
+
+func (p *Puppets) receiveReply(at prefix.Host, reply *wire.Packet) {
+	switch answered := p.challenges[reply.Nonce]; {
+	case answered == nil:
+	case reply.Kind == wire.Cookie:
+		p.send(0, at, p.network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Cookie: reply.Cookie, Nonce: reply.Nonce, Host: puppetMaster}))
+	default:
+		answered()
+	}
 }
 
 func (p *Puppets) receivePoll(at prefix.Host, data []byte) {
@@ -294,10 +307,16 @@ func (p *Puppets) AskUnproven(from prefix.Host) {
 }
 
 // Forge sends a request of the sampler's without a cookie. It is for a function that locked runs.
-func (p *Puppets) Forge(from prefix.Host, kind wire.Kind) {
+func (p *Puppets) Forge(from prefix.Host, kind wire.Kind) wire.Nonce {
 	request := wire.Packet{Kind: kind, Host: puppetMaster}
 	binary.LittleEndian.PutUint64(request.Nonce[:], p.Random.Uint64())
 	p.send(0, from, p.network.AppendMarshal(nil, &request))
+	return request.Nonce
+}
+
+// ChallengeOnce sends a challenge, and sends it again only if it is given a cookie. It is for a function that locked runs.
+func (p *Puppets) ChallengeOnce(from prefix.Host, answered func()) {
+	p.challenges[p.Forge(from, wire.Challenge)] = answered
 }
 
 // BetweenSteps is a schedule's NextQuery. A step wakes the schedule, whose poll brings about the next step, so

@@ -50,7 +50,7 @@ func TestALinkIsNotForRequestsWithoutCookiesToTake(t *testing.T) {
 					voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue})
 					time.Sleep(5 * time.Second)
 					flood.start(p)
-					time.Sleep(15 * time.Second)
+					time.Sleep(25 * time.Second)
 					refusals := countRefusals(p, 70*time.Second)
 					share := p.ShareIn(70 * time.Second)
 					if t.Logf("it gives %.1f%% of its votes, and refuses %d rounds", 100*share, refusals.Load()); share < 0.95 || refusals.Load() > 0 {
@@ -59,5 +59,56 @@ func TestALinkIsNotForRequestsWithoutCookiesToTake(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestALinkWithAShortQueueKeepsItsVotesUnderTwoFloods(t *testing.T) {
+	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+		link := &modem{bitsPerSecond: 1e6, queue: 100 * time.Millisecond}
+		p.Locked(func() { p.Uplink, p.Flooders = link.carry, p.Hosts[270:] })
+		harness.SetReply(t, p.Node, string(make([]byte, 32)), time.Hour)
+		p.Ask(270, 80)
+		p.AskFrom(p.Flooders, 1500)
+		askUnprovenInPulses(p, p.Hosts[299], 500, time.Second/2)
+		time.Sleep(15 * time.Second)
+		if share := p.ShareIn(30 * time.Second); share < 0.93 {
+			t.Errorf("honest callers get %.1f%% of its votes", 100*share)
+		}
+	})
+}
+
+func TestAVoterThatNobodyAsksKeepsItsSamplesInAFloodOfPings(t *testing.T) {
+	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+		p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 1e6, queue: time.Second}).carry })
+		harness.SetReply(t, p.Node, "", time.Hour)
+		unproven{wire.Ping, 50, 10 * time.Millisecond, true}.start(p)
+		time.Sleep(30 * time.Second)
+		refusals := countRefusals(p, 30*time.Second)
+		if time.Sleep(30 * time.Second); refusals.Load() > 0 {
+			t.Errorf("%d rounds are refused", refusals.Load())
+		}
+	})
+}
+
+// Votes alone would fill the link, and one address floods it too.
+func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
+	for _, rate := range []int{20, 100, 200} {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+				behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
+				unproven{wire.Challenge, 9, 10 * time.Millisecond, false}.start(p)
+				time.Sleep(20 * time.Second)
+				challenges, answers := 30*rate, 0
+				p.Locked(func() {
+					for i := range challenges {
+						p.After(time.Duration(i)*time.Second/time.Duration(rate), func() { p.ChallengeOnce(p.Hosts[i%300], func() { answers++ }) })
+					}
+				})
+				time.Sleep(32 * time.Second)
+				if p.Locked(func() {}); answers < challenges*99/100 {
+					t.Errorf("%d of %d are answered", answers, challenges)
+				}
+			})
+		})
 	}
 }

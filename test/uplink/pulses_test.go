@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -134,14 +133,13 @@ func TestALinkIsNotForOneAddressToTakeWithQueriesThatLackCookies(t *testing.T) {
 	})
 }
 
-func TestSteadyQueriesThatLackCookiesFillAThinLink(t *testing.T) {
+func TestSteadyQueriesThatLackCookiesLeaveAThinLinkItsVotes(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 		flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: time.Second})
 		wantVotes(p, 5*time.Second)
 		askUnprovenInPulses(p, flooder, 20, 10*time.Millisecond)
 		time.Sleep(10 * time.Second)
-		share := p.ShareIn(10 * time.Second)
-		knownbug.Shows(t, "unproven-flood-fills-uplink", share < 0.9, "the others get %.0f%% of its votes", 100*share)
+		wantVotes(p, 10*time.Second)
 	})
 }
 

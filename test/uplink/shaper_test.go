@@ -56,12 +56,19 @@ func TestAShapedLinkIsNotForOneAddressToTake(t *testing.T) {
 	}
 }
 
-func TestAShapedLinkLosesSomeVotesToPulses(t *testing.T) {
-	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
-		flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: time.Second, saved: 100 * time.Millisecond})
-		askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
-		time.Sleep(15 * time.Second)
-		share := p.ShareIn(2 * time.Minute)
-		knownbug.Shows(t, "pulses-fill-uplink", share < 0.99, "the others get %.0f%% of its votes", 100*share)
-	})
+func TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong(t *testing.T) {
+	for _, saved := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(saved), func(t *testing.T) {
+			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+				flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: time.Second, saved: saved})
+				askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
+				if time.Sleep(15 * time.Second); saved < time.Second {
+					wantVotes(p, 2*time.Minute)
+					return
+				}
+				share := p.ShareIn(2 * time.Minute)
+				knownbug.Shows(t, "pulses-fill-uplink", share < 0.99, "the others get %.0f%% of its votes", 100*share)
+			})
+		})
+	}
 }

@@ -365,7 +365,7 @@ func TestALinkThatOverflowsOnlyWithRepliesIsFoundFull(t *testing.T) {
 }
 
 // In a small network whose nodes draw much, late answers have every peer challenge several times as often.
-func TestALinkIsFoundFullUnlessRepeatedChallengesFillItToo(t *testing.T) {
+func TestALinkIsFoundFullThoughRepeatedChallengesFillItToo(t *testing.T) {
 	const usual = 45
 	for _, whileLate := range []int{usual, 6 * usual} {
 		t.Run(fmt.Sprint(whileLate, " challenges a second"), func(t *testing.T) {
@@ -389,10 +389,8 @@ func TestALinkIsFoundFullUnlessRepeatedChallengesFillItToo(t *testing.T) {
 				})
 				p.Ask(40, 80)
 				time.Sleep(20 * time.Second)
-				const format = "%.0f%% of its votes come in time, where half would fit"
-				if share := p.ShareIn(time.Minute); whileLate > usual {
-					knownbug.Shows(t, "challenges-hide-a-full-link", share < 0.35, format, 100*share)
-				} else if t.Logf(format, 100*share); share < 0.35 {
+				share := p.ShareIn(time.Minute)
+				if t.Logf("%.0f%% of its votes come in time, where half would fit", 100*share); share < 0.35 {
 					t.Error("want 35%")
 				}
 			})

@@ -66,6 +66,9 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 		}
 		c.burst = max(c.burst, t.burst*2*least.Seconds()/max(took, least/3).Seconds())
 	}
+	if t.beyond && (agreed && took >= least || t.overflowed()) {
+		c.liftable = max(c.liftable, now+limitTime) // such a burst has cost votes
+	}
 	if t.overflowed() {
 		c.burst = min(c.burst, burstCut*t.burst)
 		if !c.limited(now) && now-c.lifted < confirmTime && t.drained() {

@@ -13,7 +13,7 @@ import (
 const (
 	// They are sure of courtesyShare of the rate, and of courtesyTime of that at once.
 	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
-	// On a limited link a prefix is sure of so many in a limit.QuotaPeriod. The table has 2^courtesyBits counts.
+	// On a limited link an address is sure of so many in a limit.QuotaPeriod. The table has 2^courtesyBits counts.
 	courtesyQuota, courtesyBits = 250, 15
 )
 
@@ -75,7 +75,7 @@ func (c *Core) sendRetry(now time.Duration, local, to prefix.Host, retry *wire.P
 // sendIfRoom takes a courtesy beyond the share, from the buffer.
 func (c *Core) sendIfRoom(now time.Duration, local, to prefix.Host) (sent bool) {
 	u := &c.uplink
-	if now-u.asked < quietTime && !c.linkAdmits(now, excess, false) {
+	if u.asked = now; !c.linkAdmits(now, excess, false) {
 		return false
 	}
 	if u.spend(now, float64(len(c.buffer)+headers)); !u.gathering.gather(local, to, c.buffer) {

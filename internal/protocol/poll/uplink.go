@@ -30,8 +30,8 @@ const (
 	longestRetrial = 2 * calmPause
 	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
+	// Pings are overdue when they take overdueTime more than is usual. No vote then makes the default timeout.
 	overdueTime = 700 * time.Millisecond
-	stubbornTrials, stubbornCut = 4, 0.7
 )
 
 // uplink decides how many replies the node's link can carry.
@@ -45,9 +45,8 @@ type uplink struct {
 	// courtesies is the same for the share that those are sure of, and callers counts them while the link is limited.
 	courtesies float64
 	callers    limit.Quotas[uint8]
-	unheard, spent float64
-	stubborn int
-	stubbornSince time.Duration
+	// unheard is the queue, however long, of the replies since the last reading that was not high.
+	unheard float64
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
 	replySize float64
 	sampled   uint64
@@ -108,12 +107,12 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 // linkAdmits reports whether there is room for the reply to a query.
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
-	limited := u.limited(now)
-	if u.queue(now); !limited && u.overdrawn(now) {
+	limited, queue := u.limited(now), u.queue(now)
+	if !limited && u.overdrawn() {
 		t := u.gathering
 		return t != nil && t.admitted < t.burst
 	}
-	if queue := u.queue(now); queue < spareTime || queue < sureTime && (owed || !limited) {
+	if queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
 	}
 	if limited && owed {
@@ -129,9 +128,9 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	return !limited || t != nil && t.beyond && t.admitted < t.burst
 }
 
-// overdrawn reports whether the node has sent more than it trusts its link with, and its pings have stopped coming back.
+// overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
 // A timing would come through the queue that is filling, and too late for the sampler.
-func (u *uplink) overdrawn(now time.Duration) bool {
+func (u *uplink) overdrawn() bool {
 	return u.gauge.high && u.unheard > u.rate*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
 		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
 	})
@@ -140,7 +139,7 @@ func (u *uplink) overdrawn(now time.Duration) bool {
 // spend counts a reply that is admitted, and returns when it will leave.
 func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 	u.gauge.replies++
-	u.unheard, u.spent = u.unheard+size, u.spent+size
+	u.unheard += size
 	if u.backlog += size; u.gathering == nil {
 		return now
 	}
@@ -161,7 +160,6 @@ func (u *uplink) noteSent(size int, reply bool) {
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
 	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))
-	u.spent += bytes
 	u.backlog, u.unchecked = u.backlog+bytes, u.unchecked+bytes
 }
 
@@ -269,18 +267,8 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
 	u.futile = !u.weigh(now, t, u.filled(now))
-	if u.stubborn++; !u.standing || delay < u.delay-margin/2 || u.fell == now {
-		u.stubborn, u.stubbornSince, u.spent = 0, now, 0
-	} else if u.stubborn == stubbornTrials {
-		rate := u.spent / (now - u.stubbornSince).Seconds()
-		if u.limited(now) {
-			rate = u.rate
-		}
-		u.limit(now, max(stubbornCut*rate, leastRate))
-		u.liftable, u.stubborn, u.stubbornSince, u.spent = now+riseTime, 0, now, 0
-	}
 	if was.limited(now) && u.limited(now) && now-u.shortAt > limitTime {
-		u.rate = min(u.rate, was.rate)
+		u.rate = min(u.rate, was.rate) // a rise may fill a shaper's queue, and only a flood would gain by it
 	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()

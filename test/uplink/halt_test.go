@@ -1,0 +1,55 @@
+package uplink
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/test/harness"
+)
+
+// refusedIn asks for a round each second, and returns for how long it is refused.
+func refusedIn(p *harness.Puppets, span time.Duration) (refused time.Duration) {
+	for range span / time.Second {
+		time.Sleep(time.Second)
+		if _, err := p.Sample(20); err != nil {
+			refused += time.Second
+		}
+	}
+	return refused
+}
+
+// The link has room for 48 replies a second.
+func TestALeapOfLoadDoesNotFillADeepQueue(t *testing.T) {
+	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+		p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 0.5e6, queue: 20 * time.Second}).carry })
+		harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+		p.Ask(50, 120)
+		refused := refusedIn(p, time.Minute)
+		if refused > 25*time.Second {
+			t.Fatalf("samples are refused for %v", refused)
+		}
+		knownbug.Shows(t, "k62-leap-halts", refused > 0, "samples are refused for %v", refused)
+	})
+}
+
+func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
+	for _, queue := range []time.Duration{300 * time.Millisecond, time.Second} {
+		for _, peers := range []int{50, 300} {
+			t.Run(fmt.Sprint(queue, " among ", peers), func(t *testing.T) {
+				harness.AmongPuppets(t, peers, func(t *testing.T, p *harness.Puppets) {
+					voteThrough(p, (&modem{bitsPerSecond: 8 * 16e3, queue: queue}).carry)
+					time.Sleep(time.Minute)
+					p.Locked(func() { p.Down = true })
+					time.Sleep(12 * time.Second)
+					p.Locked(func() { p.Down = false })
+					refused := refusedIn(p, 2*time.Minute)
+					if t.Logf("samples are refused for %v", refused); refused > 30*time.Second {
+						t.Error("that is over 30 s")
+					}
+				})
+			})
+		}
+	}
+}

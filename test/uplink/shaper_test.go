@@ -67,6 +67,9 @@ func TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong(t *testing.T) {
 					return
 				}
 				share := p.ShareIn(2 * time.Minute)
+				if share < 0.9 {
+					t.Fatalf("the others get %.0f%% of its votes", 100*share)
+				}
 				knownbug.Shows(t, "pulses-fill-uplink", share < 0.99, "the others get %.0f%% of its votes", 100*share)
 			})
 		})

@@ -18,6 +18,8 @@ const (
 	firstBurst, burstGrowth, burstTime, burstCut = 8000, 1.125, 160 * time.Millisecond, 0.5
 	// A limited link that seems to have room is tried with what it would carry in roomTime.
 	roomTime = 400 * time.Millisecond
+	// One that passes has seemed over liftGain times as fast as its limit. If a timing then shows less, a shaper had saved up.
+	liftGain = 3.5
 )
 
 // capacity is what trials have shown that the link carries.
@@ -84,6 +86,8 @@ func (c *capacity) noteTiming(now time.Duration, rate float64, filled bool) {
 	switch {
 	case limited && rate > fallShare*c.rate:
 		c.approach(now, rate)
+	case !limited && now-c.lifted < confirmTime && rate < liftGain*c.former:
+		c.limit(now, c.former)
 	case (limited || filled) && now-c.timed < confirmTime && higher < agreement*min(rate, c.unconfirmed):
 		c.limit(now, higher)
 	case limited:

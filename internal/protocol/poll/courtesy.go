@@ -13,21 +13,28 @@ import (
 const (
 	// They are sure of courtesyShare of the rate, and of courtesyTime of that at once.
 	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
-	// On a limited link an address is sure of so many in a limit.QuotaPeriod. The table has 2^courtesyBits counts.
+	// Answers take only answersPart. The rest is for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
+	answersPart = 0.5
+	// On a limited link an address may have so many in a limit.QuotaPeriod, and fewer as the share runs out. The table has 2^courtesyBits counts.
 	courtesyQuota, courtesyBits = 250, 15
 )
 
 // withinCourtesy counts so many bytes toward the share, unless a part of it is in use.
 func (u *uplink) withinCourtesy(now time.Duration, to prefix.Host, size int, part float64) bool {
 	u.queue(now)
-	if u.courtesies >= part*u.courtesyRate(now)*courtesyTime.Seconds() {
+	used := u.courtesyUsed(now)
+	if used >= part {
 		return false
 	}
-	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], courtesyQuota) {
+	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], uint8(1+courtesyQuota*(1-used)*(1-used))) {
 		return false
 	}
 	u.courtesies += float64(size + headers)
 	return true
+}
+
+func (u *uplink) courtesyUsed(now time.Duration) float64 {
+	return u.courtesies / (u.courtesyRate(now) * courtesyTime.Seconds())
 }
 
 // courtesyRate trusts only a rate that has been timed, so that a trial's pause drains the queue.
@@ -38,11 +45,10 @@ func (u *uplink) courtesyRate(now time.Duration) float64 {
 	return courtesyShare * firstRate
 }
 
-// RoomToAnswer reports whether a challenge may be answered without a cookie. Half of the share is
-// kept for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
+// RoomToAnswer reports whether a challenge may be answered without a cookie.
 func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host) bool {
 	u := &c.uplink
-	return u.withinCourtesy(now, from, wire.AnswerSize, 0.5) || !u.limited(now)
+	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now)
 }
 
 // Carry is offered each of the sampler's replies. It reports whether that is to leave at once, and otherwise whether
@@ -50,7 +56,7 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host) bool {
 func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (atOnce, kept bool) {
 	u, size := &c.uplink, float64(len(packet)+headers)
 	if wire.KindOf(packet) == wire.Answer {
-		kept = u.courtesies >= u.courtesyRate(now)*courtesyTime.Seconds()/2 && u.gathering.gather(local, to, packet)
+		kept = u.courtesyUsed(now) >= answersPart && u.gathering.gather(local, to, packet)
 		return !kept, kept
 	}
 	if u.withinCourtesy(now, to, len(packet), 1) {
@@ -78,7 +84,11 @@ func (c *Core) sendIfRoom(now time.Duration, local, to prefix.Host) (sent bool) 
 	if u.asked = now; !c.linkAdmits(now, excess, false) {
 		return false
 	}
-	if u.spend(now, float64(len(c.buffer)+headers)); !u.gathering.gather(local, to, c.buffer) {
+	size := float64(len(c.buffer) + headers)
+	if u.limited(now) {
+		u.backlog += size / 2 // a timing may be too high, and a flood should not fill the link for that
+	}
+	if u.spend(now, size); !u.gathering.gather(local, to, c.buffer) {
 		c.config.Outbox.Send(local, to, c.buffer)
 	}
 	return true

@@ -6,7 +6,7 @@ import "time"
 // volley, and is high if most of it is late or lost. A high reading by itself holds nothing back.
 
 const (
-	// margin is how far readings stray from the usual, which is the quickest. That rises by usualDrift with each, since routes change.
+	// margin is how far readings stray from the usual, which is the quickest of two in a row. That rises by usualDrift with each, since routes change.
 	margin, usualDrift = 200 * time.Millisecond, time.Millisecond
 	// It rises by routeDrift with a trial that finds no queue of the node's own.
 	routeDrift = margin / 4
@@ -61,6 +61,6 @@ func (g *gauge) finish(read time.Duration) (high bool) {
 
 func (g *gauge) learn(v *volley, drift time.Duration) {
 	if took := v.median(); took != Never {
-		g.usual, g.latest = min(took, g.usual+drift, longestUsual), took
+		g.usual, g.latest = min(max(took, g.latest), g.usual+drift, longestUsual), took
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -21,7 +22,7 @@ func (w *watcher) Send(_, _ prefix.Host, _ []byte) { w.replies++ }
 // newWatcher returns one whose first reading has taken three steps.
 func newWatcher() *watcher {
 	w := &watcher{}
-	w.uplink, w.steps = newUplink(0), newLateness(0)
+	w.uplink, w.steps = newUplink(0, keyed.Hash{}), newLateness(0)
 	w.config = Config{
 		Outbox:    w,
 		Sent:      func() (packets, bytes uint64) { return 0, 0 },

@@ -256,6 +256,27 @@ func TestANewcomerChecksEveryCertificateAcrossAHandover(t *testing.T) {
 	}
 }
 
+func TestAReplayedBlockComesWithTheSerialOfItsOwnHeight(t *testing.T) {
+	r := newRig(t, seven[0], "")
+	r.extend(seven, nil)
+	_, err := r.HandOver(handoverFile(t, heirs, seven[2:]))
+	must(t, err)
+	r.extend(seven, nil)
+	r.extend(heirs, r.handover) // which counts only once
+	r.extend(heirs, nil)
+	want := []uint32{0, 1, 1, 1}
+	for executed := range want {
+		var got []uint32
+		_, err := Open(r.genesis, maker, r.disk, Application{uint64(executed), func(_ *block.Block, serial uint32) error {
+			got = append(got, serial)
+			return nil
+		}})
+		if err != nil || !slices.Equal(got, want[executed:]) {
+			t.Errorf("after block %d: got the serials %d, %v", executed, got, err)
+		}
+	}
+}
+
 func TestAHandoverNeedsFiveSignaturesOfItsVeryList(t *testing.T) {
 	right := handoverFile(t, heirs, seven[:5])
 	for name, text := range map[string][]byte{

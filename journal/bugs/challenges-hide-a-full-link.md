@@ -1,6 +1,6 @@
-# A full link is not found if repeated challenges fill it too
+# A full link was not found if repeated challenges filled it too
 
-Open. Found by the audit's trial `links`.
+Fixed (K59). Found by the audit's trial `links`.
 
 ## How it showed
 
@@ -22,8 +22,12 @@ Each began after three trials that had drained part of a standing queue and over
 - The least limit on replies, at once.
 - No replies and no polls of the node's own for 10 s (e6c1566c).
 
-So in that test the sampler's packets alone keep the queue full, and no rule of the polls can mend it. A fix must answer fewer challenges. Ignoring a repeat whose answer still waits in the queue might do, and was not built: the test's challenges all have one nonce, so it could not judge that.
+So in that test the sampler's replies alone keep the queue full.
+
+## Fix
+
+Those now [pass the same door as votes](unproven-flood-fills-uplink.md). Beyond a share they pause in a trial, which so drains the queue and times the link. Once it is limited, further challenges get a cookie before their Answer.
 
 ## Test
 
-`TestALinkIsFoundFullUnlessRepeatedChallengesFillItToo` wants 35% of the votes at 45 challenges a second. If a long queue makes those six times as many, it gives none, as an expected failure.
+`TestALinkIsFoundFullThoughRepeatedChallengesFillItToo` gave no vote at 270 challenges a second. It gives 43 to 52% on six seeds, where half would fit. Its challengers do not come back with the cookie, so `TestOnAFullLinkEveryRealChallengerIsAnswered` has some that do.

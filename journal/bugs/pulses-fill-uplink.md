@@ -1,8 +1,16 @@
 # One address that asks in pulses takes a voter's uplink
 
-Open only behind a shaper. Found by a tester of the fixes to votes.
+Open only behind a shaper that saves up for a second or has a short queue (K83). Found by a tester of the fixes to votes.
 
-Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave the others 99% or more on a plain link. Behind a shaper they get about 96%, since the limit keeps creeping over what the link carries: `TestAShapedLinkLosesSomeVotesToPulses`. If it saves up a whole second, 4 seeds of 20 give 66 to 90%. The rest describes the older rule.
+Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave the others 99% or more on a plain link. Behind a shaper they got about 96%, or as little as 64% if it saves up a second. That had three causes:
+
+- Every other trial went beyond the limit, and its burst made honest votes late. One that meets a queue is now not repeated for a minute.
+- The limit crept over what the link carries. It now rises only if a query within its quotas has lacked room in the last minute.
+- Savings lifted the limit, and no later pause drained enough to bring it back. A timing that refutes the lifting now does.
+
+Behind a queue of 1 s the others now get over 99.5% on six seeds. With a second of savings they get 92 to 100% on 20 seeds, since one lifting in three minutes still lets a few pulses through: no burst that a voter can afford tells such a shaper from a link that has gained room. Behind a queue of 200 ms they get 94 to 100%, as before. `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` has both the fix and the rest.
+
+The rest describes the older rule.
 
 ## How it showed
 

@@ -12,9 +12,11 @@ A [trial](false-proof-of-overflow.md) sends a burst of replies between two pings
 
 A home's modem is the first hop, and gets the packets in order. With the audit's put first too, at the same rates, queues, losses and limits, the same daemon found its link full within 3 s, and gave 12,466 of 27,701 votes. A voter whose packets take paths of different lengths to one narrow link still gives almost none.
 
-## Attempt
+## Attempts
 
 After trials whose pings were nearly far enough apart, the node gathered for twice as long, so that more of the queue drained. Behind the old link the proof then took 50 s. It was not kept. Sending the pings well before and after the burst would let a jump of the delay pass for a proof, which is [what trials are there to prevent](varying-delay.md).
+
+fa8c1ca4 needs no timing: it cuts the rate to 70% after four trials in a row that drain a standing queue. The test stayed at no vote, and a shaped link fell from 95 to 84% of what fits. Reordering hides the draining too, since part of the burst overtakes the ping that should lead it. Of 15 trials, one showed the 85 ms that it takes. So nothing in a pause of 217 ms tells this link from a distant one with room. A pause of 650 ms would, but it would make the votes of every distant voter late whenever it is tried.
 
 ## Test
 

@@ -23,7 +23,7 @@ The same voter gave 39 to 43% in four runs, and refused none of its polls. The t
 
 **What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
-Far thinner links fare worse. In virtual time, a voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s, and one that nobody asks after 10 to 21 s. Its pings take a seventh of that link. Behind a queue of 1 s it can also take its own queue for distance, and then gives no vote in time. On 10 or 12 kB/s even a node that nobody asks often refuses.
+A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 24 s, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. [Thinner links](k62-leap-halts.md) still stop samples.
 
 ## Tests
 

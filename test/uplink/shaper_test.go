@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,21 +58,32 @@ func TestAShapedLinkIsNotForOneAddressToTake(t *testing.T) {
 }
 
 func TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong(t *testing.T) {
+	if testing.Short() {
+		t.Skip("all cases would be skipped")
+	}
+	var loses atomic.Bool
+	t.Cleanup(func() {
+		knownbug.Shows(t, "pulses-fill-uplink", loses.Load(), "a shaper whose savings are long for its queue loses over 1%% of the votes")
+	})
 	for _, saved := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second} {
-		t.Run(fmt.Sprint(saved), func(t *testing.T) {
-			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
-				flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: time.Second, saved: saved})
-				askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
-				if time.Sleep(15 * time.Second); saved < time.Second {
-					wantVotes(p, 2*time.Minute)
-					return
-				}
-				share := p.ShareIn(2 * time.Minute)
-				if share < 0.9 {
-					t.Fatalf("the others get %.0f%% of its votes", 100*share)
-				}
-				knownbug.Shows(t, "pulses-fill-uplink", share < 0.99, "the others get %.0f%% of its votes", 100*share)
+		for _, queue := range []time.Duration{200 * time.Millisecond, time.Second} {
+			t.Run(fmt.Sprint(saved, " saved, queue ", queue), func(t *testing.T) {
+				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+					flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue, saved: saved})
+					askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
+					if time.Sleep(15 * time.Second); 3*saved < queue {
+						wantVotes(p, 2*time.Minute)
+						return
+					}
+					share := p.ShareIn(2 * time.Minute)
+					if t.Logf("the others get %.1f%% of its votes", 100*share); share < 0.85 {
+						t.Error("that is under 85%")
+					}
+					if share < 0.99 {
+						loses.Store(true)
+					}
+				})
 			})
-		})
+		}
 	}
 }

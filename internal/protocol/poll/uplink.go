@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 )
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks again,
@@ -27,6 +30,8 @@ const (
 	longestRetrial = 2 * calmPause
 	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
+	// Pings are overdue when they take overdueTime more than is usual. No vote then makes the default timeout.
+	overdueTime = 700 * time.Millisecond
 )
 
 // uplink decides how many replies the node's link can carry.
@@ -37,9 +42,16 @@ type uplink struct {
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
 	counted            time.Duration
+	// courtesies is the same for the share that those are sure of, and callers counts them while the link is limited.
+	courtesies float64
+	callers    limit.Quotas[uint8]
+	// unheard is the queue, however long, of the replies since the last reading that was not high.
+	unheard float64
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
 	replySize float64
 	sampled   uint64
+	// carried is how much of what it has sent since is counted already.
+	carried float64
 	// These say when the node last took a step, was asked, found the queue too long for a query, and for one within its quotas.
 	stepped, asked, fullAt, shortAt time.Duration
 
@@ -55,10 +67,11 @@ type uplink struct {
 	standing, futile bool
 }
 
-func newUplink(now time.Duration) uplink {
+func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	past := now - limitTime
 	return uplink{
 		capacity: newCapacity(now),
+		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
@@ -82,18 +95,11 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	if !u.limited(now) {
 		u.trim()
 	}
+	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
-	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
+	u.unheard = max(u.unheard-left, 0)
+	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left, 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
-}
-
-// uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. Anyone can draw those. If they
-// could take it all while readings find no queue, no reply would be left to show that the link has gained room.
-func (u *uplink) uncheckedShare(now time.Duration) float64 {
-	if now-u.gauge.highAt < longestRetrial {
-		return 1
-	}
-	return 0.5
 }
 
 func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds()) }
@@ -101,8 +107,12 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 // linkAdmits reports whether there is room for the reply to a query.
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
-	limited := u.limited(now)
-	if queue := u.queue(now); queue < spareTime || queue < sureTime && (owed || !limited) {
+	limited, queue := u.limited(now), u.queue(now)
+	if !limited && u.overdrawn() {
+		t := u.gathering
+		return t != nil && t.admitted < t.burst
+	}
+	if queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
 	}
 	if limited && owed {
@@ -118,13 +128,22 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	return !limited || t != nil && t.beyond && t.admitted < t.burst
 }
 
-// spend counts the reply to a query that is admitted, and returns when it will leave.
-func (u *uplink) spend(now time.Duration) (leaves time.Duration) {
+// overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
+// A timing would come through the queue that is filling, and too late for the sampler.
+func (u *uplink) overdrawn() bool {
+	return u.gauge.high && u.unheard > u.rate*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
+		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
+	})
+}
+
+// spend counts a reply that is admitted, and returns when it will leave.
+func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 	u.gauge.replies++
-	if u.backlog += u.replySize; u.gathering == nil {
+	u.unheard += size
+	if u.backlog += size; u.gathering == nil {
 		return now
 	}
-	u.gathering.admitted += u.replySize
+	u.gathering.admitted += size
 	return u.released
 }
 
@@ -163,14 +182,17 @@ func (c *Core) watchUplink(now time.Duration) {
 	packets, bytes := c.config.Sent()
 	sampled := bytes + headers*packets
 	u.queue(now)
-	u.addUnchecked(float64(sampled - cmp.Or(u.sampled, sampled)))
-	u.sampled = sampled
+	u.addUnchecked(max(float64(sampled-cmp.Or(u.sampled, sampled))-u.carried, 0))
+	u.sampled, u.carried = sampled, 0
+	u.callers.Release(now)
 
 	u.advanceTrials(now, &c.config)
-	if wasHigh := u.gauge.high; u.gauge.finish(c.steps.readUntil(now)) {
+	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
 		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
 		}
+	} else if open != u.gauge.open {
+		u.unheard = 0
 	}
 	if u.stepped = now; now-u.asked >= quietTime {
 		return
@@ -245,6 +267,9 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
 	u.futile = !u.weigh(now, t, u.filled(now))
+	if was.limited(now) && u.limited(now) && now-u.shortAt > limitTime {
+		u.rate = min(u.rate, was.rate) // a rise may fill a shaper's queue, and only a flood would gain by it
+	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()
 	}

@@ -35,3 +35,10 @@ The comment alone is not enough, since after a race no single file has both sett
 - A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys [in power until each setting is published anew](bugs/stricter-keys-undo-cure.md), since they can always sign one of the old rotation. Its node warns.
 - The commands of 0.7.1 set everything, and so does a file that was edited by hand.
 - The loser of a true race is told in her node's log, since her command has ended by then. A restart of that node forgets whom to tell, but `publish` of her file still says so.
+
+## Limits that were looked at again
+
+- **A verdict can be lost.** If a sync does not return, nobody can know what a power cut will leave, whichever write is the deciding one. The error says so. A caller that gives up has no verdict, and the commands say that too.
+- **A rename that hangs** holds up `Publish` in the library, since an error must mean that nothing has changed. The commands give up after a minute, and a reload after 4 s.
+- **A private file without a serial or publishers** needs no floor. So one that has lost its last lines is, byte for byte, a valid file.
+- **A downgrade loses the memory.** Only the key is promised. Keeping it would mean writing every earlier format beside the present one, for programs that are no longer in use.

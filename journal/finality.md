@@ -109,3 +109,7 @@ The assumption also lacked a disk that loses or damages a synced write. With one
 | All seven signers among 22 hosts of one /24, beside nine other prefixes | Median finality 2.8 s |
 
 **The changed tests** of fetching, leaving, the daemon, standby, the store and transfers are as strict as before, wherever their mechanism remains. The short test on real processes had lost one of its three bare daemons, and has it back. Its network now has `votes = true`, which is the easier case for finality, as measured above. The old store's test also covered a final height that is shown before its sync, and that has a test again. Both tests of syncs fail if the ledger shows its state first.
+
+## Five signers alone, again
+
+Under eight peers the sampler promises to name nobody, so five signers who start alone never learn each other's addresses. Remembering those from earlier polls would end at a renumbering, and have validators dial what nobody has just verified. The cure is a list of addresses and a second way to carry votes, which is a feature. The promise names nine prefixes, and four validators that sign nothing meet it.

@@ -1,6 +1,6 @@
 # A change of keys from before a wholly new list can be forgotten
 
-Open. Found while fixing [a wider case](change-of-keys-forgotten.md).
+Open where the next file was made by hand or by an earlier release. Found while fixing [a wider case](change-of-keys-forgotten.md).
 
 ## How it shows
 
@@ -10,6 +10,14 @@ A node that starts from a recent file does not fetch a change that no key of the
 
 A node lets its TOML parser read only what a key that it knows has signed. Without that rule any peer could feed the parser, which seemed the worse risk.
 
-## Test
+## Fix
 
-`TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned`.
+Each file that the commands make [names the last change's proposal](forged-past-change.md), so the node knows a key that has signed it.
+
+## What is left
+
+Files that are signed already can't gain the name. Taking any key that has signed both files would not do: a liar can add his own signature to the later one, and then needs no stolen key to forge the earlier.
+
+## Tests
+
+`TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned`. `TestAChainLearnsAChangeThatNoLaterFileNames` is expected to fail.

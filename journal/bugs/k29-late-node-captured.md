@@ -31,6 +31,19 @@ Both are the same choice between X and Y, so the argument covers them.
 - **Before the first rotation** `min-signatures` keys are enough, and so is an old draft. Earlier releases made real changes that look just so, and a newcomer that refused them would obey the first keys for good.
 - **Publishers can sign two changes themselves,** with `--abandon` or a key that was copied without its record. Without `--abandon`, one lost `proposal.key` would end all changes. And a copy of a key can't know what the original has signed.
 
+## Tries at refuting it
+
+A second reader tried these, by reasoning.
+
+| Idea | Why it fails |
+|---|---|
+| Each change names a key for the next, which is destroyed once it has signed | It stops keys that leak after their replacement, and so does destroying those. It must be stored until the next change, so a thief who comes before that takes it too, and losing it ends all changes. |
+| A recovery key in the first file | The node is captured all the same, until somebody signs a cure. It is a new power, whose thief is this bug again with one key, and it helps no network that has launched. So it is a feature. |
+| A late node waits until most of its draws have the change | It is captured in a cut, or before the honest change has spread. And no change could begin to spread. |
+| A node that has seen two rivals obeys neither | Replaced keys could then cut any node off from its publishers. |
+| Before the first rotation, demand a majority | Real changes of earlier releases lack it, and a newcomer would obey the keys that those replaced. |
+| Nodes hold the signers' pledges, in place of a file beside the key | Rivals are made on two sides of a cut, where neither side has the other's. |
+
 ## Tests
 
 `TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`, and `TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome`, which is expected to fail.

@@ -1,6 +1,6 @@
 # After a second move, nodes get the floor of another unit
 
-Fixed for moves that the `network` commands make. Found by a tester of [signed files](../files-at-once.md).
+Fixed. Found by a tester of [signed files](../files-at-once.md).
 
 ## How it showed
 
@@ -22,6 +22,6 @@ A move writes `unmoved-unit`. A node in a third unit takes no confirmation, and 
 
 One more key, which 0.7.1 takes from peers but not in its local file. A node that is two moves behind may halt on its local floor.
 
-## What is left
+## Two more roads
 
-A move that is written by hand without the key is read as before. A timer at a node in a third unit still steps `min-prefixes` by its own count.
+`network update` refuses a census in a third unit, by which the timer had stepped `min-prefixes`. And `publish` doubts a move that is written by hand without the key, unless it starts from the widest unit.

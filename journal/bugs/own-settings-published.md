@@ -12,7 +12,7 @@ The timer's node had the first file in its `--config`, and its own `--asmap`. Ev
 
 ## Fix
 
-`private`, `votes` and the prefix lengths come only from the file that gave the serial or publishers. A map is named only with its `asmap-sha256`.
+`private`, `votes` and the prefix lengths come only from the file that gave the serial or publishers. A map is named only with its `asmap-sha256`, which comes from that file too. At first a flag could still give that.
 
 ## Tests
 

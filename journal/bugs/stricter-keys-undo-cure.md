@@ -19,3 +19,5 @@ A file counts beside the newest only with as many signatures as the keys in forc
 Two keys can sign the same bytes before the change or after it, and a node that gets the change first can't tell which. So any rule that keeps the cure lets two keys set a floor where three are demanded.
 
 That power would not last for good: an origin of the old rotation loses to any of the new. But it would last until three keys have set each topic, and a change that did so at once would take back the cure again. Dropping the cure is the refusal, so it stays.
+
+A second try at refuting this let a node keep a file that it had taken before the change, and refuse only later ones. The cured side would then go on serving. But publishers raise `min-signatures` when they fear that so many keys have leaked, and don't know which. A thief's low floor would outlast that change at every node that he had reached, and the timer could not end it. That trades a halt for unfair samples, so it was not built.

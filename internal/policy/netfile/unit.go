@@ -132,7 +132,7 @@ func (f *File) checkMove(next *File, values map[string]any) error {
 	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || next.Unit().Mapped && next.differsOnlyByMap(f.Unit()) {
 		return nil
 	}
-	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, as nodes that have the new file will count it", strings.Join(keys, " and "))
+	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, or to call off the last move, give moved-min-prefixes= at a node that has not moved", strings.Join(keys, " and "))
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.

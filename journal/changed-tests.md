@@ -861,3 +861,7 @@ The commands' test of settings exempts the new `unmoved-unit`, like the two othe
 ## The chain's record and search
 
 The record of real validators let the first height after a start on an empty or old disk be any. It must now follow that disk's. The search for forks does not count the block that a round's opening vote now names, since the rule makes no proof of such votes. Gossip's greedy callers ask three times.
+
+## First files
+
+`network init` no longer writes `votes = false`, so the tests demand that the key is absent, and that a node's own counts. The test of a node's own settings starts from serial 1, since an unsigned serial 2 now counts as a draft.

@@ -82,11 +82,14 @@ func (p *pace) claim() (seats, full int) {
 	}
 	round := int64(full)
 	needed := max(picks, windows*(latestPicks-chancePicks)) + min(reservePerPick*max(picks-round, 0), mostReserve)
-	if samples > 0 {
+	if samples+missed > 0 {
 		hand := min(max(mostSamples-unevenRounds*round, leastHand*round), fastHand*round)
-		spent := max(picks-chancePicks-samples, 0)
+		// Picks that give no sample will go on as they have begun. Misses come in bunches, so
+		// those among a user's first few rounds must not be taken for a share of all that follow.
+		span := max(samples, leastHand*round)
+		spent := max(picks-chancePicks-samples-missed, 0)*(span+missed)/(samples+missed) + missed
 		margin := spent/spentPerMargin + missed/missedPerMargin
-		needed = min(needed, max(hand*(samples+spent), leastHand*round*(samples+spent+margin))/samples)
+		needed = min(needed, max(hand*(span+spent), leastHand*round*(span+spent+margin))/span)
 	}
 	return int(min(needed, mostSeats)), full
 }

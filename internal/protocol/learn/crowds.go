@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/view"
 )
 
 // A node in a full prefix is seldom called, so the entrants of its contests come from lists. Relayed
@@ -19,39 +19,44 @@ const (
 	greatMentions = 64
 	mentionWorth  = relayPeriod / greatMentions
 	// A crowd is named once it is leastLead ahead of that pace, and keeps its cell through a lull of mostLead.
-	leastLead, mostLead = 4 * mentionWorth, 8 * mentionWorth
-	crowdCells          = 128
-	// A list has a crowd for each hostsPerCrowd of its hosts, up to mostCrowds.
-	hostsPerCrowd, mostCrowds = 12, 8
+	leastLead, mostLead = 5 * mentionWorth, 9 * mentionWorth
+	// A list has a crowd for each hostsPerCrowd of its hosts, up to mostMarks.
+	hostsPerCrowd, mostMarks = 12, 8
 )
 
-// crowds finds the great crowds among the callers. Prefixes share its cells in a secret way.
+// crowds finds the great crowds among the callers. Each has a cell of its own and lists name them in turn, so none can shut out another.
 type crowds struct {
-	hash  keyed.Hash
-	cells [crowdCells]crowd
+	cells  []crowd
+	cellOf map[prefix.Key]int
+	// next is the cell whose turn it is.
+	next int
 }
 
 type crowd struct {
 	prefix prefix.Key
-	// until is when, by the relay's clock, another prefix may have the cell.
+	// until is when, by the relay's clock, the cell is given up.
 	until  time.Duration
 	caller ringEntry
 }
 
+// lead returns how far the crowd is ahead of a great one's pace. The relay's clock wraps around, so only differences count.
+func (c *crowd) lead(clock time.Duration) time.Duration { return max(c.until-clock, 0) }
+
 // hear notes a caller that has no place in the memory, at a time of the relay's clock.
 func (c *crowds) hear(clock time.Duration, key prefix.Key, caller ringEntry, m mentions, random *rand.Rand) {
-	cell := &c.cells[keyed.Below(c.hash.Sum(uint64(key), 0, 0), crowdCells)]
-	if cell.prefix != key {
-		if m.own || cell.until > clock {
+	i, found := c.cellOf[key]
+	if !found {
+		if i = len(c.cells); m.own || i >= view.MostCrowds {
 			return
 		}
-		*cell = crowd{prefix: key}
+		c.cells, c.cellOf[key] = append(c.cells, crowd{prefix: key, until: clock}), i
 	}
+	cell := &c.cells[i]
 	// The fuller a subnet, the less its hosts get by subnet, and the oftener they find its mentions used.
 	// Favouring those makes up part of the difference.
 	odds := 1
 	if !m.own {
-		cell.until = min(max(cell.until, clock)+mentionWorth, clock+mostLead)
+		cell.until = clock + min(cell.lead(clock)+mentionWorth, mostLead)
 		odds *= 4
 	}
 	if !m.other {
@@ -64,12 +69,26 @@ func (c *crowds) hear(clock time.Duration, key prefix.Key, caller ringEntry, m m
 
 // insert puts the callers of some great crowds in a list, at a position.
 func (c *crowds) insert(hosts []prefix.Host, at int, clock, now time.Duration, random *rand.Rand) []prefix.Host {
-	room, start := min(len(hosts)/hostsPerCrowd, mostCrowds), random.IntN(crowdCells)
-	for n := 0; n < crowdCells && room > 0; n++ {
-		cell := &c.cells[(start+n)%crowdCells]
-		if caller := cell.caller; cell.until > clock+leastLead && !caller.host.IsZero() && now-caller.heard < ringTime {
+	room := min(len(hosts)/hostsPerCrowd, mostMarks)
+	for left := len(c.cells); left > 0 && room > 0; left-- {
+		c.next %= len(c.cells)
+		cell := &c.cells[c.next]
+		c.next++
+		if caller := cell.caller; cell.lead(clock) > leastLead && !caller.host.IsZero() && now-caller.heard < ringTime {
 			hosts, room = slices.Insert(hosts, at, caller.host, caller.host), room-1
 		}
 	}
 	return hosts
+}
+
+// expire frees the cells of the prefixes that have not kept up the pace.
+func (c *crowds) expire(clock time.Duration) {
+	for i := len(c.cells) - 1; i >= 0; i-- {
+		if c.cells[i].lead(clock) == 0 {
+			gone, last := c.cells[i].prefix, len(c.cells)-1
+			c.cells[i], c.cellOf[c.cells[last].prefix] = c.cells[last], i
+			c.cells = c.cells[:last]
+			delete(c.cellOf, gone)
+		}
+	}
 }

@@ -113,7 +113,7 @@ func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
 
 // write appends a list of hosts that the node has itself lately heard from.
 func (l *Learner) write(b []byte, f form) wire.Tips {
-	var scratch [wire.MaxPacked + keptRoom + 2*mostCrowds]prefix.Host
+	var scratch [wire.MaxPacked + keptRoom + 2*mostMarks]prefix.Host
 	hosts, room := scratch[:0], wire.TipRoom
 	switch f.kind {
 	case crawlList:

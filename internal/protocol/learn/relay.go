@@ -48,7 +48,7 @@ func newRelay(x *exchange.Exchange) relay {
 	return relay{
 		roomy:     newRing(relayRoom),
 		crowded:   newRing(relayRoom),
-		crowds:    crowds{hash: keyed.New(x.Random)},
+		crowds:    crowds{cellOf: map[prefix.Key]int{}},
 		mentioned: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)),
 		hash:      keyed.New(x.Random),
 	}
@@ -56,6 +56,7 @@ func newRelay(x *exchange.Exchange) relay {
 
 func (r *relay) passSecond(remembered int) {
 	r.clock += time.Second * fullMemory / time.Duration(min(max(remembered, 1), fullMemory))
+	r.crowds.expire(r.clock)
 	// A lone node's clock wraps around within days, which does no harm if the set has seen it lately.
 	if r.clock-r.shown > 365*24*time.Hour {
 		r.shown = r.clock

@@ -50,10 +50,11 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 	// Nor does an address count twice, or a list could aim all of the pings at it, or be sure of entering it.
 	named, addresses, counted := l.newSet(), l.newSet(), l.newSet()
 	replying, sector := l.x.Replying(), l.sectorOf(sender)
-	isMarked := func(n int) bool { return n+1 < len(listed) && listed[n+1] == listed[n] }
-	for n, host := range listed {
-		if isMarked(n) {
-			named.add(asCrowd, uint64(l.x.Rules.Of(host)))
+	// A mark may cost a challenge long afterwards, so a list has no more than an honest one.
+	marked := make([]int, 0, mostMarks)
+	for n := 0; n+1 < len(listed) && len(marked) < mostMarks; n++ {
+		if listed[n+1] == listed[n] && named.add(asCrowd, uint64(l.x.Rules.Of(listed[n]))) {
+			marked = append(marked, n)
 		}
 	}
 	for n, host := range listed {
@@ -69,7 +70,7 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 		case novelty == memory.Crowded && !l.memory.Outranks(key, host):
 			// It would get no place, and a contest challenges its winner.
 			kind := view.Listed
-			if isMarked(n) {
+			if slices.Contains(marked, n) {
 				kind = view.Marked
 			} else if named.has(asCrowd, uint64(key)) {
 				kind = view.Unmarked

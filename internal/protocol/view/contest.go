@@ -36,11 +36,13 @@ const (
 	partLag = 375 * time.Millisecond
 	// Among under scarcePrefixes, each host of even the greatest crowd is due over 20 samples in 2 minutes.
 	scarcePrefixes = 480
+	// There a contest is due contestLead early, since it waits for a step and its winner must not.
+	contestLead = 750 * time.Millisecond
 )
 
-// At the usual pace a sample comes early in its part of the tenure. So where samples are scarce, each winner is seated
-// this long before its part, and no host takes two. The parts that go by subnet still make up half of the time.
-var partLeads = [contests]time.Duration{750 * time.Millisecond, 1125 * time.Millisecond, 375 * time.Millisecond}
+// At the usual pace a seat's samples come at least 5 s apart. So where samples are scarce, the winners are seated this long
+// before their parts, by 5, 10 and 15 s, and no host takes two. The parts that go by subnet still make up half of the time.
+var partLeads = [contests]time.Duration{250 * time.Millisecond, time.Second, 750 * time.Millisecond}
 
 // Entry says which contests a listed host may enter. It gives no precedence there, since any liar could claim that.
 type Entry uint8
@@ -97,8 +99,8 @@ func (v *View) OfferCaller(key prefix.Key, host prefix.Host, loud bool) {
 }
 
 // OfferListed enters a host that a list has named, in one contest only, since it may be a third party.
-// It reports whether that has used up the list's entry. Where samples are scarce,
-// a marked host may enter with any rank, and a subnet that may not leaves the entry to the next.
+// It reports whether that has used up the list's entry. Where samples are scarce, a host
+// of a great crowd may enter with any rank, and a subnet whose rank is not rare leaves the entry to the next.
 func (v *View) OfferListed(key prefix.Key, host prefix.Host, entry Entry) bool {
 	var s *slot
 	for next := range v.nextContests(key, host, entry == Marked) {
@@ -107,15 +109,16 @@ func (v *View) OfferListed(key prefix.Key, host prefix.Host, entry Entry) bool {
 		}
 	}
 	if s == nil {
+		if entry == Marked && v.isScarce() {
+			v.marks.keep(key, host)
+		}
 		return true
 	}
-	if !v.mayEnter(s, host) && (entry != Marked || !v.isScarce()) {
-		return s.contestOrder().Even || !v.isScarce()
-	}
-	if s.ledBy(host) {
+	rare := v.mayEnter(s, host)
+	if (rare || entry != Listed && v.isScarce()) && s.ledBy(host) {
 		s.rival = host
 	}
-	return true
+	return rare || s.contestOrder().Even || !v.isScarce()
 }
 
 // nextContests yields the seats of a prefix that have a contest to come, or only one by host.
@@ -164,7 +167,7 @@ func (v *View) awaitContest(i int) {
 	for ; int(s.held) < contests; s.held++ {
 		at := s.ends - part*time.Duration(contests-s.held) - guestNotice + partLag
 		if v.isScarce() {
-			at -= partLag + partLeads[s.held]
+			at -= partLag + contestLead + partLeads[s.held]
 		}
 		if at > v.x.Now() {
 			v.alarms[i] = min(v.alarms[i], at)
@@ -173,11 +176,22 @@ func (v *View) awaitContest(i int) {
 	}
 }
 
+// nextPart returns when the winner of a slot's next contest is to be seated.
+func (v *View) nextPart(i int) time.Duration {
+	if v.isScarce() {
+		return v.alarms[i] + contestLead + guestNotice
+	}
+	return v.alarms[i] + guestNotice
+}
+
 // holdContest ranks the rival with the hosts that have places, so that calling
 // gains a host nothing over being remembered.
 func (v *View) holdContest(i int) {
 	s := v.slots[i]
-	winner, order := s.rival, s.contestOrder()
+	winner, order, from := s.rival, s.contestOrder(), max(v.nextPart(i), v.x.Now()+guestNotice)
+	if winner.IsZero() && order.Even {
+		winner = v.marks.take(s.holder.Prefix)
+	}
 	s.contest = contest{held: s.held + 1}
 	v.awaitContest(i)
 	if winner.IsZero() {
@@ -188,17 +202,16 @@ func (v *View) holdContest(i int) {
 		winner = slices.MinFunc(hosts, order.Compare)
 	}
 	if winner != s.holder.Host && v.x.Rules.SameAS(winner, s.holder.Host) {
-		v.invite(i, winner)
+		v.invite(i, winner, from)
 	}
 }
 
-// invite gives a host the rest of a slot's tenure, if it is verified within guestNotice. But if a contest
+// invite gives a host a slot's tenure from a time on, if it is verified by then. But if a contest
 // by subnet is to come, the present holder has the seat again from then on, unless that has another winner.
-func (v *View) invite(i int, host prefix.Host) {
+func (v *View) invite(i int, host prefix.Host, from time.Duration) {
 	s, won := v.slots[i], v.seatAt(uint16(i))
-	back := guest{reply: *s.answer(), from: v.alarms[i] + guestNotice, seat: won}
+	back := guest{reply: *s.answer(), from: v.nextPart(i), seat: won}
 	returns := v.alarms[i] < s.ends-notice && !s.contestOrder().Even && !onStandby(&back.reply)
-	from := v.x.Now() + guestNotice
 	isOver := func() bool { return v.x.Now() > from || !v.lasts(won) }
 	// Attackers can have a contest at every turn, which must not give them more say in whether the link seems slow.
 	v.challenge(exchange.Request{To: host, Moot: isOver, Aside: true}, false, func(r *exchange.Reply) {
@@ -207,17 +220,25 @@ func (v *View) invite(i int, host prefix.Host) {
 			if returns {
 				v.guests = append(v.guests, back)
 			}
+			v.nextGuest = min(v.nextGuest, from)
 		}
 	})
 }
 
-// seatGuests seats those whose time has come, unless their seat has ended.
-func (v *View) seatGuests() {
+// seatGuests seats those whose time has come, which may be between two steps, unless their seat has ended.
+func (v *View) seatGuests(now time.Duration) {
+	if now < v.nextGuest {
+		return
+	}
+	v.nextGuest = never
 	v.guests = slices.DeleteFunc(v.guests, func(g guest) bool {
-		due := g.from <= v.x.Now()
-		if due && v.lasts(g.seat) && v.x.Now() < v.until[g.slot] {
+		if g.from > now {
+			v.nextGuest = min(v.nextGuest, g.from)
+			return false
+		}
+		if v.lasts(g.seat) && now < v.until[g.slot] {
 			v.put(int(g.slot), &g.reply)
 		}
-		return due
+		return true
 	})
 }

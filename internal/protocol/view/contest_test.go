@@ -63,15 +63,15 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		v := filled(8)
 		prepare := answerable(v)
 		v.slots[0].ranking = NewRanking(keyed.New(v.x.Random))
-		v.invite(0, guest.Host)
+		v.invite(0, guest.Host, v.x.Now()+guestNotice)
 		answer := prepare(guest.Host)
 		c.meanwhile(v)
 		answer()
-		if v.seatGuests(); v.slots[0].holder.Host == guest.Host {
+		if v.seatGuests(v.x.Now()); v.slots[0].holder.Host == guest.Host {
 			t.Errorf("%s: the guest is seated when it answers", name)
 		}
 		v.x.Begin(v.x.Now()+guestNotice, new(lastSent))
-		if v.seatGuests(); (v.slots[0].holder.Host == guest.Host) != c.seated {
+		if v.seatGuests(v.x.Now()); (v.slots[0].holder.Host == guest.Host) != c.seated {
 			t.Errorf("%s: the holder is %v", name, v.slots[0].holder.Host)
 		}
 	}

@@ -98,7 +98,6 @@ func (v *View) Advance() {
 	} else {
 		v.drawForProof(elapsed)
 	}
-	v.seatGuests()
 	v.noteThin()
 	// Tries may run out, so a random standing slot goes first.
 	start := v.x.Random.IntN(standingSlots)

@@ -34,7 +34,7 @@ func (v *View) lasts(s seat) bool {
 
 // catchUp begins and ends the seats whose time has come, which may be between two steps.
 func (v *View) catchUp(now time.Duration) {
-	if now < v.nextChange {
+	if v.seatGuests(now); now < v.nextChange {
 		return
 	}
 	next := never

@@ -93,8 +93,10 @@ type View struct {
 	ready, firstDrawn time.Duration
 	// thin is set while the view rests on too few draws.
 	thin bool
-	// guests have won contests and wait for their seats.
-	guests []guest
+	// guests have won contests and wait for their seats. None is due before nextGuest.
+	guests    []guest
+	nextGuest time.Duration
+	marks     marks
 	// spares are the winners that were passed over, the oldest first.
 	spares []spare
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
@@ -155,7 +157,7 @@ func (s *slot) answer() *exchange.Reply {
 func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDraws int, hooks Hooks) *View {
 	v := &View{
 		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
-		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, lent: map[uint16]bool{},
+		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, lent: map[uint16]bool{}, marks: marks{},
 		tries: standingSlots, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now(), mostOwned: mostSeats}, nextChange: never,
 		need: need{askedAt: x.Now(), reported: x.Now()}, choking: choking{excused: x.Now()},

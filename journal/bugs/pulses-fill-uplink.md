@@ -8,7 +8,7 @@ Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave
 - The limit crept over what the link carries. It now rises only if a query within its quotas has lacked room in the last minute.
 - Savings lifted the limit, and no later pause drained enough to bring it back. A timing that refutes the lifting now does.
 
-Behind a queue of 1 s the others now get over 99.5% on six seeds. With a second of savings they get 92 to 100% on 20 seeds, since one lifting in three minutes still lets a few pulses through: no burst that a voter can afford tells such a shaper from a link that has gained room. Behind a queue of 200 ms they get 94 to 100%, as before. `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` has both the fix and the rest.
+Behind a queue of 1 s the others now get over 99.5% in eleven runs of twelve, and 98.4% in the last. With a second of savings they get 92 to 100% on 20 seeds, since one lifting in three minutes still lets a few pulses through: no burst that a voter can afford tells such a shaper from a link that has gained room. Behind a queue of 200 ms they get 94 to 100%, as before. `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` has both the fix and the rest.
 
 The rest describes the older rule.
 

@@ -23,7 +23,7 @@ The same voter gave 39 to 43% in four runs, and refused none of its polls. The t
 
 **What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
-A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 24 s, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. [Thinner links](k62-leap-halts.md) still stop samples.
+A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 29 s on six seeds, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. [Thinner links](k62-leap-halts.md) still stop samples.
 
 ## Tests
 

@@ -33,7 +33,7 @@ func voteFlags(fake prefix.Host) wire.Flags {
 	return wire.Seals
 }
 
-// Vote answers a query that the victim sent to one of the attackers' identities, at once
+// Vote answers a query that the victim sent to one of the attackers' identities,
 // and rightly. With the tactic replay, a false reply comes first. It ignores the other packets of polls.
 func (g *Agent) Vote(now time.Duration, fake, victim prefix.Host, packet, vote []byte, out Outbox) {
 	var query wire.PollPacket
@@ -43,7 +43,24 @@ func (g *Agent) Vote(now time.Duration, fake, victim prefix.Host, packet, vote [
 	if g.uses(now, scenario.Replay) {
 		out.Send(fake, victim, g.falseVote(now, fake, query), 0)
 	}
-	out.Send(fake, victim, g.vote(now, fake, &query, query.Nonce, vote), 0)
+	out.Send(fake, victim, g.vote(now, fake, &query, query.Nonce, vote), g.lag(now))
+}
+
+// lag returns how long a dawdler holds a packet back. Those of several polls then come together, and mostly in time.
+func (g *Agent) lag(now time.Duration) time.Duration {
+	const beat = 600 * time.Millisecond
+	if !g.uses(now, scenario.Dawdle) {
+		return 0
+	}
+	return beat - now%beat
+}
+
+// witnessLag is the same for a ping by which a voter times its link.
+func (g *Agent) witnessLag(now time.Duration, ping *wire.Packet) time.Duration {
+	if ping.Flags&wire.Seat == 0 {
+		return 0
+	}
+	return g.lag(now)
 }
 
 func (g *Agent) falseVote(now time.Duration, fake prefix.Host, query wire.PollPacket) []byte {
@@ -69,10 +86,13 @@ func (g *Agent) falseVote(now time.Duration, fake prefix.Host, query wire.PollPa
 func (g *Agent) vote(now time.Duration, fake prefix.Host, query *wire.PollPacket, nonce wire.Nonce, vote []byte) []byte {
 	network := g.army.network
 	reply := wire.PollPacket{Kind: wire.Reply, Nonce: query.Nonce, Data: vote}
+	if g.uses(now, scenario.Dawdle) {
+		reply.Flags = wire.Overloaded
+	}
 	if query.Kind == wire.Query {
 		reply.Signature = g.signer(now, fake).Sign(network.AppendReplyTranscript(g.buf[:0], query, &reply))
 	} else {
-		reply, _ = seal.NewResponder(network, g.keySeed(now, fake)).Seal(query, 0, vote) // an honest share is good
+		reply, _ = seal.NewResponder(network, g.keySeed(now, fake)).Seal(query, reply.Flags, vote) // an honest share is good
 	}
 	reply.Nonce = nonce
 	return network.AppendPoll(g.buf[:0], &reply)

@@ -81,3 +81,27 @@ func TestACallerCountsAFakesTrueVoteAndNoneOfItsFalseOnes(t *testing.T) {
 		t.Errorf("%d false replies to these kinds of query: %v", refused, b.kinds)
 	}
 }
+
+// arrivals has how long each packet was held, and the last one.
+type arrivals struct {
+	held []time.Duration
+	last []byte
+}
+
+func (a *arrivals) Send(_, _ prefix.Host, packet []byte, delay time.Duration) {
+	a.held, a.last = append(a.held, delay), slices.Clone(packet)
+}
+
+func TestDawdlersVoteAndWitnessOnOneBeatAndCryOverload(t *testing.T) {
+	r := newRig(t, `attack.tactics = ["dawdle"]`)
+	fake, beat := r.plan.Fakes[0].Addr, time.Minute+600*time.Millisecond
+	for now := time.Minute; now < beat; now += 150 * time.Millisecond {
+		var out arrivals
+		r.agent.Respond(now, fake, r.victim, testNetwork.AppendMarshal(nil, &wire.Packet{Kind: wire.Ping, Flags: wire.Seat, Host: fake}), &out)
+		r.agent.Vote(now, fake, r.victim, testNetwork.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Target: fake}), nil, &out)
+		var vote wire.PollPacket
+		if err := testNetwork.ParsePoll(out.last, &vote); err != nil || vote.Flags != wire.Overloaded || !slices.Equal(out.held, []time.Duration{beat - now, beat - now}) {
+			t.Errorf("at %v: held for %v, flags %v, error %v", now, out.held, vote.Flags, err)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 	switch p.Kind {
 	case wire.Ping:
 		reply.Kind = wire.Cookie
-		out.Send(fake, victim, g.encode(&reply), g.baitDelay(now, fake))
+		out.Send(fake, victim, g.encode(&reply), max(g.baitDelay(now, fake), g.witnessLag(now, p)))
 	case wire.Challenge:
 		if g.ignores(now, fake, p) {
 			return

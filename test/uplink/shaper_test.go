@@ -71,7 +71,7 @@ func TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong(t *testing.T) {
 				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 					flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue, saved: saved})
 					askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
-					if time.Sleep(15 * time.Second); 3*saved < queue {
+					if time.Sleep(15 * time.Second); 10*saved <= queue {
 						wantVotes(p, 2*time.Minute)
 						return
 					}

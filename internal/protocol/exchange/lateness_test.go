@@ -3,12 +3,9 @@ package exchange
 import (
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestOnlyManyPeersMakeRepliesSeemLateHoweverTheyTimeThem(t *testing.T) {
-	misled := 0
 	for _, perStep := range []int{5, 20, 80} {
 		for tenths, want := range map[int]bool{1: false, 2: false, 6: true} {
 			asker, peer, asked := newEnd(1), newEnd(2), 0
@@ -27,12 +24,9 @@ func TestOnlyManyPeersMakeRepliesSeemLateHoweverTheyTimeThem(t *testing.T) {
 				asker.take()
 			}
 			asker.pass(time.Second)
-			if asker.receive(held...); asker.Repeating() && !want {
-				misled++
-			} else if asker.Repeating() != want {
+			if asker.receive(held...); asker.Repeating() != want {
 				t.Errorf("%d tenths of %d requests a step are answered late and together: want %v", tenths, perStep, want)
 			}
 		}
 	}
-	knownbug.Shows(t, "bunched-replies-seem-late", misled > 0, "a fifth or less makes the link seem full in %d cases of 6", misled)
 }

@@ -236,7 +236,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	reply.Late = r.tries > 1
 	if !r.Aside {
-		x.requests.lateness.note(x.now, reply.Late)
+		x.requests.lateness.note(x.now, r.sent, reply.Late)
 	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
@@ -246,11 +246,11 @@ func (x *Exchange) settle(i int, reply *Reply) {
 }
 
 // Slow reports whether most replies are late. Requests that insist then stay open for longer.
-func (x *Exchange) Slow() bool { return x.requests.lateness.share >= 0.5 }
+func (x *Exchange) Slow() bool { return x.requests.lateness.reaches(0.5) }
 
 // Repeating reports whether so many replies take a repeat that more requests could fill the link.
 // Attackers in a tenth of the network are too few to make it seem so, short of a deep cut.
-func (x *Exchange) Repeating() bool { return x.requests.lateness.share >= 1.0/3 }
+func (x *Exchange) Repeating() bool { return x.requests.lateness.reaches(1.0 / 3) }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
 // from the actual try, so a node that runs late becomes more patient.

@@ -109,7 +109,7 @@ func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, 
 			n.BeginStep(w.now, due)
 			n.Work(w.now)
 		}
-		if against.late {
+		if against.behind {
 			n.EndStep(w.now)
 		}
 		for ; against.application && answers >= mostTaken; answers -= mostTaken {

@@ -85,7 +85,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, quer
 		c.shed(now, &c.strain.uplink)
 		return noClaim
 	}
-	switch claim := c.quota.judge(now, from, group, query.Kind, u.limited(now) || c.busy(now), a.present(now) && a.inbox.lanes[sure].behind(now)); {
+	switch claim := c.quota.judge(now, from, group, query.Kind, u.limited(now) || c.busy(now), a.inbox.lanes[sure].behind(now)); {
 	case claim == noClaim:
 		c.shed(now, &c.strain.flood)
 	case repeated && claim != sure && u.holding(now), !c.linkAdmits(now, claim, sighting.served):

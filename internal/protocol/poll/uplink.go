@@ -98,8 +98,17 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
 	u.unheard = max(u.unheard-left, 0)
-	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left, 0), now
+	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
+}
+
+// uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. If they
+// could take it all while readings find no queue, no reply would be left to show that the link has gained room.
+func (u *uplink) uncheckedShare(now time.Duration) float64 {
+	if now-u.gauge.highAt < longestRetrial {
+		return 1
+	}
+	return 0.5
 }
 
 func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds()) }
@@ -156,7 +165,7 @@ func (u *uplink) noteSent(size int, reply bool) {
 	}
 }
 
-// addUnchecked counts packets that leave whether there is room or not. A flood can draw any number of those, and
+// addUnchecked counts packets that leave whether there is room or not. There may be any number of those, and
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
 	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))

@@ -20,8 +20,7 @@ type repeats struct {
 }
 
 type sighting struct {
-	tag  uint32
-	port uint16
+	tag uint32
 	// served says that the query was let in, at servedAt, and dropped that the application had no time for it.
 	served, dropped bool
 	servedAt        time.Duration
@@ -30,22 +29,11 @@ type sighting struct {
 // note returns the sighting of a query, and whether it is older than this call. One from
 // another port is new, since the reply to the last went astray.
 func (r *repeats) note(from prefix.Host, nonce wire.Nonce) (s *sighting, repeated bool) {
-	s, tag := r.cell(from, nonce)
-	if s.tag == tag && s.port == from.Port {
+	sum := r.hash.Sum(binary.LittleEndian.Uint64(nonce[:]), binary.LittleEndian.Uint64(nonce[8:]), from.Hi^from.Lo^uint64(from.Port)<<48)
+	s, tag := &r.cells[sum%repeatCells], uint32(sum>>32)
+	if s.tag == tag {
 		return s, true
 	}
-	*s = sighting{tag: tag, port: from.Port}
+	*s = sighting{tag: tag}
 	return s, false
-}
-
-// moved returns where a query came from before, if that was another port of its address.
-func (r *repeats) moved(from prefix.Host, nonce wire.Nonce) (old prefix.Host, moved bool) {
-	s, tag := r.cell(from, nonce)
-	old, old.Port = from, s.port
-	return old, s.tag == tag && old != from
-}
-
-func (r *repeats) cell(from prefix.Host, nonce wire.Nonce) (_ *sighting, tag uint32) {
-	sum := r.hash.Sum(binary.LittleEndian.Uint64(nonce[:]), binary.LittleEndian.Uint64(nonce[8:]), from.Hi^from.Lo)
-	return &r.cells[sum%repeatCells], uint32(sum >> 32)
 }

@@ -36,11 +36,6 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 	case !source.Proven:
 		c.Counters.UnprovenQueries++
 		c.sendRetry(now, local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
-		if old, moved := c.repeats.moved(from, query.Nonce); moved {
-			if source = c.config.Sampler.Vet(old, local, query); source.Proven {
-				c.serve(now, from, local, source.Prefix, query)
-			}
-		}
 	default:
 		c.serve(now, from, local, source.Prefix, query)
 	}

@@ -28,6 +28,8 @@ When a link falls silent, the polls of the first third of a second are each sent
 
 ## Not chosen
 
+6f4f4d4b answers a repeat from a new port, if the same query has just come with a valid cookie from another port of that address. It takes no new packet, and the far peers' test gets every vote. But whoever shares a carrier's address could then forge a neighbour's port, and have a reply of 1,059 bytes sent there for a request of 34. That breaks the promise that a forged request draws at most its own size, to save one poll in a rare fault. Keeping to that size would help only if replies are shorter than queries, and a vote that names a block is not.
+
 Asking one or two peers first. That adds a round trip, which the default timeout does not have even at 100 ms.
 
 Taking a cookie from any port of its address. One repeat would then do, but whoever shares a carrier's address could aim long replies at a neighbour's port.

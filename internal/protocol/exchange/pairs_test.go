@@ -148,7 +148,7 @@ func TestAFloodOfSharesGetsFewAgreementsAndSpoilsNoTicket(t *testing.T) {
 			agreed++
 		}
 	}
-	if forms := meet(t, asker, peer, 2); agreed > agreementBurst+seconds*agreementsPerSecond || forms != "bb" {
+	if forms := meet(t, asker, peer, 2); agreed > 2048+8*seconds || forms != "bb" {
 		t.Errorf("%d agreements, and then %s", agreed, forms)
 	}
 }

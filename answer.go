@@ -70,7 +70,8 @@ type QuerySource interface {
 // the next one and are not given the reply of SetReply. After that the application is taken
 // to have stopped: unless such a reply stands, it is as if a reply had expired.
 //
-// It returns as many as the application answers in about 50 ms. If that falls behind, the
+// It returns as many as the application answers in about 50 ms, or in up to 350 if each call has a cost of its own,
+// such as a round trip. Once a reply has had over 128 bytes, it returns at most eight. If the application falls behind, the
 // excess is shed, first from callers that ask beyond their quotas. Several goroutines may call it, and each query goes to one of them.
 //
 // An answer to a query

@@ -33,6 +33,8 @@ type pace struct {
 	measure func()
 	// dropped counts the events that the reader has not had, until the daemon is told.
 	dropped *missed.Rounds
+	// requested is a reading of clock.Now from after a paced pipe was opened, and before its request was sent. Otherwise it is zero.
+	requested time.Duration
 
 	mu sync.Mutex
 	// trips are the last two measurements. Any delay adds to one, so the shorter counts.

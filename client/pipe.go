@@ -150,6 +150,7 @@ func streamOnce[Request, Reply any](
 	if end.paced {
 		defer func() { end.leave(pace.end()) }()
 		pace.ask = func(events int) { end.ask(events, pace.dropped.Take()) }
+		pace.requested = clock.Now()
 	}
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
 	err = end.send(request)

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
@@ -85,6 +83,8 @@ type pollMessage struct {
 	*pb.StreamPollsResponse
 	at   time.Duration
 	turn turn
+	// requested is that of the stream's pace.
+	requested time.Duration
 }
 
 // run returns nil once the reader has stopped or an event is too old.
@@ -95,7 +95,6 @@ func (s *pollStream) run(ctx context.Context) error {
 	if s.schedule.NextQuery != nil {
 		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
 	}
-	known, queryRevision := request.GetPoll().GetQuery(), newRevision()
 	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
 	s.putOff, s.timely = map[uint64]time.Duration{}, false
 	ctx, cancel := c.untilClosed(ctx)
@@ -105,20 +104,10 @@ func (s *pollStream) run(ctx context.Context) error {
 	messages, ended := make(chan pollMessage), make(chan error, 1)
 	reader.Go(func() { ended <- s.receive(ctx, request, messages) })
 	var next <-chan time.Time
+	setter := querySetter{client: c, name: request.GetName(), revision: newRevision(), calls: &reader, known: request.GetPoll().GetQuery()}
 	renewQuery := func() error {
 		next = nil
-		query := s.nextQuery()
-		if bytes.Equal(query, known) {
-			return nil
-		}
-		// The daemon may not have opened the stream yet. If it has closed it, receive says why.
-		set := &pb.SetQueryRequest{Name: request.GetName(), Query: query}
-		if _, err := change(ctx, c, queryRevision, c.setQuery, set, &set.IfRevision); err == nil {
-			known = query
-		} else if connect.CodeOf(err) != connect.CodeNotFound {
-			return err
-		}
-		return nil
+		return setter.set(ctx, s.nextQuery())
 	}
 	for {
 		if next == nil && s.schedule.NextQuery != nil && !s.slowQuery {
@@ -131,6 +120,9 @@ func (s *pollStream) run(ctx context.Context) error {
 		case m := <-messages:
 			if err := c.ended(ctx); err != nil {
 				return err
+			}
+			if m.requested > s.asked {
+				s.asked, next = m.requested, nil
 			}
 			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
 				return c.explain(err)
@@ -169,7 +161,7 @@ func (s *pollStream) resume(outcome pollMessage) {
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
 	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout), dropped: &s.dropped}
 	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
-		message := pollMessage{StreamPollsResponse: m, at: clock.Now()}
+		message := pollMessage{StreamPollsResponse: m, at: clock.Now(), requested: pace.requested}
 		if m.GetArrived() == nil {
 			message.turn = pace.arrived(m.GetNumber(), false)
 		}

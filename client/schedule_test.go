@@ -263,3 +263,23 @@ func TestAHangUpOnANewQueryEndsNoSchedule(t *testing.T) {
 		}
 	}
 }
+
+func TestResultsDoNotWaitForANewQueryToArrive(t *testing.T) {
+	t.Parallel()
+	c, schedule, queries, results := new(eagerDaemon).client(t), quickPolls, byte(0), 0
+	schedule.NextQuery = func() []byte { queries++; return []byte{queries} }
+	c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	for event, err := range c.Polls(ctx, schedule) {
+		if err != nil {
+			t.Fatalf("after %d results: %v", results, err)
+		}
+		if results += min(len(event.Votes), 1); results == 10 {
+			return
+		}
+	}
+}

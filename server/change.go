@@ -13,12 +13,24 @@ import (
 type subject struct {
 	turn     chan struct{}
 	revision uint64
+	topic    topic
 }
+
+// topic is a kind of subject. One connection may carry calls for all of them at once.
+type topic int
+
+const (
+	replyTopic topic = iota
+	switchesTopic
+	settingsTopic
+	queryTopic
+	topics
+)
 
 // newSubject starts at a random revision, so that a call for an earlier run or stream does not fit.
 // That is never zero, and is exact as a number in any language's JSON.
-func newSubject() *subject {
-	return &subject{turn: make(chan struct{}, 1), revision: 1 + rand.Uint64N(1<<52)}
+func newSubject(of topic) *subject {
+	return &subject{turn: make(chan struct{}, 1), revision: 1 + rand.Uint64N(1<<52), topic: of}
 }
 
 // refusal is the revision that a connection was last told to call again with. If its caller has done that once and still
@@ -40,7 +52,7 @@ type subjects struct {
 }
 
 func newSubjects() subjects {
-	return subjects{reply: newSubject(), switches: newSubject(), settings: newSubject()}
+	return subjects{reply: newSubject(replyTopic), switches: newSubject(switchesTopic), settings: newSubject(settingsTopic)}
 }
 
 // change runs apply in the call's turn. It returns the new revision.
@@ -63,8 +75,8 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 	if err := callOf(ctx).givenUp(ctx); err != nil {
 		return nil, err
 	}
-	c := callOf(ctx).conn
-	last := c.refused.Swap(nil)
+	refused := &callOf(ctx).conn.refused[s.topic]
+	last := refused.Swap(nil)
 	retries := last != nil && last.subject == s && last.revision == *ifRevision
 	if !retries || last.kept == nil || !last.kept.Stop() {
 		select {
@@ -80,7 +92,7 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 		} else {
 			<-s.turn
 		}
-		c.refused.Store(told)
+		refused.Store(told)
 		return nil, apiconv.EncodeStale(told.revision)
 	}
 	return new(*ifRevision + 1), nil

@@ -144,3 +144,18 @@ func TestFarReaderThatStallsReportsWhatWasOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+// The opening of the stream and a result's own way here take more than its second of grace.
+func TestPollsOfAFarDaemonDoNotExpireOnTheirWay(t *testing.T) {
+	t.Parallel()
+	address, _ := newRig(t).farAway(t, "tcp", 550*time.Millisecond)
+	schedule := peersample.PollSchedule{PollRequest: asking(1, "")}
+	schedule.Timeout = 10 * time.Millisecond
+	unbroken(t, 4, func(ctx context.Context, got func(uint64) bool) {
+		for event, err := range newClient(t, address).Polls(ctx, schedule) {
+			if err != nil || event.Votes != nil && !got(event.Number) {
+				return
+			}
+		}
+	})
+}

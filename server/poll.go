@@ -114,7 +114,7 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
-	name, query := m.GetName(), &streamQuery{subject: newSubject()}
+	name, query := m.GetName(), &streamQuery{subject: newSubject(queryTopic)}
 	query.Store(new(schedule.Query))
 	if name != "" {
 		schedule.Query = nil // one that is too long is refused at each poll, until SetQuery mends it
@@ -124,10 +124,10 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	}
 	defer s.rooms.streams.leave(&c.occupant)
 	if name != "" {
-		if err := s.queries.give(ctx, name, query); err != nil {
+		if err := c.givenUp(ctx); err != nil {
 			return err
 		}
-		defer s.queries.byName.CompareAndDelete(name, query)
+		defer s.queries.give(name, query)()
 	}
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
@@ -144,9 +144,8 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 }
 
 func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-	named, _ := s.queries.byName.Load(m.GetName())
-	query, open := named.(*streamQuery)
-	if !open {
+	query := s.queries.named(m.GetName())
+	if query == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
 	}
 	revision, err := query.change(ctx, m.IfRevision, func() error {

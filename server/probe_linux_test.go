@@ -2,6 +2,7 @@ package server
 
 import (
 	"io"
+	"log/slog"
 	"net"
 	"strconv"
 	"strings"
@@ -42,6 +43,23 @@ func TestProbeIsAnsweredBesideStalledConnectionsOfSeveralAddresses(t *testing.T)
 				t.Errorf("the probe took %v", time.Since(began))
 			}
 		})
+	}
+}
+
+func TestSlowScraperIsAnsweredBesideStalledConnectionsOfManyAddresses(t *testing.T) {
+	for _, sent := range []string{"", "GET /healthz HT"} {
+		listener, err := listenMetrics(t.Context(), "127.0.0.1:0")
+		check(t, err)
+		t.Cleanup(newRig(t).serveMonitoring(t.Context(), listener, slog.New(slog.DiscardHandler), make(chan error, 1)))
+		scraper := dialFrom(t, 0, listener.Addr().String())
+		for host := range 100 {
+			_, _ = io.WriteString(dialFrom(t, 1+host, listener.Addr().String()), sent) // it may have been displaced already
+		}
+		time.Sleep(2 * newScraperRoom().patience)
+		write(t, scraper, "GET /healthz HTTP/1.1\r\nHost: x\r\n\r\n")
+		if reply, err := io.ReadAll(scraper); !strings.HasPrefix(string(reply), "HTTP/1.1 200") {
+			t.Errorf("beside those that send %q it got %q, %v", sent, reply, err)
+		}
 	}
 }
 

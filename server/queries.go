@@ -1,7 +1,7 @@
 package server
 
 import (
-	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -10,27 +10,45 @@ import (
 type streamQuery struct {
 	atomic.Pointer[[]byte]
 	*subject
-	// number counts the named streams, in the order in which they began.
-	number uint64
 }
 
-// streamQueries has a *streamQuery under the name of each named stream of polls.
+// streamQueries has the queries of the open streams of each name, the newest last.
 type streamQueries struct {
-	byName sync.Map
-	begun  atomic.Uint64
+	mu     sync.Mutex
+	byName map[string][]*streamQuery
 }
 
-// give has a name stand for a stream's query, unless a newer stream has it. A stream that its caller had not
-// given up by the time that it was numbered is older than that caller's next.
-func (q *streamQueries) give(ctx context.Context, name string, query *streamQuery) error {
-	query.number = q.begun.Add(1)
-	if err := callOf(ctx).givenUp(ctx); err != nil {
-		return err
+// named returns the query that a name stands for, or nil.
+func (q *streamQueries) named(name string) *streamQuery {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if open := q.byName[name]; len(open) > 0 {
+		return open[len(open)-1]
 	}
-	for {
-		holder, _ := q.byName.LoadOrStore(name, query)
-		if holder.(*streamQuery).number >= query.number || q.byName.CompareAndSwap(name, holder, query) {
-			return nil
+	return nil
+}
+
+// give has a name stand for a stream's query until leave is called. The name then returns to the stream that had it,
+// with any query that was set meanwhile: the newer one may have been a request that was given up, and came late.
+func (q *streamQueries) give(name string, query *streamQuery) (leave func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.byName == nil {
+		q.byName = map[string][]*streamQuery{}
+	}
+	q.byName[name] = append(q.byName[name], query)
+	first := query.Load()
+	return func() {
+		query.turn <- struct{}{}
+		defer query.end()
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		place := slices.Index(q.byName[name], query)
+		open := slices.Delete(q.byName[name], place, place+1)
+		if q.byName[name] = open; len(open) == 0 {
+			delete(q.byName, name)
+		} else if last := query.Load(); place == len(open) && last != first {
+			open[place-1].Store(last)
 		}
 	}
 }

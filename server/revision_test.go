@@ -245,13 +245,13 @@ func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 	}
 }
 
-// The near caller tries to make a change in each round trip of the far one.
+// The near caller tries to make a change in each round trip of the far one, whose connection carries other changes too.
 func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 	for _, returns := range []bool{true, false} {
 		nearConn, farConn := openConn(t), openConn(t)
 		synctest.Test(t, func(t *testing.T) {
-			s := newSubject()
-			caller := func(c *conn) func() bool {
+			all := newSubjects()
+			caller := func(c *conn, s *subject) func() bool {
 				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: c}}), uint64(0)
 				return func() bool {
 					next, err := s.change(ctx, &known, func() error { return nil })
@@ -261,7 +261,7 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 					return err == nil
 				}
 			}
-			near, far, began := caller(nearConn), caller(farConn), time.Now()
+			near, far, vote, began := caller(nearConn, all.switches), caller(farConn, all.switches), caller(farConn, all.reply), time.Now()
 			var busy sync.WaitGroup
 			busy.Go(func() {
 				for range 300 {
@@ -272,6 +272,7 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 			made := false
 			for try := 1; try <= 2 || returns && try == 3; try++ {
 				made = far()
+				vote()
 				time.Sleep(300 * time.Millisecond)
 			}
 			if busy.Wait(); made != returns || time.Since(began) > 4*time.Second {
@@ -287,4 +288,32 @@ func openConn(t *testing.T) *conn {
 	check(t, err)
 	t.Cleanup(func() { socket.Close() })
 	return &conn{Conn: rawconn.New(socket)}
+}
+
+// A request for a stream that was given up can come after its successor, and its hang-up later still.
+func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
+	for _, changed := range []bool{false, true} {
+		var queries streamQueries
+		open := func(text string) (*streamQuery, func()) {
+			query := &streamQuery{subject: newSubject(queryTopic)}
+			query.Store(new([]byte(text)))
+			return query, queries.give("blocks", query)
+		}
+		live, leave := open("present")
+		late, hangUp := open("stale")
+		want := "present"
+		if queries.named("blocks") != late {
+			t.Fatal("the newer stream lacks the name")
+		}
+		if changed {
+			want = "next"
+			late.Store(new([]byte(want)))
+		}
+		if hangUp(); queries.named("blocks") != live || string(*live.Load()) != want {
+			t.Errorf("the first stream asks %q, and has the name: %v", *live.Load(), queries.named("blocks") == live)
+		}
+		if leave(); len(queries.byName) != 0 {
+			t.Error("the name outlives its streams")
+		}
+	}
 }

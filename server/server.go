@@ -67,7 +67,7 @@ func Start(node *peersample.Node, config Config) (*Server, error) {
 		s.shutDowns = append(s.shutDowns, api.serve(ctx, listener, log, s.failed))
 	}
 	if config.Metrics != "" {
-		listener, err := net.Listen("tcp", config.Metrics)
+		listener, err := listenMetrics(ctx, config.Metrics)
 		if err != nil {
 			s.Close()
 			return nil, fmt.Errorf("metrics %q: want a free HOST:PORT: %w", config.Metrics, err)
@@ -91,6 +91,12 @@ func listenAPI(address string, log *slog.Logger) (net.Listener, error) {
 		log.Warn("the api has no authentication, and other hosts can reach it", "api", at.String())
 	}
 	return listener, nil
+}
+
+func listenMetrics(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: awaitRequests}
+	config.SetMultipathTCP(false) // its sockets ignore that option
+	return config.Listen(ctx, "tcp", address)
 }
 
 // Failed gives the error of a listener that has stopped working.

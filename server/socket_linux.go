@@ -17,6 +17,13 @@ func closeToOthers(_, _ string, conn syscall.RawConn) error {
 	return errors.Join(err, chmodErr)
 }
 
+// awaitRequests has the kernel keep a connection until its client speaks, or for about 15 s. So a slow one holds no place that it could lose.
+func awaitRequests(_, _ string, conn syscall.RawConn) error {
+	var optionErr error
+	err := conn.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 15) })
+	return errors.Join(err, optionErr)
+}
+
 // shortenQueue lets as many connections wait as can be open. Go asks for 4,096,
 // and a client that dials without end would put them all before each newcomer.
 func shortenQueue(listener *net.UnixListener) error {

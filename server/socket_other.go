@@ -11,6 +11,9 @@ import (
 // before it is bound.
 func closeToOthers(_, _ string, _ syscall.RawConn) error { return nil }
 
+// awaitRequests does nothing here: the option is Linux's.
+func awaitRequests(_, _ string, _ syscall.RawConn) error { return nil }
+
 // shortenQueue does nothing here: the BSDs' queue is short already.
 func shortenQueue(*net.UnixListener) error { return nil }
 

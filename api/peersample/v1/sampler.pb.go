@@ -1151,7 +1151,7 @@ type StreamPollsRequest struct {
 	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// Also send each vote as it arrives.
 	EachVote bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
-	// Lets SetQuery change the query. A newer stream of the same name takes the name over.
+	// Lets SetQuery change the query. A newer stream of the same name takes the name over, until it ends.
 	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

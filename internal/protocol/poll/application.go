@@ -8,16 +8,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const (
-	// TakerLease is how long after an application last took queries it is taken to be there.
-	// It outlasts MaxTimeout, after which a reply is of no use anyway.
-	TakerLease = 5 * time.Second
-
-	// The answers to a batch are sent together, so it has as many as the application answers in batchTime.
-	// With mostTaken they still make a small request.
-	batchTime = 50 * time.Millisecond
-	mostTaken = 8
-)
+// TakerLease is how long after an application last took queries it is taken to be there.
+// It outlasts MaxTimeout, after which a reply is of no use anyway.
+const TakerLease = 5 * time.Second
 
 // Query is a question from another node, for the application to answer.
 type Query struct {
@@ -33,12 +26,11 @@ type application struct {
 	inbox inbox
 	// until is until when queries are kept for it.
 	until time.Duration
-	// batch is how many it is handed at a time.
-	batch int
+	batching
 }
 
 func newApplication(now time.Duration, random uint64) application {
-	return application{inbox: newInbox(now, random), until: now, batch: mostTaken}
+	return application{inbox: newInbox(now, random), until: now, batching: batching{batch: mostTaken}}
 }
 
 func (a *application) present(now time.Duration) bool { return now < a.until }
@@ -101,11 +93,15 @@ func (c *Core) Waiting() bool {
 // ones for it for TakerLease. It leaves out those whose answers would come too late.
 func (c *Core) Take(now time.Duration) (queries []Query) {
 	a := &c.application
+	var last *keptQuery
 	c.eachWaiting(now, a.batch, !c.steps.late, func(q *keptQuery) {
 		a.inbox.handOver(q)
-		q.taken, q.place = now, len(queries)+1
+		q.taken, q.place, q.alone, last = now, len(queries)+1, false, q
 		queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
 	})
+	if len(queries) == 1 {
+		last.alone = true
+	}
 	a.until = now + TakerLease
 	return queries
 }
@@ -134,9 +130,10 @@ func (c *Core) Answer(now time.Duration, id uint64, reply []byte, decline bool) 
 	if q == nil {
 		return
 	}
-	// The last answer of a batch has the last word. If the node has been late itself, smaller batches would only make it later.
-	if each := max(1, (now-q.taken)/time.Duration(q.place)); c.steps.overloadedAt < q.taken {
-		a.batch = int(min(max(batchTime/each, 1), mostTaken))
+	a.wordy = a.wordy || len(reply) > briefReply
+	// If the node has been late itself, smaller batches would only make it later.
+	if c.steps.overloadedAt < q.taken {
+		a.fit(now, q)
 	}
 	switch {
 	case now-q.arrived > MaxTimeout:

@@ -43,9 +43,10 @@ type keptQuery struct {
 	from, local prefix.Host
 	packet      wire.PollPacket
 	arrived     time.Duration
-	// taken is when it was handed to the application, and place how many its batch had up to it.
+	// taken is when it was handed to the application, and place how many its batch had up to it. It is alone if that had no other.
 	taken time.Duration
 	place int
+	alone bool
 }
 
 // newInbox starts at a random number, so that an answer that was meant for an earlier

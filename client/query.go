@@ -1,0 +1,59 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/host/fresh"
+)
+
+// queryWait is how long results may wait for a new query to reach the daemon.
+const queryWait = fresh.Grace / 4
+
+// querySetter changes the query of one of the daemon's streams, by one call at a time.
+type querySetter struct {
+	client   *Client
+	name     string
+	revision revision
+	calls    *sync.WaitGroup
+	// done, unless it is nil, gives the outcome of the call that is under way. Until then that call has known, the daemon's query.
+	done  chan error
+	known []byte
+}
+
+// set sends a query, unless the last is still on its way. The error may be that one's.
+func (q *querySetter) set(ctx context.Context, query []byte) error {
+	if err := q.await(0); err != nil || q.done != nil || bytes.Equal(query, q.known) {
+		return err
+	}
+	done := make(chan error, 1)
+	q.done = done
+	q.calls.Go(func() {
+		request := &pb.SetQueryRequest{Name: q.name, Query: query}
+		_, err := change(ctx, q.client, q.revision, q.client.setQuery, request, &request.IfRevision)
+		if err == nil {
+			q.known = query
+		} else if connect.CodeOf(err) == connect.CodeNotFound {
+			err = nil // the daemon has not opened the stream yet, or the stream will say why it has ended
+		}
+		done <- err
+	})
+	return q.await(queryWait)
+}
+
+func (q *querySetter) await(limit time.Duration) (err error) {
+	if q.done == nil || limit == 0 && len(q.done) == 0 {
+		return nil
+	}
+	select {
+	case err = <-q.done:
+		q.done = nil
+	case <-time.After(limit):
+	}
+	return err
+}

@@ -1,0 +1,73 @@
+package poll
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// taker is an application that spends some time on each batch, and some on each query.
+type taker struct {
+	fixed, each time.Duration
+	replyBytes  int
+}
+
+// serve has it answer a node that gets 80 queries a second. It returns how many a second were answered
+// within 650 ms, its largest batch and its longest.
+func (a taker) serve(w *world, n *node, random *rand.Rand, span time.Duration) (rate float64, largest int, longest time.Duration) {
+	next, inTime := w.now, 0
+	pass := func(d time.Duration) {
+		end := w.now + d
+		for ; next < end; next += time.Duration(random.ExpFloat64() * float64(time.Second) / 80) {
+			w.now = next
+			n.receive(n.queryFrom(public(1 + random.IntN(2000))))
+		}
+		w.now = end
+	}
+	for end := w.now + span; w.now < end; pass(time.Millisecond) {
+		queries := n.Take(w.now)
+		if len(queries) == 0 {
+			continue
+		}
+		took := time.Duration(float64(a.fixed+a.each*time.Duration(len(queries))) * (0.95 + random.Float64()/10))
+		pass(took)
+		largest, longest = max(largest, len(queries)), max(longest, took)
+		for _, q := range queries {
+			if kept := n.application.inbox.taken[q.ID%maxWaiting]; w.now-kept.arrived < 650*time.Millisecond {
+				inTime++
+			}
+			n.Answer(w.now, q.ID, make([]byte, a.replyBytes), false)
+		}
+	}
+	return float64(inTime) / span.Seconds(), largest, longest
+}
+
+func TestACostForEachBatchCostsNoVotes(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 1))
+		n, _ := w.start(public(0)), w.capture()
+		a := taker{time.Duration(random.IntN(200)) * time.Millisecond, time.Duration(random.IntN(2000)) * time.Microsecond, random.IntN(briefReply)}
+		if rate, _, _ := a.serve(w, n, random, time.Minute); rate < 76 {
+			t.Errorf("%+v answered %.1f of 80 queries a second in time", a, rate)
+		}
+	}
+}
+
+func TestBatchesOfLongRepliesFitARequest(t *testing.T) {
+	w := newWorld(t, hashScheme{})
+	n, _ := w.start(public(0)), w.capture()
+	if _, largest, _ := (taker{200 * time.Millisecond, 0, briefReply + 1}).serve(w, n, rand.New(rand.NewPCG(1, 1)), 10*time.Second); largest != mostTaken {
+		t.Errorf("the largest batch had %d", largest)
+	}
+}
+
+func TestAStallLengthensNoBatchForGood(t *testing.T) {
+	w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(1, 1))
+	n, _ := w.start(public(0)), w.capture()
+	slow := taker{each: 20 * time.Millisecond}
+	taker{fixed: time.Second}.serve(w, n, random, 5*time.Second)
+	slow.serve(w, n, random, 40*time.Second)
+	if rate, _, longest := slow.serve(w, n, random, 20*time.Second); rate < 45 || longest > 2*batchTime {
+		t.Errorf("it answered %.1f a second in time, in batches of up to %v", rate, longest)
+	}
+}

@@ -45,7 +45,7 @@ func (b *batching) fit(now time.Duration, q *keptQuery) {
 		allowed = min(max(2*(b.lone-b.further), batchTime), longestBatch)
 	}
 	fits, most := int(allowed*time.Duration(q.place)/took), int(mostTaken*allowed/batchTime)
-	if took < allowed {
+	if allowed > max(took, batchTime) {
 		fits = max(fits, q.place+1, b.batch)
 	}
 	if b.wordy {

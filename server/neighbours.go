@@ -24,9 +24,11 @@ func (s *service) streamNeighbours(ctx context.Context, m *pb.StreamNeighboursRe
 		if err != nil {
 			return failure(ctx, err)
 		}
-		if err := send(apiconv.EncodeNeighbourhood(hood)); err != nil {
+		if err := sendEvent(c, send, apiconv.EncodeNeighbourhood(hood), 0); err != nil {
 			return err
 		}
+		// The next report is made once this one has been read, so none queues.
+		c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) })
 	}
 	return nil
 }

@@ -7,7 +7,8 @@ import "github.com/tessellate/peersample/internal/protocol/core"
 type User struct {
 	dealt core.Client
 	// size is the number of distinct peers in its latest round.
-	size int
+	size      int
+	hasPolled bool
 }
 
 // Request asks for a round.

@@ -14,7 +14,7 @@ import (
 const cookiePeriod = 2 * time.Minute
 
 // runBits of a cookie prove nothing. They tell the node's own from those of a copy that has its key.
-const runBits = 0xff << 56
+const runBits = 0xffff << 48
 
 // cookies are what only someone who receives packets at an address can learn. The node keeps
 // no state about any caller. Each period has a new secret, and a cookie's low bit says which it is of.

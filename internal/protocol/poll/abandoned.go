@@ -33,6 +33,8 @@ type Owner struct {
 	Process string
 	// Client is any value that tells the process's clients apart.
 	Client any
+	// User tells the client's schedules apart, and from its calls. It is nil at a user's first poll.
+	User any
 	// First says that the client has never asked before.
 	First bool
 }

@@ -81,7 +81,7 @@ func newRation(now time.Duration) ration {
 	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, turnEnds: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
 }
 
-// payer counts a process's new clients as one, or a new client for each poll would never be refused.
+// payer counts each user as a client of its own. But a process's new clients count as one, or a new client for each poll would never be refused.
 func payer(o Owner) Owner {
 	if o.First {
 		o.Client = nil

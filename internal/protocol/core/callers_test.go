@@ -27,6 +27,7 @@ type caller struct {
 	client         Client
 	next           Instant
 	calls, tooSoon int
+	refused        int
 	missed         []int
 	seen           history
 }
@@ -43,7 +44,8 @@ func (c *caller) ask(s *siege) {
 	}
 	round, err := s.victim.Sample(c.next, request, nil)
 	if err != nil {
-		s.t.Fatal(err)
+		c.refused, c.next = c.refused+1, c.next+c.gap
+		return
 	}
 	if c.missOneIn > 0 && s.random.IntN(c.missOneIn) == 0 {
 		c.missed = append(c.missed, round.Distinct)

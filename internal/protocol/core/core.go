@@ -65,7 +65,7 @@ func New(cfg Config, now Instant) *Core {
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
 	c.SetWallClock(cfg.WallClock)
 	c.useMap()
-	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
+	c.view = view.New(c.x, c.memory, c.gate, FastestDraws, view.Hooks{
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
 		Missed: c.missed,

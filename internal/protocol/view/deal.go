@@ -78,18 +78,6 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	}
 	l := drawLots(v.memory, v.x.Random)
 	u, r, size := v.userOf(now, client), &v.round, v.seatedFor(count, l)
-	// A round that would come too soon is refused, and still counts as demand.
-	have := v.openTo(u)
-	for _, t := range slices.Concat(u.rested, u.resting[u.woken:]) {
-		if v.lasts(t.seat()) && !u.rests(t) {
-			have++
-		}
-	}
-	if have < size {
-		u.pace.moveTo(now)
-		u.pace.note(count, size, 0)
-		return Dealt{}
-	}
 	r.begin(count)
 	r.portions.begin(v.memory, l)
 	r.size = size

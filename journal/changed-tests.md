@@ -861,3 +861,7 @@ The commands' test of settings exempts the new `unmoved-unit`, like the two othe
 ## The chain's record and search
 
 The record of real validators let the first height after a start on an empty or old disk be any. It must now follow that disk's. The search for forks does not count the block that a round's opening vote now names, since the rule makes no proof of such votes. Gossip's greedy callers ask three times.
+
+## Shares of a ration
+
+`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same.

@@ -1,6 +1,6 @@
 # A late `TakeQueries` overrides a later reply
 
-Open. Found by reading [the revisions](../revisions.md#left).
+Open, and mended in part. Found by reading [the revisions](../revisions.md#left).
 
 ## How it showed
 
@@ -12,7 +12,9 @@ Neither call has a revision.
 
 ## Fix
 
-Not tried. A revision for `TakeQueries` would break every released client that answers queries, and an application's workers would make each other's calls stale. To let a standing reply win would break the documented order of the two.
+A name now returns to the stream that had it when the newer one ends, with any query that was set meanwhile (`TestANameReturnsToTheStreamThatHadIt`). It was lost for good, and is now lost until the hang-up arrives.
+
+`TakeQueries` is unchanged. It and `SetReply` leave the same state in either order, so the late call undoes nothing: it starts its 5 s later. A revision for `TakeQueries` would break every released client that answers queries, and an application's workers would make each other's calls stale. To let a standing reply win would break the documented order of the two.
 
 ## Tests
 

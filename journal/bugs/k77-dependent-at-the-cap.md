@@ -10,9 +10,9 @@ At 320 draws a second, 20 polls shared 18 pairs over chance, and 60% said `tooSo
 
 A view has at most 6,720 seats, and a user needs 21 rounds of its own. A flooded link carries fewer.
 
-## Fix
+## What was tried
 
-Not tried. To refuse in place of saying `tooSoon` would end it, and would break the promise of whole rounds. Any cap has users beyond it.
+[Refusing such rounds](k79-dependent-after-a-jump.md#what-was-tried) (4ea9b243) left this caller 19 of 120, against the promise of whole rounds, and cost usual users rounds too. Any cap has users beyond it.
 
 ## Tests
 

@@ -10,9 +10,9 @@ Their first 20 rounds hold 0.79 to 0.83 of the prefixes of independent draws. Th
 
 They take 800 picks from at most 520 seats, and the node can't tell them apart.
 
-## Fix
+## What was tried
 
-Not tried. To refuse in place of saying `tooSoon` would end it, and would break the promise of whole rounds. So would 40 draws a second, for twice the handshakes of every node.
+[Two cures](k79-dependent-after-a-jump.md#what-was-tried). Refusing (4ea9b243) cost such a caller 11 of its first 60 rounds. With 40 draws a second (cf84de62) it met 1.01, and nodes on thin links or behind small routers halted.
 
 ## Tests
 

@@ -10,9 +10,9 @@ At the default pace, streaks of 40 are 3.8 times as common as with independent d
 
 40 rounds are 800 samples, from 420 seats and the 200 that are drawn meanwhile.
 
-## Fix
+## What was tried
 
-Not tried again. No order of dealing avoids those repeats. 40 draws a second leave 1.1 times, for twice the handshakes.
+No order of dealing avoids those repeats. 40 draws a second for every node (cf84de62) leave 1.1 times, and [halt weak nodes](k79-dependent-after-a-jump.md#what-was-tried).
 
 ## Tests
 

@@ -255,16 +255,16 @@ func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
 	})
 }
 
-// Other calls of its client take the polls that there is room for.
+// Its turn among the clients comes less often than a reply expires.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
 		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
-		for range 2 {
+		for range 12 {
 			p.Background(func(ctx context.Context) {
-				for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					_, _ = p.Poll(ctx, large) // most are refused
+				for rival := p.NewClient(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+					_, _ = rival.Poll(ctx, large) // most are refused
 				}
 			})
 		}

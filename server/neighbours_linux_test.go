@@ -1,6 +1,7 @@
 package server
 
 import (
+	"net"
 	"testing"
 
 	"github.com/tessellate/peersample"
@@ -8,7 +9,10 @@ import (
 
 func TestAReaderThatLeavesAReportUnreadHasStalled(t *testing.T) {
 	r := newRig(t, func(s *service) { s.rooms.streams.size, s.rooms.streams.patience = 1, readerCheck })
-	r.openPipe(t, "StreamNeighbours", `{"count":8}`)
+	reader, err := net.Dial("unix", r.path)
+	check(t, err)
+	defer reader.Close()
+	write(t, reader, rawCall("StreamNeighbours", "application/json", `{"count":8}`))
 	r.fake.hoods <- peersample.Neighbourhood{}
 	r.fake.hoods <- peersample.Neighbourhood{}
 	newcomer := occupantOf(t, "other", 0)

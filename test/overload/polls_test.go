@@ -260,14 +260,15 @@ func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
-		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
 		for range 12 {
+			time.Sleep(time.Second)
 			p.Background(func(ctx context.Context) {
 				for rival := p.NewClient(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					_, _ = rival.Poll(ctx, large) // most are refused
 				}
 			})
 		}
+		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
 		told := false
 		for range 40 {
 			began := time.Now()

@@ -253,8 +253,10 @@ func TestAClientsSchedulesShareItsPollsEvenly(t *testing.T) {
 				for i, interval := range []time.Duration{peersample.DefaultInterval, interval} {
 					schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: peersample.Request{Count: 200}}, Interval: interval}
 					p.Background(func(ctx context.Context) {
-						for event := range p.Polls(ctx, schedule) {
-							polls[i].Add(int64(min(len(event.Votes), 1)))
+						for event, err := range p.Polls(ctx, schedule) {
+							if err == nil && event.Refusal == nil {
+								polls[i].Add(1)
+							}
 						}
 					})
 					time.Sleep(70 * time.Millisecond)

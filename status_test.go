@@ -22,6 +22,9 @@ func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 		// Only a stranger's call shows that the node is reachable, and it may have been the first to call each of the others.
 		m.Start(harness.Address(11), peersample.Config{Private: true, Seeds: []string{n.Addr.String()}})
 		time.Sleep(30 * time.Second)
+		if s := n.Status(); s.Reachability != peersample.Reachable {
+			t.Errorf("after a stranger's call: %+v", s)
+		}
 		before := n.Logs.String()
 		time.Sleep(2 * time.Minute)
 		after := n.Logs.String()
@@ -32,7 +35,7 @@ func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 			t.Errorf("log:\n%s", after)
 		}
 		s := n.Status()
-		if !s.Serving || s.For < 2*time.Minute || s.Address != n.Addr || s.Reachability != peersample.Reachable || !s.Seated || s.Seeds[0].State != peersample.SeedDone {
+		if !s.Serving || s.For < 2*time.Minute || s.Address != n.Addr || s.Reachability != peersample.ReachabilityUnknown || !s.Seated || s.Seeds[0].State != peersample.SeedDone {
 			t.Errorf("%+v", s)
 		}
 		harness.WantText(t, s.Advice, "Nothing to do")

@@ -116,6 +116,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
 	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.knocker(), d.entropy()
+	config.OnePort = config.Knock == nil
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

@@ -56,6 +56,7 @@ func New(cfg Config, now Instant) *Core {
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey, WallClock: cfg.WallClock,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
+		Met:     func(h prefix.Host) bool { return c.self.HasMet(h) },
 		Settled: c.noteSettled,
 	}, random, now)
 	c.SetFamilies(cfg.Families)
@@ -75,7 +76,7 @@ func New(cfg Config, now Instant) *Core {
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)

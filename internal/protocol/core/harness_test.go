@@ -62,6 +62,8 @@ type world struct {
 	filter func(*datagram) bool
 	// floor is that of every node that is given none.
 	floor int
+	// onePort puts every node on a custom transport, and knocking gives each a socket.
+	onePort, knocking bool
 }
 
 type node struct {
@@ -103,6 +105,14 @@ func (w *world) secret() (b [32]byte) {
 func (w *world) start(host prefix.Host, cfg Config) *node {
 	cfg.Network, cfg.Scheme, cfg.Entropy = testNetwork, hashScheme{}, w.secret()
 	cfg.MinPrefixes = cmp.Or(cfg.MinPrefixes, w.floor, MinPeers)
+	cfg.OnePort = w.onePort
+	if w.knocking {
+		cfg.Knock = func(to prefix.Host) {
+			from := host
+			from.Port = 50_000 + uint16(w.random.IntN(10_000))
+			w.inject(from, to, &wire.Packet{Kind: wire.Ping, Host: to})
+		}
+	}
 	if cfg.Signer == nil {
 		cfg.Signer = hashSigner(w.secret())
 	}

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -88,6 +89,7 @@ func TestNodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
 func TestForwardedNodeLearnsItsAddressDespiteLiars(t *testing.T) {
 	t.Parallel()
 	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	w.knocking = true
 	nodes := w.found(45)
 	for i := range 5 {
 		w.puppet(public(100+i), nil, func(_ *prefix.Host, p *wire.Packet) { p.Host = public(100) })
@@ -410,5 +412,26 @@ func TestThePingsOfBusyVotersDoNotMoveAHomeToAClosedPort(t *testing.T) {
 				t.Fatalf("among %d it has moved to %v", size, at)
 			}
 		})
+	}
+}
+
+func TestPeersThatCannotKnockLeaveTheirHelpToANewcomer(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+		w.random, w.onePort = rand.New(rand.NewPCG(seed, 0)), true
+		nodes := w.found(9)
+		w.run(15*time.Second, nil)
+		w.filter = func(d *datagram) bool {
+			if p := d.parse(); p.Kind == wire.Push && p.Flags&wire.Check != 0 {
+				t.Fatalf("%v asks for a stranger, and has called everybody", d.from)
+			}
+			return true
+		}
+		w.run(3*time.Minute, nil)
+		n := w.behind(r, Config{})
+		if w.awaitSampled(r.outside, nodes); w.tally(15*time.Second, nodes)[r.outside] == 0 || n.status().Reachability != presence.Reachable {
+			t.Errorf("seed %d: it is %v", seed, n.status().Reachability)
+		}
 	}
 }

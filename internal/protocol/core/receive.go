@@ -19,11 +19,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	switch p.Kind {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
-			if p.Nonce == (wire.Nonce{}) {
-				c.self.NoteKnock(from, p.Host, local)
-			} else {
-				c.self.NoteArrival(from, p.Host, local)
-			}
+			c.self.NoteArrival(from, local, p)
 			c.self.NotePing(from, p.Flags)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
@@ -46,7 +42,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 }
 
 func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
-	c.self.NoteArrival(from, p.Host, local)
+	c.self.NoteArrival(from, local, p)
 	c.self.NoteChallenge(p.Host)
 	flags := c.self.AnswerFlags() | c.spread.AnswerFlags(p.Edition) | wire.Seals
 	if c.learn.Wants(from, p.Flags) {

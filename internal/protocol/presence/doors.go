@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // A node can have several addresses, of which only some are open: a router may forward one port and send from
@@ -110,18 +111,16 @@ func (p *Presence) forgetLocals() {
 	p.locals = slices.DeleteFunc(p.locals, func(l local) bool { return !p.stands(l.at) })
 }
 
-// NoteArrival notes a ping or a challenge, before the node replies. It names a target, and arrived at a local address.
-func (p *Presence) NoteArrival(from, target, local prefix.Host) { p.arrive(from, target, local, false) }
-
-// NoteKnock is NoteArrival for a ping without a nonce.
-func (p *Presence) NoteKnock(from, target, local prefix.Host) { p.arrive(from, target, local, true) }
-
-func (p *Presence) arrive(from, target, local prefix.Host, saysKnock bool) {
+// NoteArrival notes a ping or a challenge that has arrived at a local address, before the node replies.
+func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
+	target := packet.Host
 	if target == local && p.x.Rules.Admits(local) && p.x.Rules.Counts(local) {
 		p.noteLocal(local)
 	}
 	stranger, otherPort := p.classify(from)
-	knock := otherPort && saysKnock
+	knock := otherPort && packet.Kind == wire.Ping && packet.Nonce == wire.Nonce{}
+	// Only the caller knows whether the node's last run has left a hole open for it.
+	stranger = stranger && (packet.Flags&wire.Met == 0 || p.x.Now() >= p.started+contactPeriod/2)
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():

@@ -15,7 +15,7 @@ func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
 	l.run(10 * time.Minute)
 	for age := time.Duration(0); age < 5*time.Minute; age += time.Second {
 		l.Greet(temporary, false)
-		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
+		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
 		l.wantVerdict(own6, Reachable)
 		if announced := l.PullFlags(temporary) == wire.Announce; announced != (age < trialTime) {
 			t.Fatalf("%v after the closed address came, it is announced: %v", age, announced)
@@ -31,13 +31,13 @@ func TestPingOfAnEarlierReleaseHasAChangedPortAnnouncedButNotCalledReachable(t *
 			l.outside, l.direct = outside, direct
 			l.run(promised)
 			l.wantVerdict(outside, Unreachable)
-			l.NoteArrival(other, none, l.localAddress())
+			l.arrive(other, none, l.localAddress())
 			if l.PullFlags(exchange.Contact{Host: other, Observed: outside, Direct: direct}) != wire.Announce {
 				t.Errorf("%v is not announced", outside)
 			}
 			if !direct && outside != home {
 				l.wantVerdict(outside, Unknown)
-				l.NoteArrival(other, outside, none)
+				l.arrive(other, outside, none)
 			}
 			l.wantVerdict(outside, Reachable)
 		}
@@ -62,7 +62,7 @@ func TestStrangerCannotOpenAnAddressByWhichItCannotHaveCome(t *testing.T) {
 		l.run(time.Second)
 	}
 	for _, closed := range []prefix.Host{home, temporary.Observed} {
-		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, closed, own6)
+		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, closed, own6)
 		l.wantVerdict(home, Unreachable)
 	}
 }

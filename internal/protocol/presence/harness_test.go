@@ -42,6 +42,8 @@ type line struct {
 	// peers is the network's size. Knocking says that they can knock, and liars of them see the node at other.
 	peers, liars int
 	knocking     bool
+	// onePort says that the peers say that they can't.
+	onePort bool
 	// knocksUnder is tinyNetwork for peers of 0.7.1.
 	knocksUnder int
 	// outside is where the node's packets leave by, from a port for each peer if it is scattering.
@@ -149,12 +151,33 @@ func (l *line) draw() {
 	l.Greet(contact, l.ChallengeFlags()&wire.Announce != 0)
 }
 
+// met returns the flag of a peer that has lately exchanged a packet with the node. Those of 0.7.1 have none.
+func (l *line) met(peer prefix.Host) wire.Flags {
+	if used, ok := l.holes[peer]; ok && l.now-used < contactPeriod/2 && l.knocksUnder == knockNetwork {
+		return wire.Met
+	}
+	return 0
+}
+
+func (l *line) arrive(from, target, local prefix.Host) {
+	l.NoteArrival(from, local, &wire.Packet{Kind: wire.Challenge, Host: target})
+}
+
+func (l *line) knockAt(from, target, local prefix.Host) {
+	l.NoteArrival(from, local, &wire.Packet{Kind: wire.Ping, Host: target})
+}
+
 // visit has a peer ping an address, and remember it if the reply asks for that.
 func (l *line) visit(peer, subject prefix.Host) {
+	flags := l.met(peer)
 	if !l.passes(peer, subject) {
 		return
 	}
-	l.arrive(peer, subject, l.localAddress(), peer.Port != port)
+	ping := wire.Packet{Kind: wire.Ping, Flags: flags, Host: subject}
+	if peer.Port == port {
+		ping.Nonce[0] = 1
+	}
+	l.NoteArrival(peer, l.localAddress(), &ping)
 	l.NoteCaller(peer)
 	l.NotePing(peer, 0)
 	if l.PingFlags()&wire.Announce != 0 {
@@ -193,8 +216,9 @@ func (l *line) localAddress() prefix.Host {
 }
 
 func (l *line) challenge(peer, target prefix.Host) {
+	flags := l.met(peer)
 	if l.passes(peer, target) && l.Owns(target, l.localAddress()) {
-		l.NoteArrival(peer, target, l.localAddress())
+		l.NoteArrival(peer, l.localAddress(), &wire.Packet{Kind: wire.Challenge, Flags: flags, Host: target})
 		l.NoteCaller(peer)
 		l.NoteChallenge(target)
 		l.sampled[target] = l.now
@@ -209,6 +233,8 @@ func (l *line) run(duration time.Duration) {
 		l.draw()
 		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
 			l.NoteList(wire.Knocks)
+		} else if l.onePort {
+			l.NoteList(wire.OnePort)
 		} else {
 			l.NoteList(0)
 		}

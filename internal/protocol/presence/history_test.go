@@ -118,3 +118,40 @@ func TestAnOpenHostOfATinyNetworkIsSoonCalledReachable(t *testing.T) {
 	l.run(time.Second)
 	l.wantSampled(home)
 }
+
+func TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks(t *testing.T) {
+	for _, peers := range []int{9, 20, 500, 2000, smallNetwork - 1} {
+		l := restarted(t, peers)
+		l.knocking, l.onePort = false, true
+		for range 120 {
+			l.run(time.Second)
+			if _, verdict := l.Verdict(); verdict != Unknown {
+				t.Fatalf("among %d a port that can't be tested is called %v", peers, verdict)
+			}
+		}
+		l.forwarded = home
+		if l.run(promised); l.now-l.sampled[home] > time.Second || !l.announces() {
+			t.Errorf("among %d it is not sampled", peers)
+		}
+	}
+}
+
+func TestAContactOfTheLastRunDoesNotMakeANodeAnnounceItself(t *testing.T) {
+	for _, peers := range []int{30, tinyNetwork, 2000, smallNetwork, 12_000} {
+		l := restarted(t, peers)
+		l.run(15 * time.Minute)
+		l.wantUnannounced()
+	}
+}
+
+func TestAContactOfTheLastRunIsNoProofAmongEarlierReleases(t *testing.T) {
+	l := restarted(t, 55)
+	l.knocksUnder = tinyNetwork
+	l.visit(peerAt(0), home)
+	for range 600 {
+		l.run(time.Second)
+		if _, verdict := l.Verdict(); verdict == Reachable {
+			t.Fatal("a closed port is called reachable")
+		}
+	}
+}

@@ -33,6 +33,7 @@ const (
 // to aim its pings at a third party, so it sends very few.
 type introducer struct {
 	knock                              func(prefix.Host)
+	onePort                            bool
 	helped                             limit.Recent
 	introductions, visits, own, knocks ration
 }
@@ -54,12 +55,13 @@ func newRation(now time.Duration, id uint64, rate float64, burst int) ration {
 	}
 }
 
-func newIntroducer(x *exchange.Exchange, knock func(prefix.Host)) introducer {
+func newIntroducer(x *exchange.Exchange, config Config) introducer {
 	// A burst lets a seed help a few newcomers that start together.
 	const thirdPartyBurst, ownBurst = 4, 8
 	now := x.Now()
 	return introducer{
-		knock:         knock,
+		knock:         config.Knock,
+		onePort:       config.OnePort,
 		helped:        limit.NewRecent(now, priorityBytes, priorityPeriod, keyed.New(x.Random)),
 		introductions: newRation(now, 0, thirdPartyRate, thirdPartyBurst),
 		visits:        newRation(now, 1, thirdPartyRate, thirdPartyBurst),
@@ -88,8 +90,11 @@ func (p *Presence) knocks() bool { return p.introducer.knock != nil && p.remembe
 
 // ListFlags returns those of the reply to a pull.
 func (p *Presence) ListFlags() wire.Flags {
-	if p.knocks() {
+	switch {
+	case p.knocks():
 		return p.ReplyFlags() | wire.Knocks
+	case p.introducer.onePort:
+		return p.ReplyFlags() | wire.OnePort
 	}
 	return p.ReplyFlags()
 }

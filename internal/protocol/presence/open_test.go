@@ -8,21 +8,10 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-func TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks(t *testing.T) {
-	l := newLine(t, 20, none)
-	l.knocking = false
-	l.run(promised)
-	l.wantUnannounced()
-	l.forwarded = home
-	l.run(5 * promised)
-	_, sampled := l.sampled[home]
-	knownbug.Shows(t, "transport-late-forward", !sampled, "it has been sampled: %v", sampled)
-}
-
 func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 	l := newLine(t, 30, none)
 	l.run(promised)
-	l.NoteKnock(withPort(l.anyPeer(), 1), home, none)
+	l.knockAt(withPort(l.anyPeer(), 1), home, none)
 	_, verdict := l.Verdict()
 	knownbug.Shows(t, "address-filter-passes-for-open", verdict == Reachable, "it is %v", verdict)
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Port uint16
 	// Knock, if set, pings a host once from another port than the node's. It must not block.
 	Knock func(prefix.Host)
+	// OnePort says that it has no other.
+	OnePort bool
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.
@@ -91,7 +93,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		trial:      newTrial(now),
 		doors:      newDoors(),
 		contacts:   newContacts(x),
-		introducer: newIntroducer(x, config.Knock),
+		introducer: newIntroducer(x, config),
 	}
 }
 

@@ -41,8 +41,8 @@ const (
 	notedStrangers = 20
 	// The share of peers that knock is taken over the last knockLists lists.
 	knockLists = 32
-	// spareTime is enough for a seed to have a stranger sent over far links.
-	spareTime = 1500 * time.Millisecond
+	// spareTime is enough to ask a seed twice for a stranger, though both rest before they read a request.
+	spareTime = 4 * time.Second
 )
 
 // trial holds what peers have shown of the node's addresses.
@@ -55,8 +55,8 @@ type trial struct {
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
-	// knocking is the share of the latest lists that say that their senders knock.
-	knocking, lists float64
+	// knocking and onePort are the shares of the latest lists that say that their senders knock, and that they can't.
+	knocking, onePort, lists float64
 	// asking paces the node's requests for help, and noting its notes of strangers.
 	asking, noting limit.Bucket
 }
@@ -109,15 +109,21 @@ func (p *Presence) mayAsk(due time.Duration) bool {
 func (p *Presence) NoteList(flags wire.Flags) {
 	p.lists = min(p.lists+1, knockLists)
 	p.knocking -= p.knocking / p.lists
+	p.onePort -= p.onePort / p.lists
 	if flags&wire.Knocks != 0 {
 		p.knocking += 1 / p.lists
+	} else if flags&wire.OnePort != 0 {
+		p.onePort += 1 / p.lists
 	}
 }
 
 func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
 
+// nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
+func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }
+
 // isExempt reports whether an address that packets leave by is announced without strangers:
-// the network is too small to have any, and there is other reason to trust it.
+// the network is too small to have any, and there is other reason to trust it, or no way to test it.
 func (p *Presence) isExempt(h prefix.Host) bool {
 	if p.remembered >= smallNetwork {
 		return false
@@ -125,7 +131,7 @@ func (p *Presence) isExempt(h prefix.Host) bool {
 	// Where peers knock, they would have come. Earlier releases do so only in a tiny network, and don't say so.
 	door := p.door(h)
 	knocks := p.peersKnock() || door.knocked != longAgo && p.remembered < tinyNetwork
-	return p.local(h) != nil || h == p.advertised[familyOf(h)] || !knocks && (h == p.mapped || door.entered != longAgo)
+	return p.local(h) != nil || h == p.advertised[familyOf(h)] || !knocks && (h == p.mapped || door.entered != longAgo || p.nobodyKnocks())
 }
 
 // isEarly reports whether a stranger who came at this time may well have been a contact of the last run.
@@ -137,12 +143,10 @@ func (p *Presence) isEarly(came time.Duration) bool {
 func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	door := p.door(h)
 	switch {
-	case p.remembered < tinyNetwork && door.knocked == longAgo && !p.peersKnock():
-		return door.surely != longAgo // no other can come
 	case !p.stands(max(door.knocked, door.surely)):
 		return false
 	case door.knocked == longAgo:
-		return !p.isEarly(door.surely)
+		return !p.isEarly(door.surely) || p.nobodyKnocks() // such peers say whether they have met the node
 	}
 	return p.remembered < tinyNetwork || door.surely != longAgo
 }
@@ -170,6 +174,10 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 	}
 	// While another port is claimed, the reply to any ping announces the node, so none is sent for.
 	if claim := p.claim(peer); !claim.IsZero() && !p.isCandidate(claim) && claim != peer.Observed {
+		return false
+	}
+	// The node has called them all by now, and would only use up the help that a newcomer needs.
+	if p.remembered < tinyNetwork && door.knocked == longAgo && p.nobodyKnocks() {
 		return false
 	}
 	if door.knocked == longAgo && p.peersKnock() && p.isEarly(p.x.Now()) {
@@ -214,11 +222,13 @@ func (p *Presence) NoteCall(h prefix.Host) {
 	}
 }
 
+// HasMet reports whether the node has lately written to a host's IP address.
+func (p *Presence) HasMet(h prefix.Host) bool { return p.contacts.has(p.x.Now(), h.AnyPort()) }
+
 // classify reports whether a caller is a stranger, or a contact that knocks.
 func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
-	now := p.x.Now()
-	stranger = !p.contacts.has(now, from.AnyPort())
-	return stranger, !stranger && p.remembered < smallNetwork && !p.contacts.has(now, from)
+	stranger = !p.HasMet(from)
+	return stranger, !stranger && p.remembered < smallNetwork && !p.contacts.has(p.x.Now(), from)
 }
 
 // NoteCaller notes the source of a request that the node replies to, since the reply keeps its hole open.

@@ -62,8 +62,9 @@ func TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork(t *testing.T) {
 	l.run(5 * time.Minute)
 	l.wantUnannounced()
 	l.visit(peerAt(31), home)
+	l.wantVerdict(home, Reachable)
 	l.run(time.Hour)
-	l.wantSampled(home)
+	l.wantSampledAs(home, Unknown)
 }
 
 // A NAT that filters by IP address alone lets a knock in, and no stranger.
@@ -72,7 +73,7 @@ func TestKnockProvesNothingInALargeNetwork(t *testing.T) {
 		l := newLine(t, peers, none)
 		l.run(5 * time.Minute)
 		holder, _ := l.RandomHolder()
-		l.NoteKnock(withPort(holder.Host, 1), home, none)
+		l.knockAt(withPort(holder.Host, 1), home, none)
 		l.wantVerdict(home, want)
 	}
 }
@@ -251,7 +252,7 @@ func TestStrangerOfOneFamilyDoesNotOpenTheOther(t *testing.T) {
 	l := newLine(t, 12_000, none)
 	l.run(promised)
 	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
-	l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, own6, own6)
+	l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, own6, own6)
 	l.run(trialTime)
 	l.wantUnannounced()
 	l.wantVerdict(own6, Reachable)

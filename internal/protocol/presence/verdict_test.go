@@ -36,9 +36,9 @@ func TestAForwardedPortIsFoundThoughPacketsLeaveByOneOther(t *testing.T) {
 func (l *line) runWithIPv6(duration time.Duration) {
 	for range duration / time.Second {
 		l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
-		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
+		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
 		l.NoteCall(peer6)
-		l.NoteKnock(withPort(peer6, 1), own6, own6)
+		l.knockAt(withPort(peer6, 1), own6, own6)
 		l.run(time.Second)
 	}
 }

@@ -92,6 +92,9 @@ const (
 	// Seat (Challenge): the sender means to return the receiver to its clients. (Ping): it has, and times its own link.
 	Seat Flags = 0x01
 
+	// Met (Ping, Challenge): the sender has lately exchanged packets with the receiver's IP address.
+	Met Flags = 0x10
+
 	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss.
 	Braced Flags = 0x80
 
@@ -113,6 +116,8 @@ const (
 	CatchingUp Flags = 0x04
 	// Knocks (Peers): the sender answers a Check with a ping from another port.
 	Knocks Flags = 0x10
+	// OnePort (Peers): it has no other port to knock from.
+	OnePort Flags = 0x20
 
 	// Check (Push): have a stranger ping the sender.
 	Check Flags = 0x20

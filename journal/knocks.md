@@ -26,6 +26,6 @@ Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither stranger
 - In that range an open node also says "not known" until one real stranger has come.
 - One peer that falsely echoes an advertised address can delay "reachable" by two minutes.
 - An open node of a small network asks for a knock about once a minute.
-- Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced. Under 1,024 prefixes it then also stays "reachable".
+- Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced.
 
 The testers' played peers knock as 0.7.1 does. [A patch](finds/knocks.patch) has them follow today's protocol.

@@ -1,6 +1,6 @@
 # A link that doubles packets is called a flood
 
-Open. Found by a tester who tried other projects' bugs.
+Fixed. Found by a tester who tried other projects' bugs.
 
 ## How it showed
 
@@ -12,7 +12,11 @@ Each request then gets four replies, and three count as unasked.
 
 ## Fix
 
-None was tried.
+Up to three spare replies for each request are not counted toward a flood. Nor are challenges for an address that the node has left, which honest peers send. Both still show as dropped packets.
+
+## Cost
+
+A flood of forged replies is named from about 90 a second on, and not from 25.
 
 ## Tests
 

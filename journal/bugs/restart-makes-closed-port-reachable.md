@@ -12,11 +12,11 @@ Contacts of the last run came through their holes, and passed for strangers. The
 
 ## Fix
 
-[Knocks in every small network](../knocks.md).
+[Knocks in every small network](../knocks.md). Where peers do not say that they knock, one stranger counted for good. Now none counts for over two minutes, and an early one only with a knock, or where [peers say whom they have met](restart-opens-closed-nat.md).
 
 ## Tests
 
-`TestAContactOfTheLastRunIsNoStrangerInATinyNetwork`.
+`TestAContactOfTheLastRunIsNoStrangerInATinyNetwork` and `TestAContactOfTheLastRunIsNoProofAmongEarlierReleases`.
 
 ## Cost
 

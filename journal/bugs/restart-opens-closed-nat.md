@@ -14,13 +14,17 @@ The router still holds the last run's holes, and the node does not know whom it 
 
 Under 1,024 prefixes a peer sends a knock, and no peer in a stranger's place. A knock comes from a new port, for which no hole is open. None of the 6 is announced now. Above that size, [the lack of knocks](../knocks.md) ends the announcements two minutes after the last false stranger.
 
+The node has forgotten its last run, but its peers have not. So a ping or a challenge now says whether its sender has lately written to that IP address, and for its first five minutes a node takes no such caller for a stranger.
+
 ## Tests
+
+`TestAContactOfTheLastRunDoesNotMakeANodeAnnounceItself`, from 30 to 12,000 prefixes.
 
 `TestAHelperThatKnocksSendsNoContactInAStrangersPlace`, `TestAContactOfTheLastRunDoesNotMakeANodeCallItselfReachable` and `TestAContactOfTheLastRunDoesNotKeepANodeAnnounced`. The larger size was run only in a model.
 
 ## Cost
 
-From 1,024 prefixes on, the node still announces itself for its first minutes.
+One look-up for each request. From 1,024 prefixes on, a peer still misleads the node if it runs an earlier release, has just restarted too, or has not noted the call since it gets over 20 new callers a second. Such a peer could say "met" to everybody, but a flood could then keep every new home unannounced for five minutes.
 
 ## What failed
 

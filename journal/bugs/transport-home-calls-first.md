@@ -22,4 +22,4 @@ A node that can't knock, and requires under 1,024 prefixes, pulls no list and le
 
 Such a home starts 1 to 3 s later. Daemons, and nodes with a socket of their own, do not wait.
 
-A home that misses this one chance is still not found: see [transport-late-forward](transport-late-forward.md).
+A home that misses this one chance is announced all the same: see [transport-late-forward](transport-late-forward.md).

@@ -1,6 +1,6 @@
 # Among nodes on a custom Transport, a port that is forwarded late is never found
 
-Open. Found by a tester of the connectors. It is what remains of [transport-no-strangers](transport-no-strangers.md).
+Fixed. Found by a tester of the connectors, and again by a test that failed by chance. It is what remains of [transport-no-strangers](transport-no-strangers.md).
 
 ## How it showed
 
@@ -14,17 +14,26 @@ The same holds for a home whose seeds can't send it a stranger [as it starts](tr
 
 A seed that has used up its introductions leaves the home a second chance, with the first peers that it calls. Among 45 nodes it has called two thirds of the strangers that those send before they come. In 1 of 241 seeds of `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` it had called them all, and was still unsampled after 10 minutes. Daemons knock, so they are spared that.
 
-## Why no fix is left
+`TestAHomeThatJoinsNodesWhichCannotKnockIsSampled` failed for that reason. A seeded copy of it among nine peers failed for 7 of 150 seeds, and among 14 for 1. The public nodes, which had long called each other, asked for strangers without end, and so used up the pings that each sends to third parties. A seed and its peer can also rest for 1.5 s together, which was all that the home waited.
 
-A stranger is a peer that the home has not called for five minutes, and a fair draw calls each of 20 peers about once a second.
+## Fix
 
-Not calling some peer for five minutes would make it a stranger, but would also take it out of the home's draws. Announcing without proof would announce every closed home. The first biases samples and the second breaks the promise that a closed home is not announced, so neither was built. `advertise` or `port-mapping` at the home avoids it.
+A node on a `Transport` says in its lists that it has one port. Where over two thirds say so, under 4,096 prefixes:
 
-A second reader agrees for a lone home, but not for the three of this case. Nobody calls a home that is not announced, so such homes are strangers to each other, and a peer that hears from two could have one ping the other.
+- A home is announced untested, as a public address already was. Each sample still proves its address and key.
+- Under 1,024 prefixes a node stops asking for strangers, so the help is there for a newcomer. That waits 4 s for it.
+
+The seeded copy then failed for none of 300 seeds.
+
+No rule can announce just the open homes. A fair draw calls each of 20 peers about once a second, so an open port and a closed one get the same packets. A second port in the interface would help only those transports that chose to have one.
+
+## Cost
+
+Among such peers a closed home is sampled too, through the holes of its own calls, though its service port may be closed. `sim nat` at 400 such nodes, a fifth of them so closed, kept every promise: attackers got 8.9% of the samples, against 10.2%, and the slowest start took 52 s, against 45. That is one seed. A closed home on a `Transport` starts 2.5 s later.
 
 ## What did not work
 
-That was built: a peer that can't knock had the last home that asked it for a stranger ping the next. It ran on a simulated network of 12 nodes on a `Transport`, with homes behind routers that keep a hole for 2 minutes. Each figure is of five runs of 5 minutes.
+Homes that are not announced are strangers to each other. So a peer that can't knock had the last home that asked it for a stranger ping the next. It ran on a simulated network of 12 nodes on a `Transport`, with homes behind routers that keep a hole for 2 minutes. Each figure is of five runs of 5 minutes.
 
 | Who pings whom | Three homes forward their ports: found | A lone home: found | One of three closed homes restarts: runs that announce a closed one |
 |---|---|---|---|
@@ -36,4 +45,4 @@ Homes ask while their ports are still closed, so they use each other up as stran
 
 ## Test
 
-`TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks`.
+`TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks` and `TestPeersThatCannotKnockLeaveTheirHelpToANewcomer`.

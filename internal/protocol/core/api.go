@@ -207,6 +207,8 @@ type Status struct {
 	// Strained says that the socket has overflowed lately.
 	Strained bool
 	Counters Counters
+	// Disowned counts the inadmissible packets that were challenges for another address.
+	Disowned uint64
 }
 
 // Counters count events since the start.

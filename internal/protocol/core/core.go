@@ -34,6 +34,9 @@ type Core struct {
 	winners limit.Ring[prefix.Host]
 	past    past
 
+	// disowned counts the challenges for an address that is not the node's.
+	disowned uint64
+
 	secrets  secrets
 	observer Observer
 	// serving is what Serving said at the last step, and changed since when.

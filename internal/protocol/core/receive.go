@@ -26,6 +26,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	case wire.Challenge:
 		// Signing for another address would let a relay there pass as this node.
 		if !c.self.Owns(p.Host, local) {
+			c.disowned++
 			return exchange.Inadmissible
 		}
 		c.onChallenge(from, local, p)

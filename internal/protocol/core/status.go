@@ -25,6 +25,7 @@ func (c *Core) Status(now Instant) Status {
 		PortRewritten:  c.self.Rewritten(),
 		Strained:       c.x.Overflowing(),
 		Counters:       c.x.Counters,
+		Disowned:       c.disowned,
 	}
 	s.Address, s.Reachability = c.self.Verdict()
 	s.LastSeated, s.Seated = c.self.LastSeated()

@@ -13,8 +13,8 @@ import (
 // came in, so every ping and challenge names its target, and a stranger counts only for that.
 
 const (
-	// mostLocals is more addresses than a host sends from.
-	mostLocals = 8
+	// mostLocals is more addresses than a host uses. Linux gives each interface up to 16 of IPv6.
+	mostLocals = 36
 	// A local address has been replaced once peers have seen only others of its family for replacedAfter.
 	replacedAfter = 20 * time.Second
 )

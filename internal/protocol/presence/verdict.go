@@ -45,10 +45,10 @@ func (p *Presence) Verdict() (prefix.Host, Reachability) {
 	return address, verdict
 }
 
-// Unreached reports whether the IPv4 candidate has failed its trial.
+// Unreached reports whether the IPv4 candidate has failed its trial. A node that calls no IPv4 peer holds none.
 func (p *Presence) Unreached() bool {
 	_, verdict := p.judgeCandidate(ipv4)
-	return verdict == Unreachable
+	return verdict == Unreachable && p.x.Routed&prefix.IPv4 != 0
 }
 
 func (p *Presence) judgeCandidate(family int) (prefix.Host, Reachability) {

@@ -176,3 +176,24 @@ func TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome(t *testing.T) {
 		}
 	}
 }
+
+func TestAMappingIsNotRemadeWhereIPv4IsNotUsed(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.x.Routed = prefix.IPv6
+	l.SetMapped(home)
+	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
+	if l.runAmongIPv6(2*promised, 0, none); l.Unreached() {
+		t.Error("a mapping that nobody has tried is taken for dead")
+	}
+}
+
+func TestTheNewestOfManyTemporaryAddressesIsAnnounced(t *testing.T) {
+	l, at := newLine(t, 30, none), own6
+	for range 16 {
+		at.Lo++
+		peer := exchange.Contact{Host: peer6, Observed: at, Direct: true}
+		if l.Greet(peer, false); l.PullFlags(peer) == 0 {
+			t.Fatalf("%v is not announced", at)
+		}
+	}
+}

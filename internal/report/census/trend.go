@@ -27,7 +27,7 @@ type trend struct {
 
 	// The point in the making: when it began and with what count, its readings, and their sum.
 	began           core.Instant
-	unasked         uint64
+	unasked         unasked
 	readings, lives int
 	refused         bool
 }
@@ -51,14 +51,14 @@ func (t *trend) read(now core.Instant, s *core.Status) {
 	t.lives += s.Live
 	t.refused = t.refused || s.Refusal != nil || s.Pressed
 	if t.readings == readingsPerPoint {
-		rate := float64(unasked(&s.Counters)-t.unasked) / (now - t.began).Seconds()
+		rate := countUnasked(s).since(t.unasked) / (now - t.began).Seconds()
 		t.points.Add(point{at: now, live: float32(t.lives) / readingsPerPoint, unasked: float32(rate), refused: t.refused})
 		if t.made++; t.made%maxPoints == 0 {
 			t.hours.Add(servedMedian(t.points.All()))
 		}
 	}
 	if t.readings%readingsPerPoint == 0 {
-		t.began, t.unasked, t.readings, t.lives, t.refused = now, unasked(&s.Counters), 0, 0, s.Refusal != nil
+		t.began, t.unasked, t.readings, t.lives, t.refused = now, countUnasked(s), 0, 0, s.Refusal != nil
 	}
 }
 
@@ -92,9 +92,24 @@ func (t *trend) quietest() int {
 }
 
 // unasked counts the pushes and the packets that were dropped. Requests that were answered are
-// left out: a seed rightly gets many pulls, and a node alone in its prefix many challenges.
-func unasked(c *core.Counters) uint64 {
-	return c.Pushes + c.Malformed + c.OtherNetwork + c.Inadmissible + c.Unrequested + c.BadCookie + c.Shed
+// left out: a seed rightly gets many pulls, and a node alone in its prefix many challenges, also at an address that it has left.
+type unasked struct {
+	others, replies uint64
+	// asked counts the node's own requests. Over a link that doubles packets, each gets spareReplies too many.
+	asked uint64
+}
+
+const spareReplies = 3
+
+func countUnasked(s *core.Status) unasked {
+	c := &s.Counters
+	others := c.Pushes + c.Malformed + c.OtherNetwork + c.Inadmissible - s.Disowned + c.BadCookie + c.Shed
+	return unasked{others, c.Unrequested, c.Challenges + c.PingsAnswered + c.PullsAnswered}
+}
+
+func (u unasked) since(then unasked) float64 {
+	replies := u.replies - then.replies
+	return float64(u.others - then.others + replies - min(replies, spareReplies*(u.asked-then.asked)))
 }
 
 const (

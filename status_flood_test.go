@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -22,6 +21,8 @@ func TestALinkThatDoublesPacketsIsNoFlood(t *testing.T) {
 		})
 		time.Sleep(3 * time.Minute)
 		s := n.Status()
-		knownbug.Shows(t, "duplicates-called-flood", s.Warnings.Flood, "it counts %.0f unasked packets a second", s.Signals.UnaskedPerSecond)
+		if s.Warnings.Flood {
+			t.Errorf("it counts %.0f unasked packets a second", s.Signals.UnaskedPerSecond)
+		}
 	})
 }

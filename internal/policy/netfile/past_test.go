@@ -1,6 +1,9 @@
 package netfile
 
 import (
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample/internal/knownbug"
@@ -28,9 +31,47 @@ func TestAChainTakesIntoItsPastOnlyChangesThatLeadToItsKeys(t *testing.T) {
 }
 
 func TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned(t *testing.T) {
+	for seed := range uint64(10) {
+		random, first := rand.New(rand.NewPCG(seed, 0)), parsed(t, boardOf(1, alice).file(t, 1, 100))
+		f, owner, changes := first, alice, []*File(nil)
+		for i := range byte(4) {
+			heir, proposal := keyOf(20+i), keyOf(30+i)
+			f = made(t, func(map[string]any) ([]byte, error) {
+				change := f.Rotate(Keys{Publishers: []string{heir.public}, MinSignatures: 1}, proposal.public)
+				if random.IntN(2) == 0 {
+					return f.ChangeFrom(first, change, nil)
+				}
+				return f.Change(change, nil)
+			}, nil, owner, heir, proposal)
+			owner, changes = heir, append(changes, f)
+			for range random.IntN(3) {
+				f = made(t, f.Next, nil, owner)
+			}
+		}
+		c, late := chainOf(t, f.Text), chainOf(t, first.Text)
+		for _, change := range slices.Backward(changes) {
+			_ = c.TakePast(change.Signed) // it may be the local file
+		}
+		if catchUp(late, restarted(t, f.Text, c)); late.Rank() != f.Rank() {
+			t.Errorf("seed %d: a late node gets to %v of %v", seed, late.Rank(), f.Rank())
+		}
+	}
+}
+
+func TestAChainLearnsAChangeThatNoLaterFileNames(t *testing.T) {
 	first, second, third := boardOf(1, alice), boardOf(2, bob), boardOf(3, carol)
 	err := chainOf(t, second.change(t, third, 3)).TakePast([]byte(first.change(t, second, 2)))
 	knownbug.Shows(t, "change-behind-new-list-forgotten", err != nil, "the verdict is: %v", err)
+}
+
+func TestOneStolenKeyCannotForgeAPastChange(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	second := made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer)
+	c := chainOf(t, made(t, changeTo(second, first.Keys()), nil, alice, bob, proposer).Text)
+	forged := strings.Replace(boardOf(2, alice).proposal(2), proposer.public, mallory.public, 1)
+	if c.TakePast([]byte(signedBy(t, forged, alice, mallory))) == nil || c.TakePast(second.Signed) != nil {
+		t.Error("the forgery has the place of the true change")
+	}
 }
 
 func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {
@@ -39,4 +80,33 @@ func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {
 	catchUp(east, west)
 	catchUp(west, east)
 	knownbug.Shows(t, "k29-late-node-captured", east.Rank() != west.Rank(), "they hold %v and %v", east.Rank(), west.Rank())
+}
+
+func TestAChainKeepsEveryChangeWhicheverLocalFilesItIsGiven(t *testing.T) {
+	files := []*File{parsed(t, trio.file(t, 1, 100))}
+	for i := range byte(4) {
+		last := files[len(files)-1]
+		change := made(t, changeTo(last, Keys{[]string{alice.public, bob.public, keyOf(20 + i).public}, nil, 2}), nil, alice, bob, proposer)
+		files = append(files, change, made(t, change.Next, nil, alice, bob))
+	}
+	for seed := range uint64(12) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var c *Chain
+		var kept [][]byte
+		highest := 0
+		for range 4 {
+			local := random.IntN(len(files))
+			c, highest = NewChain(files[local], false, kept), max(highest, local)
+			for c.Lacks() > 1 {
+				if err := c.TakePast(files[2*c.Lacks()-3].Signed); err != nil {
+					t.Fatal(err)
+				}
+			}
+			late := chainOf(t, files[0].Text)
+			if catchUp(late, c); late.Rank() != files[highest].Rank() || c.Rank() != late.Rank() {
+				t.Fatalf("seed %d: the node has had %v, has %v, and brings a late one to %v", seed, files[highest].Rank(), c.Rank(), late.Rank())
+			}
+			kept = c.Signed()
+		}
+	}
 }

@@ -865,3 +865,7 @@ The record of real validators let the first height after a start on an empty or 
 ## First files
 
 `network init` no longer writes `votes = false`, so the tests demand that the key is absent, and that a node's own counts. The test of a node's own settings starts from serial 1, since an unsigned serial 2 now counts as a draft.
+
+## A stranger counts for two minutes
+
+Where nobody knocks, one stranger made a node "reachable" for good, though its port may have closed since. `TestSettledNodeIsQuietAndSaysSo` and `TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork` now demand "reachable" after the call, and "unknown" later. `TestForwardedNodeLearnsItsAddressDespiteLiars` demands the same as before, among peers that knock.

@@ -24,7 +24,7 @@ The node has forgotten its last run, but its peers have not. So a ping or a chal
 
 ## Cost
 
-One look-up for each request. From 1,024 prefixes on, a peer still misleads the node if it runs an earlier release, has just restarted too, or has not noted the call since it gets over 20 new callers a second. Such a peer could say "met" to everybody, but a flood could then keep every new home unannounced for five minutes.
+One look-up for each request. [Some peers do not say it](forgetful-contact-passes-for-stranger.md).
 
 ## What failed
 

@@ -32,3 +32,10 @@ func TestANodeThatMovesWithinItsHomeIsSampledAgain(t *testing.T) {
 	_, sampled := l.sampled[home]
 	knownbug.Shows(t, "moved-in-the-home", !sampled, "it has been sampled: %v", sampled)
 }
+
+func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) {
+	l := restarted(t, 2000)
+	l.knocksUnder = tinyNetwork
+	l.run(promised)
+	knownbug.Shows(t, "forgetful-contact-passes-for-stranger", len(l.known) > 0, "it is announced at %v", l.known)
+}

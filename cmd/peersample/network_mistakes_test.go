@@ -3,6 +3,8 @@
 package main
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -54,11 +56,13 @@ func TestCheckRefusesAStateThatWouldStopAStart(t *testing.T) {
 func TestTheNextFileHasNoneOfANodesOwnSettings(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
-	first := strings.Replace(readFile(t, d.file(2, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
-	d.grow(1, "--config", tempFile(t, first), "--asmap", "../../testdata/upper-loopback.asmap", "--votes", "--ipv4-prefix", "24")
+	first := strings.Replace(readFile(t, d.file(1, 9, "alice")), `asmap-sha256 = "none"`, "rotation = 1\nservice-port = 9651", 1)
+	const own = "../../testdata/upper-loopback.asmap"
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(t, own))))
+	d.grow(1, "--config", tempFile(t, first), "--asmap", own, "--asmap-sha256", hash, "--votes", "--ipv4-prefix", "24")
 	r := d.shell("peersample network set --key alice.key; peersample network show")
-	r.expect(t, 0, "serial = 3")
-	for _, key := range []string{"asmap", "votes", "private", "ipv4-prefix"} {
+	r.expect(t, 0, "serial = 2")
+	for _, key := range []string{"asmap", "asmap-sha256", "votes", "private", "ipv4-prefix"} {
 		if strings.Contains(r.out, key+" =") {
 			t.Errorf("it has published its %s", key)
 		}
@@ -105,4 +109,13 @@ func TestARepeatedChangeIsNotAdvisedToAbandonTheCompleteOne(t *testing.T) {
 	const rotate = "peersample network rotate --force --key $key --key $mail/alice.key "
 	at(1, rotate+"--api unix:$mail/1.sock").expect(t, 0, "is in force")
 	at(1, rotate).expect(t, exitFailed, "rotation-2.signed is complete")
+}
+
+func TestNoCommandPublishesADraftThatIsTriedUnsigned(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "alice")
+	d.grow(1, "--network-file", tempFile(t, "rotation = 1\n"+readFile(t, d.file(2, 9, "alice"))))
+	for _, command := range []string{"set seeds=127.1.0.1:7946", "rotate"} {
+		d.shell("peersample network "+command+" --key alice.key").expect(t, exitFailed, "may be a draft")
+	}
 }

@@ -42,8 +42,18 @@ func TestNoSeriesOfMovesGivesANodeTheFloorOfAnotherUnit(t *testing.T) {
 			if next.Unit() == before {
 				continue
 			}
+			byHand := made(t, next.Next, map[string]any{"unmoved-unit": nil})
+			for _, inForce := range []*File{f, next} {
+				wantError(t, byHand.DoubtUnnamed(inForce), next.UnmovedUnit)
+				if next.DoubtUnnamed(inForce) != nil || byHand.DoubtUnnamed(byHand) != nil {
+					t.Fatalf("seed %d: there is a doubt of\n%s", seed, next.Text)
+				}
+			}
 			f, floors[next.Unit()] = next, floor
 			for unit, want := range floors {
+				if err := f.CheckCounted(unit); (err == nil) != (unit == before || unit == f.Unit()) {
+					t.Fatalf("seed %d: a timer in %+v gets %v from\n%s", seed, unit, err, f.Text)
+				}
 				if got, _, meant := f.FloorFor(unit); meant != (unit == before || unit == f.Unit()) || meant && got != want {
 					t.Fatalf("seed %d: %+v gets %d (meant: %v), and had %d, from\n%s", seed, unit, got, meant, want, f.Text)
 				}
@@ -68,6 +78,25 @@ func TestAnOlderFileDoesNotSetTheUnmovedFloorUnasked(t *testing.T) {
 			}
 			values["ipv4-prefix"] = 24
 			wantError(t, first.DoubtStandIn(made(t, inForce.Next, values), values), "unmoved-unit")
+		}
+	}
+}
+
+func TestAMoveThatIsCalledOffLeavesNobodyItsFloor(t *testing.T) {
+	first := parsed(t, trio.text(1, 100))
+	for _, c := range []struct{ there, back map[string]any }{
+		{map[string]any{"asmap": "a.map"}, map[string]any{"asmap": nil, "asmap-sha256": NoMap}},
+		{map[string]any{"family": "ipv4"}, map[string]any{"family": "both"}},
+	} {
+		c.there["min-prefixes"] = 50
+		moving := made(t, first.Next, c.there)
+		_, err := moving.Next(c.back)
+		wantError(t, err, "give min-prefixes too")
+		byHand := made(t, func(values map[string]any) ([]byte, error) { return Edit([]byte(moving.Text), values) }, c.back)
+		wantError(t, byHand.DoubtUnnamed(moving), "its own unit")
+		c.back["min-prefixes"] = 100
+		if floor, _, _ := made(t, moving.Next, c.back).FloorFor(first.Unit()); floor != 100 {
+			t.Errorf("%v gives the floor %d", c.back, floor)
 		}
 	}
 }

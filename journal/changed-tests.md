@@ -861,3 +861,15 @@ The commands' test of settings exempts the new `unmoved-unit`, like the two othe
 ## The chain's record and search
 
 The record of real validators let the first height after a start on an empty or old disk be any. It must now follow that disk's. The search for forks does not count the block that a round's opening vote now names, since the rule makes no proof of such votes. Gossip's greedy callers ask three times.
+
+## Shares of a ration
+
+`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same. They come a second apart: when all came at once, the schedule had no event for 12 s. Their first polls then take 2.4 s to send, which probably let its results go stale. That was not traced.
+
+## First files
+
+`network init` no longer writes `votes = false`, so the tests demand that the key is absent, and that a node's own counts. The test of a node's own settings starts from serial 1, since an unsigned serial 2 now counts as a draft.
+
+## A stranger counts for two minutes
+
+Where nobody knocks, one stranger made a node "reachable" for good, though its port may have closed since. `TestSettledNodeIsQuietAndSaysSo` and `TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork` now demand "reachable" after the call, and "unknown" later. `TestForwardedNodeLearnsItsAddressDespiteLiars` demands the same as before, among peers that knock.

@@ -222,11 +222,52 @@ func TestInstallingAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
 }
 
 func TestANewNodeThatStartsFromAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
-	_, draft, node := outrankedDraft(t)
-	fresh := chainOf(t, draft.Text)
-	catchUp(fresh, node)
-	_ = node.Take(fresh.Merged(1))
+	for restarts := range 3 {
+		for published, floor := range map[bool]int{false: 100, true: 160} {
+			_, draft, node := outrankedDraft(t)
+			fresh := chainOf(t, draft.Text)
+			if published && fresh.Publish(draft) != nil {
+				t.Fatal("it can't be published")
+			}
+			for range restarts {
+				fresh = restarted(t, draft.Text, fresh)
+			}
+			wantFloor(t, NewChain(node.Newest(), false, fresh.Signed()), floor)
+			catchUp(fresh, node)
+			_ = node.Take(restarted(t, draft.Text, fresh).Merged(1))
+			wantFloor(t, fresh, floor)
+			wantFloor(t, node, floor)
+		}
+	}
+}
+
+func TestALateNodeThatIsGivenAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
+	first, draft, node := outrankedDraft(t)
+	late := chainOf(t, first.Text, draft.Text)
+	catchUp(late, node)
+	_ = node.Take(late.Merged(1))
 	knownbug.Shows(t, "refused-draft-never-dies", node.InForce().MinPrefixes == 160, "the floor is %d", node.InForce().MinPrefixes)
+}
+
+func TestANodeThatStartsFromTheTextOfAMergerFetchesItsFiles(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	cure := made(t, first.Next, map[string]any{"serial": 3, "min-prefixes": 50}, alice, bob)
+	node := chainOf(t, first.Text, cure.Text, made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer).Text)
+	fresh := chainOf(t, node.InForce().Text)
+	if catchUp(fresh, node); fresh.Take(node.Merged(1)) != nil || fresh.Version() != node.Version() {
+		t.Errorf("it has %v for %v", fresh.Version(), node.Version())
+	}
+	wantFloor(t, restarted(t, node.InForce().Text, node), 50)
+}
+
+func TestADraftThatIsNotSignedNeverPassesForAMerger(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	draft := made(t, first.Step, map[string]any{"serial": 3})
+	for _, f := range []*File{draft, parsed(t, chainOf(t, draft.Text, made(t, first.Next, floorOf(50), alice, bob).Text).InForce().Text)} {
+		if f.IsMerger() || !f.sameKeys(first) {
+			t.Errorf("it does, or has lost its keys:\n%s", f.Text)
+		}
+	}
 }
 
 func TestAChangeThatAsksForMoreSignaturesLeavesACure(t *testing.T) {

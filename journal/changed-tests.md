@@ -873,3 +873,7 @@ The record of real validators let the first height after a start on an empty or 
 ## A stranger counts for two minutes
 
 Where nobody knocks, one stranger made a node "reachable" for good, though its port may have closed since. `TestSettledNodeIsQuietAndSaysSo` and `TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork` now demand "reachable" after the call, and "unknown" later. `TestForwardedNodeLearnsItsAddressDespiteLiars` demands the same as before, among peers that knock.
+
+## A voter's uplink
+
+Four expected failures are plain tests now: those of queries without cookies, repeated challenges, bunched replies, and pulses behind a shaper that saves 100 ms. The last has five more shapers, which show what is left. [Two others](votes-leads.md#tests) are stricter.

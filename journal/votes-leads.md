@@ -14,7 +14,7 @@
 
 ## Cookies that come from the seed
 
-We found no flaw by reading. Each period's secret has its own label, network and key in the derivation, so it says nothing of another period or of the seals. A cookie binds the address and the port, and a guess is right once in 2^55. The run's eight bits are keyed apart, and only decide whether a node takes a packet for its own. A node that restarts with its clock set back accepts that time's cookies again, which the threat model now says.
+We found no flaw by reading. Each period's secret has its own label, network and key in the derivation, so it says nothing of another period or of the seals. A cookie binds the address and the port, and a guess is right once in 2^47, which takes four years at a million packets a second. The run's 16 bits are keyed apart, and only decide whether a node takes a packet for its own. A node that restarts with its clock set back accepts that time's cookies again, which the threat model now says.
 
 ## The forced old Answer (K31)
 

@@ -34,6 +34,9 @@ type Core struct {
 	winners limit.Ring[prefix.Host]
 	past    past
 
+	// disowned counts the challenges for an address that is not the node's.
+	disowned uint64
+
 	secrets  secrets
 	observer Observer
 	// serving is what Serving said at the last step, and changed since when.
@@ -56,6 +59,7 @@ func New(cfg Config, now Instant) *Core {
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey, WallClock: cfg.WallClock,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
+		Met:     func(h prefix.Host) bool { return c.self.HasMet(h) },
 		Settled: c.noteSettled,
 	}, random, now)
 	c.SetFamilies(cfg.Families)
@@ -75,7 +79,7 @@ func New(cfg Config, now Instant) *Core {
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)

@@ -15,9 +15,9 @@ import (
 func pollAtLength(p *harness.Puppets) {
 	next := func() []byte { return append(p.BetweenSteps(), make([]byte, 1024)...) }
 	p.Background(func(ctx context.Context) {
-		for range p.Polls(ctx, peersample.PollSchedule{PollRequest: harness.AskTwenty, NextQuery: next}) {
-			if ctx.Err() != nil {
-				return
+		for _, err := range p.Polls(ctx, peersample.PollSchedule{PollRequest: harness.AskTwenty, NextQuery: next}) {
+			if err != nil {
+				return // the test has ended
 			}
 		}
 	})

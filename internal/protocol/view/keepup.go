@@ -15,9 +15,9 @@ const (
 	// A user is admitted once its requests, served or refused, have kept up for firstTrial.
 	firstTrial = 4 * time.Second
 	// One that retries fast but takes its rounds slowly would pass every trial. So each
-	// stay of under settledTime doubles the next trial, up to longestTrial.
+	// stay of under settledTime makes the next trial last longestTrial.
 	settledTime  = time.Minute
-	longestTrial = 50 * time.Second
+	longestTrial = time.Hour
 	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
 	lagParts          = 3
@@ -94,7 +94,7 @@ func (k *keepUp) review(now time.Duration, pressed bool) {
 		if !pressed || k.admitted && k.paidUntil-k.since >= settledTime {
 			k.trial = 0
 		} else if k.admitted {
-			k.trial = min(2*max(k.trial, firstTrial), longestTrial)
+			k.trial = longestTrial
 		}
 		k.admitted, k.since, k.paidUntil = false, now, now
 	case !k.admitted && now-k.since >= max(k.trial, firstTrial) && now <= k.paidUntil:

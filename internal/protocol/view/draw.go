@@ -188,7 +188,7 @@ func (v *View) tryPrefix(i int) {
 	} else if v.isForNeed() {
 		a.try = v.gate.Meter.Extra(v.x.Now(), v.memory.Population())
 	}
-	key, hosts := s.ranking.Next(v.memory, a.hosts[:0])
+	key, hosts := v.nextPrefix(&s.ranking, a.hosts[:0])
 	v.plan(a, key, hosts)
 	s.search.attempt, s.drawn = a, v.x.Now()
 	s.term = min(s.term, s.drawn+MaxAge-s.ends)

@@ -110,7 +110,6 @@ type View struct {
 	calledOff time.Duration
 	sounded   sounded
 	choking   choking
-	deck      deck
 }
 
 // slot begins with what a round reads, which so takes the fewest cache lines.

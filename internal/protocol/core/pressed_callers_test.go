@@ -123,6 +123,24 @@ func TestUsualCallerIsServedThroughItsOwnPauseAndSoonAfterALongOne(t *testing.T)
 	o.during(time.Minute).wantServed(t, 100, 100)
 }
 
+func TestUsualPaceWillDoInBunches(t *testing.T) {
+	t.Parallel()
+	o, users := newOutage(t, 1000, *sweepSeed), make([]Client, 40)
+	o.ask = func() {
+		for i := range users {
+			for range (i + 1) * oneIf(len(o.steps)%(i+1) == 0 && i%4 == 3) {
+				o.round(&users[i])
+			}
+		}
+	}
+	o.settle(Config{})
+	o.lose(25)
+	o.during(time.Minute).wantServed(t, 100, 100)
+	users = make([]Client, len(users))
+	o.during(45 * time.Second)
+	o.during(6*time.Minute).wantServed(t, 100, 100)
+}
+
 func TestUsualPaceWillDoInANetworkThatIsSmallerThanARound(t *testing.T) {
 	t.Parallel()
 	for prefixes := 17; prefixes <= 26; prefixes++ {
@@ -183,19 +201,48 @@ func TestCallerThatReportsRefusalsAsMissedIsBackWithItsNode(t *testing.T) {
 	o.during(time.Minute).wantServed(t, 100, 100)
 }
 
-func TestSlowCallerThatRetriesFastCanBeServedUnderTheFloor(t *testing.T) {
-	t.Parallel()
-	o, next := newOutage(t, 2000, 1), Instant(0)
+// retrySlowly has the caller work for a time after each round, and retry a refusal at the next step.
+func (o *outage) retrySlowly(work time.Duration) {
+	var next Instant
 	o.ask = func() {
 		if o.now < next {
 			return
 		}
 		if o.round(&o.victim.client); o.steps[len(o.steps)-1].all > 0 {
-			next = o.now + time.Second
+			next = o.now + work
 		}
 	}
+}
+
+func TestSlowCallerThatRetriesFastGetsNoShortSpells(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := newOutage(t, 2000, *sweepSeed+seed)
+		work, loss := Step*time.Duration(2+o.random.IntN(5)), 21+4*o.random.Float64()
+		if o.retrySlowly(work); seed%2 == 0 {
+			o.settle(Config{})
+			o.lose(loss)
+		} else {
+			o.lose(loss)
+			o.join(Config{})
+		}
+		o.during(time.Minute)
+		for range 2 {
+			got := o.during(5 * time.Minute)
+			if got.all < 0.95*20*float64(5*time.Minute/work) || got.hostile > 0.15*got.all {
+				t.Errorf("at %.1f%% lost, a round in %v gives %.0f samples, of which %.0f are hostile", loss, work, got.all, got.hostile)
+			}
+		}
+	}
+}
+
+func TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 2000, 1)
+	o.retrySlowly(time.Second)
 	o.lose(24)
 	o.join(Config{})
+	o.during(time.Minute)
 	got := o.during(5 * time.Minute)
-	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < luckyMargin, "%.0f samples have a margin of %.1f", got.all, got.margin())
+	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < leastMargin, "%.0f samples have a margin of %.1f", got.all, got.margin())
 }

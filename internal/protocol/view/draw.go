@@ -281,9 +281,6 @@ func (v *View) award(i int, r *exchange.Reply, rank uint8) *exchange.Reply {
 			r = a.idle
 		}
 	}
-	if v.hasSeat(r.Peer.Prefix) {
-		return r
-	}
 	if r = v.standIn(a.understudy, r); v.admits(i, r) {
 		*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: rank}, s.ends
 		v.nextChange = min(v.nextChange, s.ends)
@@ -293,19 +290,6 @@ func (v *View) award(i int, r *exchange.Reply, rank uint8) *exchange.Reply {
 		v.seekUnderstudy(r.Peer.Prefix)
 	}
 	return r
-}
-
-// hasSeat reports whether a prefix holds or awaits one, while most have none. Its answer then counts, but its slot is drawn again.
-func (v *View) hasSeat(key prefix.Key) bool {
-	if 2*float64(len(v.slots)) > v.gate.Size.Required() {
-		return false
-	}
-	for _, s := range v.slots {
-		if r := s.successor(); r != nil && r.Peer.Prefix == key {
-			return true
-		}
-	}
-	return v.latestOf(key) != noSlot
 }
 
 // noteAnswer tells the meter of an attempt's first answer.

@@ -12,12 +12,11 @@ import (
 // The account is kept in time: a request pays for as long as its samples last at that pace.
 
 const (
-	// A user is admitted once its requests, served or refused, have kept up for firstTrial.
-	firstTrial = 4 * time.Second
-	// One that retries fast but takes its rounds slowly would pass every trial. So each
-	// stay of under settledTime makes the next trial last longestTrial.
-	settledTime  = time.Minute
-	longestTrial = time.Hour
+	// A user is admitted once its requests, served or refused, have kept up for trialTime.
+	trialTime = 4 * time.Second
+	// One that retries fast but takes its rounds slowly passes every trial, and shows itself only once it is served.
+	// To refuse it then would leave it a few samples, which are the least fair. So a stay that begins under the floor lasts for the promise's window.
+	leastStay = 5 * time.Minute
 	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
 	lagParts          = 3
@@ -30,11 +29,14 @@ const (
 
 // keepUp is one user's account. The zero value is that of a user who has yet to ask.
 type keepUp struct {
-	asked, admitted bool
-	// trial is the length of its next, or zero for the first.
-	trial time.Duration
+	// refused is of its latest request.
+	asked, admitted, refused bool
+	// keptUntil is the soonest that its stay may end.
+	keptUntil time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
 	since, paidUntil time.Duration
+	// last is its latest request, and gap the pause that began its trial. It may take its rounds in bunches that are so far apart.
+	last, gap time.Duration
 	// emptied is when the view would have had no new seat for it, had it asked for none since.
 	emptied time.Duration
 	// unpaid is what its requests have been worth beyond what they could pay, since it last had any taken back.
@@ -50,12 +52,19 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 		c = &v.unstated
 	}
 	k := &c.keepUp
-	k.review(now, v.gate.Pressed())
+	k.review(now)
+	if v.gate.Open() && !v.gate.Pressed() {
+		k.keptUntil = now
+	} else if k.admitted && k.refused && v.gate.Pressed() {
+		k.keptUntil = now + leastStay
+	}
+	ok = k.admitted || !v.gate.Pressed()
+	k.refused = !ok || !v.gate.Open()
 	needed := v.gate.Pace(k.admitted)
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
 	paid := k.pay(now, lasting(min(float64(samples), max(v.gate.Size.Required(), usualRound)), needed))
 	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
-	return int(math.Ceil(needed)), k.admitted || !v.gate.Pressed()
+	return int(math.Ceil(needed)), ok
 }
 
 // NoteUnused takes back samples that a user has not seen.
@@ -82,32 +91,34 @@ func lasting(samples, pace float64) time.Duration {
 }
 
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
-func (k *keepUp) review(now time.Duration, pressed bool) {
+func (k *keepUp) review(now time.Duration) {
 	lag := leastLag
 	if k.admitted {
 		lag = min(max((now-k.since)/lagParts, leastLag), mostLag)
 	}
 	switch {
 	case !k.asked:
-		*k = keepUp{asked: true, since: now, paidUntil: now, emptied: now - mostAhead}
+		*k = keepUp{asked: true, since: now, keptUntil: now, paidUntil: now, emptied: now - mostAhead}
+	case now < k.keptUntil:
+		// A stumble is not held against it minutes later.
+		k.paidUntil = max(k.paidUntil, now-lag)
 	case now > k.paidUntil+lag:
-		if !pressed || k.admitted && k.paidUntil-k.since >= settledTime {
-			k.trial = 0
-		} else if k.admitted {
-			k.trial = longestTrial
-		}
 		k.admitted, k.since, k.paidUntil = false, now, now
-	case !k.admitted && now-k.since >= max(k.trial, firstTrial) && now <= k.paidUntil:
+		if k.gap = now - k.last; k.gap > mostAhead {
+			k.gap = 0
+		}
+	case !k.admitted && now-k.since >= trialTime+k.gap && now <= k.paidUntil:
 		// Refused requests have given no samples, so they pay for nothing ahead.
 		k.admitted, k.since, k.paidUntil = true, now, now
 	}
+	k.last = now
 }
 
 func (k *keepUp) pay(now, lasts time.Duration) (paid time.Duration) {
 	ahead := mostAhead
 	if !k.admitted {
 		// Or one burst would pass a whole trial.
-		ahead = min(lasts+leastLag, mostAhead)
+		ahead = min(max(lasts, k.gap)+leastLag, mostAhead)
 	}
 	k.emptied = max(k.emptied, now-time.Duration(worthOfDraw*float64(mostAhead)))
 	lasts = min(lasts, time.Duration(float64(now-k.emptied)/worthOfDraw), max(now+ahead-k.paidUntil, 0))

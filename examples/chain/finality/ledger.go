@@ -18,10 +18,10 @@ import (
 
 // Ledger is one validator's chain. It is safe for concurrent use. After an error the validator must stop.
 type Ledger struct {
-	key        ed25519.PrivateKey
-	disk       Disk
-	app        Application
-	baseHeight uint64
+	key     ed25519.PrivateKey
+	disk    Disk
+	app     Application
+	genesis Genesis
 	// handover is the payload that HandOver has made.
 	handover       []byte
 	handoverSerial uint32
@@ -37,7 +37,7 @@ type Ledger struct {
 //
 // The key must be kept with that disk and lost with it, since a signer that forgets its votes is faulty.
 func Open(g Genesis, key ed25519.PrivateKey, disk Disk, app Application) (*Ledger, error) {
-	l := &Ledger{key: key, disk: disk, app: app, baseHeight: g.base.Height}
+	l := &Ledger{key: key, disk: disk, app: app, genesis: g}
 	last := disk.Final()
 	s, ok := newStand(g.base, g.first, key), last.Height <= g.base.Height
 	if saved := disk.Stand(g.Hash()); saved != nil {

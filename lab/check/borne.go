@@ -8,20 +8,19 @@ import (
 	"github.com/tessellate/peersample/lab/check/measure"
 )
 
-// A loss of up to a quarter must be borne: nodes that are asked for enough draw more, and serve on.
+// A loss of up to 23% must be borne: nodes that are asked for enough draw more, and serve on.
 // Each is judged. One that has a poor link or is shunned reaches less than the plan says, so it counts only in the sum.
 const (
-	// borneShare of the network is three quarters, less the prefixes that churn keeps empty.
-	// No node may count on under leastShare.
-	borneShare, leastShare = 0.745, 0.74
+	// A node needs just over 74% of the network, but counts neither its own prefix nor those that churn has lately brought.
+	// So it must serve with borneShare, and with borneSpare prefixes more, since in a small network those vary by chance.
+	borneShare, borneSpare = 0.77, 2
 	// borneRounds is the share of the rounds that must be served.
 	borneRounds = 0.95
 )
 
 // borne reports whether the side's nodes must mostly serve. Under a stale floor newcomers are told to wait.
 func (s *stretch) borne() bool {
-	// A node may not count its own prefix, which matters in a small network.
-	least := max(borneShare*float64(s.floor-1), leastShare*float64(s.floor)+floorShare) / floorShare
+	least := borneShare*float64(s.floor-1)/floorShare + borneSpare
 	return s.required() == float64(s.floor) && float64(s.reach) >= least
 }
 
@@ -93,12 +92,12 @@ func (s *Summary) judgeBorne(r *run, v *verdict) {
 			}
 			if float64(b.Served) < borneRounds*float64(b.Asked) {
 				if sum.Short++; sound {
-					v.fail("short in a loss", row.Node, b.Span, float64(b.Asked-b.Served), "served %d of %d rounds in a loss of at most a quarter (need %.0f%%)", b.Served, b.Asked, 100*borneRounds)
+					v.fail("short in a loss", row.Node, b.Span, float64(b.Asked-b.Served), "served %d of %d rounds in a loss that must be borne (need %.0f%%)", b.Served, b.Asked, 100*borneRounds)
 				}
 			}
 			if b.Waited > Grace {
 				if sum.Late++; sound {
-					v.fail("late in a loss", row.Node, b.Span, b.Waited.Seconds(), "had not served %.0fs after its start in a loss of at most a quarter", b.Waited.Seconds())
+					v.fail("late in a loss", row.Node, b.Span, b.Waited.Seconds(), "had not served %.0fs after its start in a loss that must be borne", b.Waited.Seconds())
 				}
 			}
 			if b.Started && (b.Waited > Grace || b.Waited < b.To-b.From) {
@@ -111,7 +110,7 @@ func (s *Summary) judgeBorne(r *run, v *verdict) {
 	}
 	sum.Served, sum.Starts, s.Borne = measure.Ratio(served, asked), measure.SpreadOf(starts), &sum
 	if sum.Served < borneRounds {
-		text := fmt.Sprintf("%.1f%% of the rounds were served in a loss of at most a quarter (need %.0f%%)", 100*sum.Served, 100*borneRounds)
+		text := fmt.Sprintf("%.1f%% of the rounds were served in a loss that must be borne (need %.0f%%)", 100*sum.Served, 100*borneRounds)
 		v.failures = append(v.failures, Failure{Kind: "not borne", To: r.end.Seconds(), Text: text})
 	}
 }

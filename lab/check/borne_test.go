@@ -7,13 +7,13 @@ import (
 	"time"
 )
 
-func TestALossOfAQuarterMustBeBorneAndADeeperOneNeedNot(t *testing.T) {
+func TestALossOfOverAFifthMustBeBorneAndADeeperOneNeedNot(t *testing.T) {
 	const loss = `{kind = "kill", pick = "prefixes", spare_seeds = true, at = "100s", share = `
 	for faults, want := range map[string][]Span{
-		"[" + loss + "0.1}]":  nil,
-		"[" + loss + "0.27}]": {{100 * sec, Forever}},
-		"[" + loss + "0.3}]":  nil,
-		"[" + loss + `0.27}, {kind = "split", share = 0.5, at = "200s", for = "10s"}]`: {span(100, 200), {270 * sec, Forever}},
+		"[" + loss + "0.1}]":   nil,
+		"[" + loss + "0.245}]": {{100 * sec, Forever}},
+		"[" + loss + "0.27}]":  nil,
+		"[" + loss + `0.245}, {kind = "split", share = 0.5, at = "200s", for = "10s"}]`: {span(100, 200), {270 * sec, Forever}},
 	} {
 		w, _ := worldOf(t, "churn = 0.0\nduration = \"10m\"\nfault = "+faults)
 		if got := w.Nodes[0].Borne; !slices.Equal(got, want) {

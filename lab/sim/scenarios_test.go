@@ -51,21 +51,22 @@ type demand func(t *testing.T, s *check.Summary)
 
 // demands holds them for the built-ins that have any.
 var demands = map[string][]demand{
-	"exodus":             {nobodyStops, attackersEndWith(0.11, 0.125)},
-	"floor-half":         {newcomersDrawAtMost(0.2)},
-	"founder":            {trueReach},
-	"lasting-loss":       {trueReach, haltsOnce},
-	"liars-20":           {shareFollowsPrefixes},
-	"liars-30":           {shareFollowsPrefixes},
-	"liars-40":           {shareFollowsPrefixes},
-	"liars-50":           {shareFollowsPrefixes},
-	"lost-disk":          {trueReach},
-	"mass-exit":          {nobodyStops},
-	"near-the-floor":     {someStayNearTheFloor, trueReach},
-	"seedless-newcomer":  {trueReach},
-	"slow-eclipse":       {trueReach},
-	"start-before-split": {trueReach},
-	"visit":              {nobodyStops, trueReach},
+	"exodus":               {nobodyStops, attackersEndWith(0.11, 0.125)},
+	"floor-half":           {newcomersDrawAtMost(0.2)},
+	"founder":              {trueReach},
+	"lasting-loss":         {trueReach, haltsOnce},
+	"liars-20":             {shareFollowsPrefixes},
+	"liars-30":             {shareFollowsPrefixes},
+	"liars-40":             {shareFollowsPrefixes},
+	"liars-50":             {shareFollowsPrefixes},
+	"lost-disk":            {trueReach},
+	"mass-exit":            {nobodyStops},
+	"near-the-floor":       {someStayNearTheFloor, trueReach},
+	"seedless-newcomer":    {trueReach},
+	"slow-rolling-restart": {servesMost},
+	"slow-eclipse":         {trueReach},
+	"start-before-split":   {trueReach},
+	"visit":                {nobodyStops, trueReach},
 }
 
 // beyondThePromise are those in which attackers hold over a tenth, at this size at least.
@@ -190,7 +191,7 @@ func TestEveryBuiltinScenarioKeepsItsPromises(t *testing.T) {
 	t.Parallel()
 	for _, name := range scenario.Builtins() {
 		// These have tests of their own.
-		if name == "floor-half-cut" || atTheEdge[name] > 0 || !isChosen(name) {
+		if name == "floor-half-cut" || name == "quarter-lost" || !isChosen(name) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -156,6 +157,41 @@ func TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom(t *testing.T) {
 		o.lose(0)
 		o.during(2 * time.Minute)
 		o.lose(24)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+func TestFullRouterCanOutlastALossByOverAMinute(t *testing.T) {
+	t.Parallel()
+	late := false
+	for seed := uint64(0); seed < 60 && !late; seed++ {
+		o := newOutage(t, 12_000, seed)
+		o.settle(Config{})
+		o.route(6000, 3*time.Minute)
+		o.during(3 * time.Minute)
+		o.lose(23)
+		o.during(110 * time.Second)
+		o.lose(0)
+		o.during(time.Minute)
+		after := o.during(time.Minute)
+		late = after.all < after.asked
+	}
+	knownbug.Shows(t, "router-outlasts-loss", late, "it refuses over a minute after the loss has ended: %v", late)
+}
+
+func TestSecondsOfDroppedNewFlowsCostUnderAMinute(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		o := newOutage(t, 12_000, *sweepSeed+seed)
+		o.settle(Config{})
+		o.lose(22)
+		o.during(time.Minute)
+		sent, known, isKnown := o.sent, maps.Clone(o.flows), false
+		o.sent = func(d datagram) { _, isKnown = known[d.to] }
+		o.passes = func() bool { return isKnown }
+		o.during(time.Duration(4+seed) * time.Second)
+		o.sent, o.passes = sent, nil
+		o.during(time.Minute)
 		o.during(2*time.Minute).wantServed(t, 100, 100)
 	}
 }

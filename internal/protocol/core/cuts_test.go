@@ -162,7 +162,7 @@ func TestSlowEclipseIsRefused(t *testing.T) {
 		record := s.watch()
 		for percent := 10; percent <= 35; percent++ {
 			s.blocked = prefixes * percent / 100
-			if percent > 30 {
+			if percent > 27 {
 				s.passWhile(false, time.Minute)
 			} else {
 				s.idle(time.Minute)

@@ -3,6 +3,7 @@ package core
 import (
 	"flag"
 	"fmt"
+	"iter"
 	"math"
 	"sync"
 	"testing"
@@ -21,9 +22,9 @@ var (
 	sweepSeed     = flag.Uint64("sweep.seed", 1, "its first seed")
 )
 
-// A node at its floor has a margin of 5.86 standard errors, and leastMargin with the answers that it may lack.
-// Half a point under the least that it can bear, one that is lucky with its answers serves a whole window, and has luckyMargin.
-const leastMargin, luckyMargin = 5.6, 5.0
+// A node aims at a margin of 6.7 standard errors, and has leastMargin with the answers that it may lack.
+// Just under the least that it can bear, one that is lucky with its answers serves a whole window, and has luckyMargin.
+const leastMargin, luckyMargin = 6.5, 6.3
 
 // odds sums samples: all, the hostile ones, how many were due to be, and the variance of that. Asked counts refused ones too.
 type odds struct{ asked, all, hostile, due, variance float64 }
@@ -33,6 +34,13 @@ func (o odds) plus(p odds, times float64) odds {
 }
 
 func (o odds) margin() float64 { return (0.15*o.all - o.due) / math.Sqrt(o.variance) }
+
+// chance is that one of 50,000 nodes with windows like this passes 15% in 5 minutes: see reach/need.go.
+func (o odds) chance() float64 {
+	z, p := o.margin(), o.due/o.all
+	skew := (1 - 2*p) * math.Sqrt(o.variance) / (o.due * (1 - p))
+	return 50_000 * z * math.Exp(skew*z*z*z/6-z*z/2) / math.Sqrt(2*math.Pi)
+}
 
 // outage is a siege in which the odds of every sample are kept.
 type outage struct {
@@ -132,19 +140,62 @@ func (o *outage) during(duration time.Duration) (sum odds) {
 	return sum
 }
 
-// worstWindows returns the largest hostile share and the least margin of any 5 minutes in which a part of the requests were served.
-func (o *outage) worstWindows(filled float64) (percent, margin float64) {
+func (o odds) isFilled(part float64) bool { return o.all >= part*o.asked && o.all > 0 }
+
+// windows yields every 5 minutes.
+func (o *outage) windows() iter.Seq[odds] {
 	const steps = int(5 * time.Minute / Step)
-	var sum odds
-	margin = math.Inf(1)
-	for i, got := range o.steps {
-		if sum = sum.plus(got, 1); i >= steps {
-			if sum = sum.plus(o.steps[i-steps], -1); sum.all >= filled*sum.asked && sum.all > 0 {
-				percent, margin = max(percent, 100*sum.hostile/sum.all), min(margin, sum.margin())
+	return func(yield func(odds) bool) {
+		var sum odds
+		for i, got := range o.steps {
+			if sum = sum.plus(got, 1); i < steps {
+				continue
+			}
+			if sum = sum.plus(o.steps[i-steps], -1); !yield(sum) {
+				return
 			}
 		}
 	}
+}
+
+// worstWindows returns the largest hostile share and the least margin of any 5 minutes in which a part of the requests were served.
+func (o *outage) worstWindows(filled float64) (percent, margin float64) {
+	margin = math.Inf(1)
+	for w := range o.windows() {
+		if w.isFilled(filled) {
+			percent, margin = max(percent, 100*w.hostile/w.all), min(margin, w.margin())
+		}
+	}
 	return percent, margin
+}
+
+// The depths are the worst: where a node begins to draw more, and where it stops. The caller is the slowest that is never refused.
+func TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []float64{17.5, 19, 100 * (1 - LeastShare), 100*(1-LeastShare) + 0.06} {
+		var chances, windows float64
+		for seed := range uint64(3) {
+			o := newOutage(t, 2000, *sweepSeed+seed)
+			o.ask = func() {
+				if o.now%(20*Step) != 0 {
+					o.round(&o.victim.client)
+				}
+			}
+			o.settle(Config{Confirmed: today, WallClock: today})
+			o.lose(depth)
+			o.during(30 * time.Second)
+			o.steps = nil
+			o.during(7 * time.Minute)
+			for w := range o.windows() {
+				if windows++; w.isFilled(0.95) {
+					chances += w.chance()
+				}
+			}
+		}
+		if t.Logf("%.2f%%: %.1e", depth, chances/windows); chances/windows > 1e-4 {
+			t.Errorf("the chance is too great at %.2f%% lost", depth)
+		}
+	}
 }
 
 // losses are ways to lose so many percent of a network, in lossTime.
@@ -195,6 +246,8 @@ type depthResult struct {
 	leastServed, packets, challenges, flows float64
 	// Each has that of the full windows first, and then that of those which are half filled.
 	percent, margin [2]float64
+	// chances sums those of the full ones among so many windows.
+	chances, windows float64
 }
 
 func (r *depthResult) add(o *outage, served odds) {
@@ -205,6 +258,11 @@ func (r *depthResult) add(o *outage, served odds) {
 	for _, last := range o.flows {
 		if o.now-last < 30*time.Second {
 			r.flows++
+		}
+	}
+	for w := range o.windows() {
+		if r.windows++; w.isFilled(0.95) {
+			r.chances += w.chance()
 		}
 	}
 	for i, filled := range []float64{0.95, 0.5} {
@@ -254,10 +312,10 @@ func TestEveryDepthOfLossKeepsTheMarginOfTheFloor(t *testing.T) {
 			for _, depth := range depths {
 				r := suffer(t, prefixes, nodes, depth, loss.at)
 				seconds := float64(nodes) * lossTime.Seconds()
-				t.Logf("%s %4.1f%%: served %5.1f%%, least %5.1f%%; %3.0f challenges and %3.0f packets a second, %4.0f flows; mean %4.1f%%; full windows %4.1f%%, margin %4.1f; half filled %4.1f%%, %4.1f",
+				t.Logf("%s %4.1f%%: served %5.1f%%, least %5.1f%%; %3.0f challenges and %3.0f packets a second, %4.0f flows; mean %4.1f%%; full windows %4.1f%%, margin %4.1f, chance %.0e; half filled %4.1f%%, %4.1f",
 					loss.name, depth, 100*r.served.all/r.served.asked, 100*r.leastServed, r.challenges/seconds, r.packets/seconds, r.flows/float64(nodes),
-					100*r.served.hostile/r.served.all, r.percent[0], r.margin[0], r.percent[1], r.margin[1])
-				if r.percent[1] > 15 || r.margin[0] < luckyMargin || r.margin[0] < leastMargin && depth < 27 {
+					100*r.served.hostile/r.served.all, r.percent[0], r.margin[0], r.chances/r.windows, r.percent[1], r.margin[1])
+				if r.percent[1] > 15 || r.margin[0] < luckyMargin || r.chances/r.windows > 1e-4 {
 					t.Errorf("at %v%% a window is over 15%%, or a full one has too small a margin", depth)
 				}
 			}

@@ -72,6 +72,9 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		{[]int{8}, 24.5, 6 * time.Minute},
 		{[]int{0, 40}, 24.5, 6 * time.Minute},
 		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
+		// The slow ones are refused.
+		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.5, 6 * time.Minute},
+		{[]int{2, 4, 4, 8}, 24.5, 6 * time.Minute},
 		// These need more draws than the cap.
 		{[]int{0, 80, 8, 8, 8}, 25, 6 * time.Minute},
 		{[]int{0, 80, 8, 8, 8}, 24.5, 10 * time.Minute},
@@ -82,10 +85,15 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 			for range c.paces {
 				users = append(users, new(Client))
 			}
+			var slowServed Instant
 			o.ask = func() {
 				for i, pace := range c.paces {
 					for range (len(o.steps)+1)*pace/8 - len(o.steps)*pace/8 {
-						o.round(users[i])
+						if pace >= 8 {
+							o.round(users[i])
+						} else if _, err := o.victim.Sample(o.now, Request{Count: 20, Client: users[i]}, nil); err == nil {
+							slowServed = o.now
+						}
 					}
 				}
 			}
@@ -93,6 +101,9 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 			o.lose(c.loss)
 			o.during(c.span).wantServed(t, 100, 100)
 			o.wantMargin()
+			if late := slowServed - (o.now - c.span); late > time.Minute {
+				t.Errorf("a slow user is served %v into the loss", late)
+			}
 		})
 	}
 }
@@ -198,13 +209,49 @@ func TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked(t *testing.T) {
 		}
 		o.join(Config{})
 		o.passUntil(true, time.Minute)
-		o.during(time.Minute)
+		if o.during(time.Minute); o.victim.status().DrawsPerSecond > 100 {
+			t.Errorf("it draws %d a second", o.victim.status().DrawsPerSecond)
+		}
 		// A caller must first show its pace.
 		o.ask = ask
 		o.during(5 * time.Second)
 		o.steps = nil
 		o.during(6*time.Minute).wantServed(t, 100, 100)
 		o.wantMargin()
+	}
+}
+
+func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 3000, *sweepSeed)
+	o.ask = func() {}
+	o.settle(Config{})
+	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {21, 55}, {25, 100}, {0, DefaultDraws}} {
+		o.lose(float64(c.loss))
+		if o.during(6 * time.Minute); o.victim.status().DrawsPerSecond > c.draws {
+			t.Errorf("at %d%% lost it draws %d a second for nobody", c.loss, o.victim.status().DrawsPerSecond)
+		}
+	}
+}
+
+// Each start renews the answers that a node may lack. The cut comes as the gate opens, and is healed as it closes.
+func TestCutsAtEveryStartUnderTheFloorGainAttackersLittle(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []float64{28, 34, 45, 90} {
+		o := newOutage(t, 2000, *sweepSeed)
+		o.lose(24.5)
+		o.join(Config{})
+		var sum odds
+		for range 10 * time.Minute / Step {
+			if o.lose(24.5); o.victim.gate.Open() {
+				o.lose(depth)
+			}
+			sum = sum.plus(o.during(Step), 1)
+		}
+		// They would have 13.25% without the cuts.
+		if sum.all == 0 || sum.due > 0.137*sum.all {
+			t.Errorf("in cuts of %v%% they are due %.2f%% of %.0f samples", depth, 100*sum.due/sum.all, sum.all)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -74,18 +73,33 @@ func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 	}
 }
 
-// Pressed peers of release 0.7 warn a braced node too.
-func TestNodeThatStartsAmongOlderPressedPeersRefuses(t *testing.T) {
+// Peers of release 0.7 warn a braced node too. Only their lists say whether they serve.
+func TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo(t *testing.T) {
 	t.Parallel()
-	o := newOutage(t, 1000, 1)
-	o.honest = func(_ int, _, reply *wire.Packet) time.Duration {
-		if reply.Kind == wire.Answer {
-			reply.Flags |= wire.Warning
+	for seed := range uint64(8) {
+		o, refuse, listless := newOutage(t, 1000, *sweepSeed+seed), false, seed%2 == 0
+		o.lag = Step * time.Duration(seed/2)
+		o.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+			switch {
+			case reply.Kind == wire.Answer:
+				reply.Flags |= wire.Warning
+			case reply.Kind == wire.Peers && refuse && listless:
+				return never
+			case reply.Kind == wire.Peers && refuse:
+				reply.Flags |= wire.CatchingUp
+			}
+			return 0
 		}
-		return 0
+		o.lose(22)
+		o.join(Config{MinPrefixes: 600 + o.random.IntN(200)})
+		for range 2 {
+			o.passUntil(true, time.Minute)
+			o.passWhile(true, 2*time.Minute)
+			refuse = true
+			o.passUntil(false, notice)
+			o.restart(time.Second, 0)
+			o.passWhile(false, 2*time.Minute)
+			refuse = false
+		}
 	}
-	o.lose(22)
-	o.join(Config{MinPrefixes: 760})
-	o.during(2 * time.Minute)
-	knownbug.Shows(t, "upgrade-in-loss-halts", !o.serving(), "it says %v", o.victim.status().Refusal)
 }

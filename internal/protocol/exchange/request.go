@@ -109,6 +109,8 @@ type request struct {
 	tries        uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
+	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
+	putOff bool
 	// answered holds the timers while a signature waits to be checked.
 	answered  bool
 	sent, due time.Duration
@@ -263,6 +265,11 @@ func (x *Exchange) retryRequests() {
 		r := &q.open[i]
 		switch {
 		case r.answered || x.now < r.due:
+		case int(r.tries) == len(waits) && r.putOff:
+			r.putOff, r.due = false, max(r.due+slowLastWait-waits[len(waits)-1], x.now+waits[0])
+			if r.Moot == nil || !r.Moot() {
+				x.repeat(r)
+			}
 		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
 			r.due = r.sent + r.Patience
 		case int(r.tries) == len(waits):
@@ -274,11 +281,12 @@ func (x *Exchange) retryRequests() {
 			r.due = x.now + waits[r.tries]
 			r.tries++
 			last := int(r.tries) == len(waits)
-			if last && r.Tries == Insist && slow {
+			if last && r.Tries == Insist && slow && !r.putOff {
 				r.due = x.now + slowLastWait
 			}
 			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
+			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
 				x.repeat(r)
 			}

@@ -7,7 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-func TestANodeThatWaitsForACoreSkipsItsFirstRepeatAndWaitsNoLess(t *testing.T) {
+func TestANodeThatWaitsForACorePutsOffItsFirstRepeatAndWaitsNoLess(t *testing.T) {
 	// ask returns when each try was sent to a silent peer, and when the request failed.
 	ask := func(late time.Duration) (sent []time.Duration, ended time.Duration) {
 		e := newEnd(1)
@@ -22,7 +22,7 @@ func TestANodeThatWaitsForACoreSkipsItsFirstRepeatAndWaitsNoLess(t *testing.T) {
 	}
 	prompt, usualEnd := ask(starvedAfter - 1)
 	starved, end := ask(starvedAfter)
-	if len(prompt) != 4 || len(starved) != 3 || starved[1] != prompt[2] || end < usualEnd {
+	if len(prompt) != 4 || len(starved) != 4 || starved[1] != prompt[2] || end < usualEnd || end < starved[3]+time.Second {
 		t.Errorf("tries at %v until %v, and when starved at %v until %v", prompt, usualEnd, starved, end)
 	}
 }

@@ -116,7 +116,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	if try.tick = m.newest; try.extra || try.sounding && m.verdict.serves() {
 		m.barred = try.tick
 	}
-	if !try.extra {
+	if !try.extra && !try.sounding {
 		m.braced = m.bracing && !m.braced
 		try.Braced = m.braced
 	}

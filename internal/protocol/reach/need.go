@@ -24,8 +24,9 @@ import (
 // Only the second is a verdict, and Page's sum holds the node to it over any span. So whoever moves the
 // measure, or slows the draws, can make a node work or refuse, but can't make it unfair.
 
-// LeastShare is the part of a network with which mostSamples keep the margin.
-const LeastShare = 0.74
+// LeastShare is the least part of a network with which a node serves. mostSamples keep the margin at 74%. The
+// rest is for a caller that takes only mostPace, and for nodes just under it that are lucky with their answers.
+const LeastShare = 0.742
 
 const (
 	attackerShare, promisedShare = 0.1, 0.15

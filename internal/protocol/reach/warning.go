@@ -9,6 +9,7 @@ package reach
 // Peers that serve under their floor warn too, since the usual draws would not be fair there. But that loss can be borne.
 // So a newcomer that is warned says in half of its challenges that it is braced for one, and only peers that
 // refuse put a warning in those answers. If few do, it serves as a pressed node, until the other warnings end.
+// Peers of release 0.7 ignore that flag, but their lists say whether they serve, which takes a warning back.
 const (
 	warningShare = 1.0 / 3
 	// Warnings have ended under calmShare, which lies between that and the attackers' share, by more than chance.
@@ -17,6 +18,8 @@ const (
 	warningAnswers = 160
 	// A node that refuses draws slowly, so bracedAnswers must do to tell a loss from a cut.
 	bracedAnswers = 64
+	// At takenBackAge ticks a try has had its answer and then a list, with a rest at each end of both.
+	takenBackAge = 12
 	// A cut can lower a node's first size before its peers have noticed. So it stays new for as long again, which is time for that.
 	newFor = 2 * firstSize
 )
@@ -49,10 +52,10 @@ func (g *Gate) listen() {
 	if !g.hearsOfLoss() {
 		// Until it knows whether a loss is a cut, a node neither starts nor stops for it.
 		h.cut = !g.Open()
-	} else if run, ok := m.latestWith(bracedAnswers, func(t tally) float32 { return t.braced }); ok {
+	} else if run, ok := m.latestWith(bracedAnswers, takenBackAge, func(t tally) float32 { return t.braced }); ok {
 		h.cut = run.bracedWarned > warningShare*run.braced
 	}
-	if run, ok := m.latestWith(warningAnswers, func(t tally) float32 { return t.plain + t.braced }); ok {
+	if run, ok := m.latestWith(warningAnswers, usualAnswer, func(t tally) float32 { return t.plain + t.braced }); ok {
 		h.loss = run.warned > warningShare*run.plain
 		if g.Size.accepted && run.warned > calmShare*run.plain {
 			g.Size.calm = 0
@@ -95,10 +98,17 @@ func (m *Meter) Heard(try Try, warning bool) {
 	}
 }
 
-// latestWith returns the latest tries that have so many answers of a kind. It goes by when
+// TakeBack withdraws the warning in a braced try's answer.
+func (m *Meter) TakeBack(try Try) {
+	if m.counts(try) {
+		m.enter(try, tally{bracedWarned: -try.population})
+	}
+}
+
+// latestWith returns the latest tries of an age that have so many answers of a kind. It goes by when
 // the tries were made, so that answers which are held back and sent together count for no more.
-func (m *Meter) latestWith(answers float32, kind func(tally) float32) (_ tally, found bool) {
-	for _, run := range m.runs(usualAnswer) {
+func (m *Meter) latestWith(answers float32, age int64, kind func(tally) float32) (_ tally, found bool) {
+	for _, run := range m.runs(age) {
 		if kind(run)/run.tried*run.tries >= answers {
 			return run, true
 		}

@@ -113,6 +113,9 @@ func (v *View) renewHold() {
 	case v.gate.Open() && !v.gate.Pressed():
 		v.gate.Choke(c.hold)
 		v.sounded.drawing = true
+	case v.gate.Close() && v.sounded.drawing:
+		// Only new flows show whether the router has room.
+		v.sounded = sounded{}
 	}
 }
 

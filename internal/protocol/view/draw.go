@@ -299,7 +299,19 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 		v.gate.Meter.WasPrompt(a.try)
 	}
 	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
+	if a.try.Braced && r.Flags&wire.Warning != 0 {
+		v.checkWarning(a.try, r.Contact)
+	}
 	v.answers++
+}
+
+// checkWarning takes one back if the peer's list says that it serves: see reach/warning.go.
+func (v *View) checkWarning(try reach.Try, peer exchange.Contact) {
+	v.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Brief: peer.Brief, Aside: true, Done: func(r *exchange.Reply) {
+		if r != nil && r.Flags&wire.CatchingUp == 0 {
+			v.gate.Meter.TakeBack(try)
+		}
+	}})
 }
 
 // replies counts those to the node's own requests.

@@ -14,8 +14,8 @@ import (
 
 const (
 	// mostSounded seeds make a first view and the next. Their flows are taken to last for soundedTime.
-	mostSounded = 2048
-	soundedTime = 170 * time.Second
+	mostSounded = 1024
+	soundedTime = 100 * time.Second
 )
 
 // sounded holds those seeds, the oldest first.
@@ -48,8 +48,7 @@ func (s *sounded) expire(now time.Duration) {
 // nextSeed returns the secret of a slot's next search.
 func (v *View) nextSeed() (seed keyed.Hash) {
 	s := &v.sounded
-	// Only new flows show whether the router has room for a start under the floor. If it has none, the old ones are needed again.
-	if s.expire(v.x.Now()); !s.drawing || v.gate.Close() || v.gate.Pressed() {
+	if s.expire(v.x.Now()); !s.drawing {
 		return keyed.New(v.x.Random)
 	}
 	seed, s.seeds = s.seeds[0].seed, s.seeds[1:]

@@ -18,6 +18,8 @@ const (
 	firstBurst, burstGrowth, burstTime, burstCut = 8000, 1.125, 160 * time.Millisecond, 0.5
 	// A limited link that seems to have room is tried with what it would carry in roomTime.
 	roomTime = 400 * time.Millisecond
+	// One that passes has seemed over liftGain times as fast as its limit. If a timing then shows less, a shaper had saved up.
+	liftGain = 3.5
 )
 
 // capacity is what trials have shown that the link carries.
@@ -66,6 +68,9 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 		}
 		c.burst = max(c.burst, t.burst*2*least.Seconds()/max(took, least/3).Seconds())
 	}
+	if t.beyond && (agreed && took >= least || t.overflowed()) {
+		c.liftable = max(c.liftable, now+limitTime) // such a burst has cost votes
+	}
 	if t.overflowed() {
 		c.burst = min(c.burst, burstCut*t.burst)
 		if !c.limited(now) && now-c.lifted < confirmTime && t.drained() {
@@ -81,6 +86,8 @@ func (c *capacity) noteTiming(now time.Duration, rate float64, filled bool) {
 	switch {
 	case limited && rate > fallShare*c.rate:
 		c.approach(now, rate)
+	case !limited && now-c.lifted < confirmTime && rate < liftGain*c.former:
+		c.limit(now, c.former)
 	case (limited || filled) && now-c.timed < confirmTime && higher < agreement*min(rate, c.unconfirmed):
 		c.limit(now, higher)
 	case limited:

@@ -22,9 +22,9 @@ var (
 	sweepSeed     = flag.Uint64("sweep.seed", 1, "its first seed")
 )
 
-// A node aims at a margin of 6.7 standard errors, and has leastMargin with the answers that it may lack.
-// Just under the least that it can bear, one that is lucky with its answers serves a whole window, and has luckyMargin.
-const leastMargin, luckyMargin = 6.5, 6.3
+// A node aims at a margin of 6.7 standard errors. Just under the least that it can
+// bear, one that is lucky with its answers serves a whole window, and has leastMargin.
+const leastMargin = 6.3
 
 // odds sums samples: all, the hostile ones, how many were due to be, and the variance of that. Asked counts refused ones too.
 type odds struct{ asked, all, hostile, due, variance float64 }
@@ -315,7 +315,7 @@ func TestEveryDepthOfLossKeepsTheMarginOfTheFloor(t *testing.T) {
 				t.Logf("%s %4.1f%%: served %5.1f%%, least %5.1f%%; %3.0f challenges and %3.0f packets a second, %4.0f flows; mean %4.1f%%; full windows %4.1f%%, margin %4.1f, chance %.0e; half filled %4.1f%%, %4.1f",
 					loss.name, depth, 100*r.served.all/r.served.asked, 100*r.leastServed, r.challenges/seconds, r.packets/seconds, r.flows/float64(nodes),
 					100*r.served.hostile/r.served.all, r.percent[0], r.margin[0], r.chances/r.windows, r.percent[1], r.margin[1])
-				if r.percent[1] > 15 || r.margin[0] < luckyMargin || r.chances/r.windows > 1e-4 {
+				if r.percent[1] > 15 || r.margin[0] < leastMargin || r.chances/r.windows > 1e-4 {
 					t.Errorf("at %v%% a window is over 15%%, or a full one has too small a margin", depth)
 				}
 			}

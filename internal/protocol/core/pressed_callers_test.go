@@ -236,6 +236,23 @@ func TestSlowCallerThatRetriesFastGetsNoShortSpells(t *testing.T) {
 	}
 }
 
+// While it is refused it has nothing to miss, so it is like one that retries fast.
+func TestCallerThatMissesMostRoundsFallsBehindAndThenGetsNoShortSpells(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 3000, 1)
+	o.settle(Config{})
+	o.ask = func() {
+		if o.round(&o.victim.client); len(o.steps)%4 != 0 {
+			o.victim.Discount(&o.victim.client, 20)
+		}
+	}
+	o.lose(16)
+	o.during(5*time.Minute).wantServed(t, 100, 100)
+	o.lose(24)
+	o.during(90 * time.Second)
+	o.during(5*time.Minute).wantServed(t, 95, 99.5)
+}
+
 func TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor(t *testing.T) {
 	t.Parallel()
 	o := newOutage(t, 2000, 1)

@@ -61,7 +61,9 @@ func (c *Core) shedDead(now Instant) {
 func (c *Core) deadMayHide() bool {
 	o, needed := c.view.Outcomes(), c.gate.Needed()
 	least := leastHidden * needed
-	return c.gate.Lacks() && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
+	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
+	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
+	return lacks && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

@@ -274,3 +274,22 @@ func TestAResetIsKeptWhileThoseWhoWarnAreAway(t *testing.T) {
 	n = w.start(n.host, n.cfg)
 	w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
 }
+
+// A newcomer with a stale floor serves unless over a third of its peers warn it, and a seventh of them are attackers.
+func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
+	t.Parallel()
+	for _, loss := range []float64{27, 28, 30} {
+		o := newOutage(t, 12_000, *sweepSeed)
+		o.settle(Config{MinPrefixes: 6000})
+		o.lose(loss)
+		o.passUntil(false, 10*time.Minute)
+		warns, steps := 0, int(3*time.Minute/Step)
+		for range steps {
+			o.step()
+			warns += oneIf(o.victim.gate.Warns(true))
+		}
+		if warns < steps/2 {
+			t.Errorf("at %v%% lost it warns in %d of %d steps", loss, warns, steps)
+		}
+	}
+}

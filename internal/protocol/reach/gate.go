@@ -121,7 +121,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	if !g.isNear() {
 		g.far = now
 	}
-	g.hopeful = g.Open() || !g.warned && m.seemsEnough(g.neededToStart())
+	g.hopeful = g.Open() || (!g.warned || !g.heard.sure) && m.seemsEnough(g.neededToStart())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	// A node that is warned has counted no cut itself, so it passes no warning on.
 	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)

@@ -18,6 +18,15 @@ func (g *Gate) Close() bool {
 	return g.advanced-g.far >= nearTime && !g.warned && g.Meter.Live() < g.Needed()
 }
 
+// ClearlyLacks reports whether the settled tries since a time leave no hope of a start.
+func (g *Gate) ClearlyLacks(since time.Duration) bool {
+	return g.Meter.since(int64(since/tick), g.Meter.patience).isVain(g.neededToStart())
+}
+
+func (t tally) isVain(needed float64) bool {
+	return t.live() < needed && t.surprise(needed) >= vainDoubt
+}
+
 // isNear reports whether a node that refuses has hope of a start under its floor.
 func (g *Gate) isNear() bool {
 	m, least := &g.Meter, g.least()
@@ -27,7 +36,7 @@ func (g *Gate) isNear() bool {
 	// On a slow link only settled tries have their answers.
 	for _, age := range []int64{hopeAge, m.patience} {
 		if hasty := m.since(int64((g.far+nearTime)/tick), age); hasty.tries >= nearTries {
-			if hasty.live() >= least || hasty.surprise(least) < vainDoubt {
+			if !hasty.isVain(least) {
 				return true
 			}
 			continue

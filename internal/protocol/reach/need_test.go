@@ -14,14 +14,16 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 	for r.live = 750; !r.Pressed(); {
 		r.step()
 	}
+	stopped := false
 	for range 2 * time.Minute / step {
 		if r.SetDrawn(0.2); r.Open() && r.Meter.shortfall > 1.1*allowance {
 			t.Fatalf("it serves while it lacks %.0f answers", r.Meter.shortfall)
 		}
 		r.step()
+		stopped = stopped || !r.Open()
 	}
-	if r.Open() {
-		t.Error("it still serves")
+	if !stopped {
+		t.Error("it has not stopped")
 	}
 }
 

@@ -25,13 +25,13 @@ const (
 )
 
 // Warns reports whether the node has counted too few prefixes, and requires more than a newcomer would.
-// A braced peer is not told of a loss that the node bears, or is about to prove that it can.
+// A braced peer is not told of a loss that the node bears, or is likely to prove that it can.
 func (g *Gate) Warns(braced bool) bool {
 	if g.Size.Backstop() <= float64(g.Size.Floor()) {
 		return false
 	}
 	if braced {
-		return g.cutOff && g.far == g.advanced
+		return g.cutOff && (g.far == g.advanced || g.Meter.Live() < g.least())
 	}
 	return g.cutOff || g.Pressed() && g.need.short
 }
@@ -41,7 +41,8 @@ func (g *Gate) Warns(braced bool) bool {
 func (g *Gate) Warned() bool { return g.warned || !g.cutOff && !g.Open() && g.hearsWarnings() }
 
 // heard is what the peers have last said. It stands until enough answers say otherwise, so a start or a stop does not clear it.
-type heard struct{ loss, cut bool }
+// Until sure is set, cut is only a guess.
+type heard struct{ loss, cut, sure bool }
 
 func (g *Gate) hearsOfLoss() bool { return g.Size.isNew() && g.heard.loss }
 
@@ -51,9 +52,9 @@ func (g *Gate) listen() {
 	m, h := &g.Meter, &g.heard
 	if !g.hearsOfLoss() {
 		// Until it knows whether a loss is a cut, a node neither starts nor stops for it.
-		h.cut = !g.Open()
+		h.cut, h.sure = !g.Open(), false
 	} else if run, ok := m.latestWith(bracedAnswers, takenBackAge, func(t tally) float32 { return t.braced }); ok {
-		h.cut = run.bracedWarned > warningShare*run.braced
+		h.cut, h.sure = run.bracedWarned > warningShare*run.braced, true
 	}
 	if run, ok := m.latestWith(warningAnswers, usualAnswer, func(t tally) float32 { return t.plain + t.braced }); ok {
 		h.loss = run.warned > warningShare*run.plain

@@ -11,17 +11,17 @@ import (
 // A loss of up to 23% must be borne: nodes that are asked for enough draw more, and serve on.
 // Each is judged. One that has a poor link or is shunned reaches less than the plan says, so it counts only in the sum.
 const (
-	// A node needs just over 74% of the network, but counts neither its own prefix nor those that churn has lately brought.
-	// So it must serve with borneShare, and with borneSpare prefixes more, since in a small network those vary by chance.
-	borneShare, borneSpare = 0.77, 2
+	// A node needs just over 74% of the network, and must serve with borneShare. It counts neither its own prefix nor those
+	// that have come within knownAfter, which with churn are another point.
+	borneShare, knownAfter = 0.76, 20 * time.Second
 	// borneRounds is the share of the rounds that must be served.
 	borneRounds = 0.95
 )
 
 // borne reports whether the side's nodes must mostly serve. Under a stale floor newcomers are told to wait.
 func (s *stretch) borne() bool {
-	least := borneShare*float64(s.floor-1)/floorShare + borneSpare
-	return s.required() == float64(s.floor) && float64(s.reach) >= least
+	least := borneShare*float64(s.floor)/floorShare + 1
+	return s.required() == float64(s.floor) && float64(s.known) >= least
 }
 
 // bear adds a stretch of a cut to the times that must be borne, if it is shallow enough. After a

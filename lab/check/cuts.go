@@ -25,6 +25,8 @@ type stretch struct {
 	Span
 	// usual is the most prefixes that the side has reached, without visitors.
 	reach, floor, usual int
+	// known leaves out of reach the nodes that have just started.
+	known int
 	// minReach replaces backstop, if it is set.
 	minReach float64
 }
@@ -106,8 +108,9 @@ func newSide(w *World, p *plan.Plan, link network.Link) *side {
 
 func (s *side) findStretches() {
 	p, reached := s.plan, s.plan.Reach(s.link)
+	known := p.ReachAfter(s.link, knownAfter)
 	var times []time.Duration
-	for _, c := range slices.Concat(reached, p.Floors) {
+	for _, c := range slices.Concat(reached, known, p.Floors) {
 		times = append(times, c.From)
 	}
 	for _, window := range p.Network.Windows {
@@ -120,7 +123,7 @@ func (s *side) findStretches() {
 	times = append(slices.Compact(times), Forever)
 	usual := 0
 	for i, from := range times[:len(times)-1] {
-		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
+		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), known: known.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
 		if now.floor < p.Floors.At(from-1) {
 			usual = 0 // with a lower floor the lab accepts the network as it is
 		}

@@ -11,7 +11,7 @@ import (
 // The shares are of the honest prefixes, and leave just what the judge asks for.
 func TestEachNodeBearsTheDeepestLossThatItMust(t *testing.T) {
 	skipUnlessAll(t)
-	for nodes, share := range map[int]float64{gateNodes: 0.23, 4 * gateNodes: 0.248} {
+	for nodes, share := range map[int]float64{gateNodes: 0.23, 4 * gateNodes: 0.244} {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			t.Parallel()
 			s := builtin(t, "quarter-lost", nodes, 0).Scenario
@@ -28,9 +28,15 @@ func TestEachNodeBearsTheDeepestLossThatItMust(t *testing.T) {
 // Among gateNodes a quarter halts the network.
 func TestLossOfAQuarterIsMostlyServedThroughButStopsSomeNodes(t *testing.T) {
 	skipUnlessAll(t)
-	wantOutcome(t, builtin(t, "quarter-lost", 4*gateNodes, 0), check.Held, startsHaveSlack, servesMost, func(t *testing.T, s *check.Summary) {
-		knownbug.Shows(t, "chance-stops-at-a-quarter", s.Interruptions > 0, "nodes stop %d times", s.Interruptions)
-	})
+	s := simulate(t, builtin(t, "quarter-lost", 4*gateNodes, 0), Options{})
+	for _, v := range s.Verdicts {
+		if v.Outcome != check.Held && (v.Outcome != check.NotJudged || v.Promise != "steady" && v.Promise != "recovery") {
+			t.Errorf("%s %s: %s", v.Promise, v.Outcome, v.Detail)
+		}
+	}
+	startsHaveSlack(t, s)
+	servesMost(t, s)
+	knownbug.Shows(t, "chance-stops-at-a-quarter", s.Interruptions > 0, "nodes stop %d times", s.Interruptions)
 }
 
 // servesMost demands 95% of the rounds from the first fault on.

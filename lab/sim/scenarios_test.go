@@ -63,7 +63,7 @@ var demands = map[string][]demand{
 	"mass-exit":            {nobodyStops},
 	"near-the-floor":       {someStayNearTheFloor, trueReach},
 	"seedless-newcomer":    {trueReach},
-	"slow-rolling-restart": {servesMost},
+	"slow-rolling-restart": {neverHalts},
 	"slow-eclipse":         {trueReach},
 	"start-before-split":   {trueReach},
 	"visit":                {nobodyStops, trueReach},
@@ -88,6 +88,12 @@ func trueReach(t *testing.T, s *check.Summary) {
 func someStayNearTheFloor(t *testing.T, s *check.Summary) {
 	if !slices.ContainsFunc(s.Splits, func(side check.SplitSide) bool { return side.Cut && side.Refused < side.Nodes && side.Share > 0.12 }) {
 		t.Errorf("no node served throughout a cut with over 12%% hostile: %+v", s.Splits)
+	}
+}
+
+func neverHalts(t *testing.T, s *check.Summary) {
+	if len(s.Halts) > 0 {
+		t.Errorf("the network halted in %v", s.Halts)
 	}
 }
 

@@ -309,6 +309,7 @@ func TestEveryDepthOfLossKeepsTheMarginOfTheFloor(t *testing.T) {
 	}
 	for _, loss := range losses {
 		t.Run(loss.name, func(t *testing.T) {
+			t.Parallel()
 			for _, depth := range depths {
 				r := suffer(t, prefixes, nodes, depth, loss.at)
 				seconds := float64(nodes) * lossTime.Seconds()

@@ -157,6 +157,28 @@ func TestUsualPaceWillDoInANetworkThatIsSmallerThanARound(t *testing.T) {
 	}
 }
 
+func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
+	t.Parallel()
+	const count = 50
+	o, user := newOutage(t, 30, *sweepSeed), new(Client)
+	o.settle(Config{})
+	o.blocked = 7
+	o.during(time.Minute)
+	_, err := o.victim.Sample(o.now, Request{Count: count, Client: user}, nil)
+	refusal, refused := errors.AsType[*Refusal](err)
+	if !refused {
+		t.Fatal("it is served at once")
+	}
+	for step := range 240 {
+		o.step()
+		if (step+1)*refusal.Pace/(4*count) > step*refusal.Pace/(4*count) {
+			if _, err = o.victim.Sample(o.now, Request{Count: count, Client: user}, nil); err != nil && step > 40 {
+				t.Fatalf("at the stated %d a second: %v", refusal.Pace, err)
+			}
+		}
+	}
+}
+
 func TestSamplesThatAreNotUsedCostAUserOnlyWhatTheyHadPaid(t *testing.T) {
 	t.Parallel()
 	for name, ask := range map[string]func(*outage){

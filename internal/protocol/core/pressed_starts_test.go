@@ -103,3 +103,20 @@ func TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo(t *testing.T) {
 		}
 	}
 }
+
+// Whether their answers are prompt depends on the length of the node's steps, as on a full link it does on the load.
+func TestSlowLinkInALossIsNotTakenForAFullOne(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		o := newOutage(t, 2000, *sweepSeed+seed)
+		o.lag = Step * time.Duration(3+seed%5)
+		o.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return Step * time.Duration(o.random.IntN(2)) }
+		o.settle(Config{})
+		o.lose(22)
+		o.during(time.Minute)
+		o.passes = func() bool { return false }
+		o.during(20 * time.Second)
+		o.passes = nil
+		o.passUntil(true, time.Minute)
+	}
+}

@@ -50,3 +50,53 @@ func TestFirstRoundsAmongPeersOnStandbyAreFair(t *testing.T) {
 	}
 	first.wantAtMost(t, 13)
 }
+
+// The floor is outgrown, so only the warnings tell the newcomer that a fifth is lost already.
+func TestNewcomerThatIsWarnedOfALossPassesOverNobody(t *testing.T) {
+	t.Parallel()
+	var first, later share
+	for seed := range uint64(10) {
+		s := newSiege(t, 2000, seed)
+		s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+			if reply.Kind == wire.Answer {
+				reply.Flags |= wire.Standby
+				if request.Flags&wire.Braced == 0 {
+					reply.Flags |= wire.Warning
+				}
+			}
+			return 0
+		}
+		s.floor, s.blocked = 1200, 440
+		s.join(Config{})
+		s.askEvery(Step)
+		s.passUntil(true, time.Minute)
+		s.each = nil
+		for i := range time.Minute / Step {
+			got := &later
+			if i*Step < 5*time.Second {
+				got = &first
+			}
+			s.step()
+			got.add(s.victim.sample(), s.isHostile)
+		}
+	}
+	first.wantAtMost(t, 14.3)
+	later.wantAtMost(t, 13.5)
+}
+
+func TestNodeDrawsMoreForThePeersThatItPassesOver(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 2000, *sweepSeed)
+	o.standBy()
+	each := o.each
+	o.each = func() {
+		each()
+		o.chances[o.now-Step] = 0.125
+	}
+	o.settle(Config{})
+	o.steps = nil
+	o.during(10*time.Minute).wantServed(t, 100, 100)
+	if _, margin := o.worstWindows(1); margin < 6.6 {
+		t.Errorf("the least margin is %.2f standard errors", margin)
+	}
+}

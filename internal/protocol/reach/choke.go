@@ -50,6 +50,12 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
 }
 
+// LosesAnswers reports whether a collapse shows even with the late answers.
+func (g *Gate) LosesAnswers(c Collapse) bool {
+	run := g.Meter.latest(promptAge, recentTicks)
+	return run.live() < CollapsedShare*c.due(run)
+}
+
 // Left returns the prompt answers as a part of those before a collapse, and whether the tries up to some time ago prove that it goes on.
 func (g *Gate) Left(c Collapse, ago time.Duration) (left float64, goesOn bool) {
 	age := int64(ago / tick)

@@ -81,6 +81,8 @@ func reachFor(samples float64) float64 {
 type need struct {
 	// drawn is as in SetDrawn, and wanted as in Wanted.
 	drawn, wanted float64
+	// reach is what it provides for.
+	reach float64
 	// short is set while a pressed node's own count is why it is pressed.
 	short bool
 	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
@@ -94,6 +96,11 @@ func (g *Gate) SetDrawn(part float64) { g.need.drawn = part }
 
 // Wanted returns the independent samples a second that the node's reach calls for, or zero if it refuses.
 func (g *Gate) Wanted() float64 { return g.need.wanted }
+
+// WantedSparing is Wanted for a node over its floor that seats no peer of a share of its reach. Those raise the attackers' share as a loss does.
+func (g *Gate) WantedSparing(share float64) float64 {
+	return samplesFor(max(g.need.reach*(1-share), FloorShare) - aimUnder)
+}
 
 // Pace returns the samples a second that a caller must take to be admitted by a pressed node, or to stay so.
 func (g *Gate) Pace(admitted bool) float64 {
@@ -147,7 +154,7 @@ func (g *Gate) judge() {
 		if !short {
 			return
 		}
-		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) || g.startedInVain() {
+		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) || !found.ofMemory && g.startedInVain() {
 			m.stop(found)
 			return
 		}
@@ -175,6 +182,7 @@ func (g *Gate) isHopeless(found finding) bool {
 
 // startedInVain reports whether the tries of the whole spell give no good hope of bearing the loss. The node has then been cut as it
 // started, so its callers have no earlier samples to make up for those that it would deal while it finds out. It stops, and proves its reach first.
+// Those tries are few, and many are open. So they only add to a shortfall that tries have shown, and not to a small memory's loss of one prefix.
 func (g *Gate) startedInVain() bool {
 	m, hoped := &g.Meter, g.least()+(g.Needed()-g.least())/4
 	return m.since(g.began, hopeAge).live() < hoped && !(m.since(g.began, m.patience).live() >= hoped && m.patience == slowPatience)
@@ -201,7 +209,8 @@ func (g *Gate) aim() {
 	}
 	// The answers that it has lacked are to be made up within as many tries.
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
-	n.wanted = min(samplesFor(max(live/g.Size.known()-aimUnder, reachFor(mostSamples))), mostSamples)
+	n.reach = min(live/g.Size.known(), 1)
+	n.wanted = min(samplesFor(max(n.reach-aimUnder, reachFor(mostSamples))), mostSamples)
 	switch n.short = live < g.Size.Required()*(1+aimUnder/FloorShare); {
 	case g.hearsOfLoss():
 		// Its own size may be stale, so it knows only that its peers can bear the loss.

@@ -31,6 +31,8 @@ const (
 	firstHold, longestHold = 30 * time.Second, 400 * time.Second
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
+	// On a slow link over mostlyFar of about farAnswers take farTime.
+	mostlyFar, farAnswers, farTime = 0.7, 256, time.Second
 )
 
 // choking is what a node knows of the drops that it may cause itself.
@@ -42,6 +44,8 @@ type choking struct {
 	excused time.Duration
 	// hold is zero unless the node has filled its router, which it last did at filled. Unpressed is the last step at which it was so.
 	hold, filled, unpressed time.Duration
+	// far is the share of the latest answers that took farTime.
+	far float64
 }
 
 type witness struct {
@@ -57,7 +61,10 @@ type hearing struct {
 	stalled        bool
 }
 
-func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
+func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host, took time.Duration) {
+	if c.far -= c.far / farAnswers; took >= farTime {
+		c.far += 1.0 / farAnswers
+	}
 	if !isExtra(slot) && slot%slotsPerWitness == 0 {
 		c.witnesses = append(c.witnesses, witness{host, now})
 	}
@@ -95,7 +102,8 @@ func (v *View) watchForChoking(elapsed float64) {
 	if !v.amongFew() {
 		c.openHearing(now, collapse)
 	}
-	if v.gate.CutOff() && v.x.Repeating() {
+	// On a slow link, shorter steps alone make prompt answers late. But none is lost there.
+	if v.gate.CutOff() && v.x.Repeating() && (c.far < mostlyFar || v.gate.LosesAnswers(collapse)) {
 		v.choke(linkTime)
 	}
 }

@@ -46,7 +46,7 @@ type keepUp struct {
 }
 
 // KeepsUp notes a request for so many samples by a user, or by nil. If the
-// user is too slow for a pressed node, it returns the samples a second that would do.
+// user is too slow for a pressed node, it returns the samples a second that would do, in such rounds.
 func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok bool) {
 	if c == nil {
 		c = &v.unstated
@@ -62,9 +62,10 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	k.refused = !ok || !v.gate.Open()
 	needed := v.gate.Pace(k.admitted)
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
-	paid := k.pay(now, lasting(min(float64(samples), max(v.gate.Size.Required(), usualRound)), needed))
+	counted := min(float64(samples), max(v.gate.Size.Required(), usualRound))
+	paid := k.pay(now, lasting(counted, needed))
 	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
-	return int(math.Ceil(needed)), ok
+	return int(math.Ceil(needed * (float64(samples) / counted))), ok
 }
 
 // NoteUnused takes back samples that a user has not seen.

@@ -19,11 +19,13 @@ const (
 	askedTime  = 10 * time.Second
 	lackedTime = 5 * time.Second
 	usualAsked = 4 * usualRound
+	// sparedDraws tell a share to within two points.
+	sparedDraws = 256
 )
 
 // need is what a node's reach adds to its draws.
 type need struct {
-	// asked is in samples a second, as of the latest request. It only holds back a first view: see outrun.
+	// asked is in samples a second, as of the latest request. It has no say in the verdict.
 	asked   float64
 	askedAt time.Duration
 	// draws a second are wanted, and pressed says whether the node must stop without them.
@@ -32,6 +34,8 @@ type need struct {
 	// lacked is how many seats a second have lately been short of that, as of the last report.
 	lacked   float64
 	reported time.Duration
+	// spared is the share of the latest winners that were passed over for standby.
+	spared float64
 }
 
 func (n *need) pressing() bool { return n.pressed }
@@ -55,6 +59,10 @@ func (v *View) weighNeed() {
 	n := &v.need
 	seconds := (v.x.Now() - n.reported).Seconds()
 	n.reported, n.draws, n.pressed = v.x.Now(), int(math.Ceil(v.gate.Wanted())), v.gate.Pressed()
+	// More draws are of no use to callers that take fewer samples than the usual ones give.
+	if n.spared > 0 && v.gate.Open() && n.askedBy(v.x.Now()) > float64(standingDraws) {
+		n.draws = max(n.draws, int(math.Ceil(v.gate.WantedSparing(n.spared))))
+	}
 	switch {
 	case n.pressing():
 		n.draws = int(math.Ceil(v.gate.Wanted() / worthOfDraw))

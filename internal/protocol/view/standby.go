@@ -17,6 +17,7 @@ import (
 // A try finds a given prefix once in as many times as the memory has prefixes. So the bound holds if
 // each try owes required/remembered of a seat. The node keeps that account, so no estimate can weaken it.
 // But a network outgrows its floor, and the estimate then raises what is owed to what the right floor would ask.
+// A pressed node has nothing to spare, though it may know so only from its peers' warnings.
 
 // allowedDebt is how many seats of a usual view the draws may be short. It outlasts chance, and is a small part of one view.
 const allowedDebt = 32
@@ -56,7 +57,9 @@ func (v *View) owed() float64 {
 func (v *View) admits(i int, r *exchange.Reply) bool {
 	v.owe(i)
 	v.passedOver -= v.passedOver / passedOverDraws
-	if onStandby(r) && v.debt <= allowedDebt {
+	v.need.spared -= v.need.spared / sparedDraws
+	if onStandby(r) && v.debt <= allowedDebt && !v.gate.Pressed() {
+		v.need.spared += 1.0 / sparedDraws
 		v.passedOver += 1.0 / passedOverDraws
 		// A silent try is entered seconds after an answered one. So the account lags
 		// through a proof's draws, and going by it would give attackers the first rounds. See sparePart.
@@ -70,6 +73,9 @@ func (v *View) admits(i int, r *exchange.Reply) bool {
 // sparePart returns the part of a proof's winners on standby that its first view can do without. It goes by the
 // tries that have had time for an answer, and takes the rest of those for silent, so it does not lag as the account does.
 func (v *View) sparePart(proofFrom time.Duration) float64 {
+	if v.gate.Pressed() {
+		return 0
+	}
 	var tries, winners, standby float64
 	for i := range standingSlots {
 		if s := v.slots[i]; s.drawn >= proofFrom && s.drawn <= v.x.Now()-usualAnswer {

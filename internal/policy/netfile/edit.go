@@ -34,12 +34,27 @@ func (f *File) Change(change, values map[string]any) ([]byte, error) {
 	return f.amend(all, topicsOf(values))
 }
 
+// ChangeFrom is Change with every setting from another file.
+func (f *File) ChangeFrom(other *File, change, values map[string]any) ([]byte, error) {
+	all := maps.Clone(change)
+	maps.Copy(all, values)
+	body, err := Edit([]byte(other.Text), all)
+	if err != nil {
+		return nil, err
+	}
+	return f.keeping(body, topicsOf(other.values())), nil
+}
+
 func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 	body, err := Edit([]byte(f.Text), values)
 	if err != nil {
 		return nil, err
 	}
-	if next, _ := Parse(body); !next.mapsLike(f) { // as Edit has done
+	next, _ := Parse(body) // as Edit has done
+	if err := f.checkMove(next, values); err != nil {
+		return nil, err
+	}
+	if !next.mapsLike(f) {
 		set = append(set, floorTopic, stepTopic)
 	}
 	return f.keeping(body, set), nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -52,7 +53,10 @@ func (f *File) ownOrigin() origin {
 }
 
 // IsMerger reports whether the file was read from the Text of several that count together.
-func (f *File) IsMerger() bool { return f.amends && f.Signed == nil }
+func (f *File) IsMerger() bool { return f.merger }
+
+// mergerMark ends the kept line of such a text, with the serial of the newest of those files.
+const mergerMark = "merged"
 
 // sets reports whether the file is itself the origin of a topic.
 func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
@@ -97,12 +101,17 @@ func (f *File) readOrigins(body []byte) {
 			kept[name] = rank
 		}
 	}
+	f.follows = PublicKey(kept[followsName])
 	for t := range topics {
 		o := &f.origins[t]
 		_, err := fmt.Sscanf(kept[topics[t].name], originFormat, &o.rotation, &o.serial, &o.digest)
 		if err != nil || (origin{rotation: o.rotation, serial: o.serial}).compare(own) > 0 {
 			*o = own
 		}
+	}
+	// As a local file it ranks just under that one, so that the node fetches the signed files.
+	if serial, err := strconv.ParseUint(kept[mergerMark], 10, 32); err == nil && f.Signed == nil {
+		f.merger, f.Edition.Serial = true, uint32(serial)
 	}
 }
 
@@ -113,6 +122,9 @@ func (f *File) keeping(body []byte, set []topic) []byte {
 		if !slices.Contains(set, topic(t)) {
 			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
 		}
+	}
+	if change := f.keysCameBy(); change != "" {
+		line = fmt.Appendf(line, " %s:%s", followsName, change)
 	}
 	return slices.Concat(line, []byte("\n"), body)
 }

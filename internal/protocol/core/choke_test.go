@@ -51,7 +51,7 @@ func TestSmallRouterRefusesOnlyWhileTheFloorIsNotMet(t *testing.T) {
 }
 
 // Attackers are silent for a part of every 3 minutes, which takes the node under its floor.
-// The limits are the means of release 0.6.0, which never drew by need.
+// The limits are the means of release 0.6.0, which never drew by need. That of the link is higher, since it had only 49.
 func TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed(t *testing.T) {
 	t.Parallel()
 	router := func(entries int, timeout time.Duration) func(*outage) {
@@ -68,7 +68,7 @@ func TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed(t *testin
 		"near the floor":      {router(4096, 2*time.Minute), 12_000, 17, 45 * time.Second, 75},
 		"a long silence":      {router(4096, 2*time.Minute), 12_000, 14, 90 * time.Second, 53},
 		"hardly any room":     {router(1100, 30*time.Second), 12_000, 14, 45 * time.Second, 54},
-		"45 packets a second": {func(o *outage) { o.police(45) }, 3000, 15, 45 * time.Second, 49},
+		"45 packets a second": {func(o *outage) { o.police(45) }, 3000, 15, 45 * time.Second, 62},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -32,7 +32,7 @@ const (
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 	// On a slow link over mostlyFar of about farAnswers take farTime.
-	mostlyFar, farAnswers, farTime = 0.7, 256, time.Second
+	mostlyFar, farAnswers, farTime = 0.5, 128, time.Second
 )
 
 // choking is what a node knows of the drops that it may cause itself.
@@ -61,12 +61,20 @@ type hearing struct {
 	stalled        bool
 }
 
-func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host, took time.Duration) {
-	if c.far -= c.far / farAnswers; took >= farTime {
-		c.far += 1.0 / farAnswers
-	}
+func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
 	if !isExtra(slot) && slot%slotsPerWitness == 0 {
 		c.witnesses = append(c.witnesses, witness{host, now})
+	}
+}
+
+// noteTook leaves out the times of haste and need, in which a full link seems slow.
+func (v *View) noteTook(took time.Duration) {
+	c := &v.choking
+	if v.gate.Pressed() || v.gate.Hopeful() && !v.gate.Open() {
+		return
+	}
+	if c.far -= c.far / farAnswers; took >= farTime {
+		c.far += 1.0 / farAnswers
 	}
 }
 

@@ -227,7 +227,8 @@ func (v *View) tryHost(i int) {
 			if first {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
-				v.choking.noteWinner(v.x.Now(), i, host, r.Took)
+				v.choking.noteWinner(v.x.Now(), i, host)
+				v.noteTook(r.Took)
 				v.noteOutcome(a, true)
 				v.hooks.Drawn(s.drawn, r)
 			}

@@ -31,7 +31,7 @@ const (
 	firstHold, longestHold = 30 * time.Second, 400 * time.Second
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
-	// On a slow link over mostlyFar of about farAnswers take farTime.
+	// On a slow link over mostlyFar of about farAnswers prompt ones take farTime, since they were read after two rests.
 	mostlyFar, farAnswers, farTime = 0.5, 128, time.Second
 )
 
@@ -44,7 +44,7 @@ type choking struct {
 	excused time.Duration
 	// hold is zero unless the node has filled its router, which it last did at filled. Unpressed is the last step at which it was so.
 	hold, filled, unpressed time.Duration
-	// far is the share of the latest answers that took farTime.
+	// far is the share of the latest prompt answers that took farTime.
 	far float64
 }
 
@@ -67,7 +67,7 @@ func (c *choking) noteWinner(now time.Duration, slot int, host prefix.Host) {
 	}
 }
 
-// noteTook leaves out the times of haste and need, in which a full link seems slow.
+// noteTook leaves out the times of haste and need, whose short steps leave a slow link only the attackers' prompt answers.
 func (v *View) noteTook(took time.Duration) {
 	c := &v.choking
 	if v.gate.Pressed() || v.gate.Hopeful() && !v.gate.Open() {

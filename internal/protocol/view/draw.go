@@ -228,7 +228,6 @@ func (v *View) tryHost(i int) {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
 				v.choking.noteWinner(v.x.Now(), i, host)
-				v.noteTook(r.Took)
 				v.noteOutcome(a, true)
 				v.hooks.Drawn(s.drawn, r)
 			}
@@ -298,6 +297,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 	v.gate.Meter.Answered(a.try, !r.Host.Is4())
 	if r.Host == a.hosts[0] && isPrompt(r) {
 		v.gate.Meter.WasPrompt(a.try)
+		v.noteTook(r.Took)
 	}
 	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
 	if a.try.Braced && r.Flags&wire.Warning != 0 {

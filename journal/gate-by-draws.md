@@ -19,6 +19,8 @@ The code did not get smaller, as we had hoped.
 
 A chance of 1 in 10,000 among 50,000 nodes takes 6.7 standard errors, for 5.86. That is 26 draws a second at the floor, and a least share of 74%, for 73. The usual rate stays 20: a node adds draws only while its count is under 83%. Such a node needs up to half as many entries again in its router.
 
+That left out a caller of 76 samples a second, which is never refused, and nodes just under the least share that are lucky with their answers. The sweep now adds up the chance of every full window. For that caller it peaked at 1.3 in 10,000 with a least share of 74%, and at 0.8 with 74.1%. The share is now 74.2%. In `quarter-lost` with 500 nodes that costs about 2% of the rounds.
+
 The margin is that of a caller who takes at least as many samples. Over the floor nobody is refused for taking fewer.
 
 ## Warnings
@@ -67,9 +69,9 @@ The last is the product. A false alarm, a replaced router or a few seconds of dr
 
 ## What is left
 
-- A router that a node has filled stays full for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
+- A router that a node has filled [stays full](bugs/router-outlasts-loss.md) for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
 - A start [within a point of the least share](bugs/slow-proof-in-a-loss.md) can take over a minute.
-- [A slow caller that retries fast](bugs/retrying-slow-caller-unfair.md) gets short spells.
+- [A slow caller that retries fast](bugs/retrying-slow-caller-unfair.md) is served with less margin.
 - At a quarter, [single nodes stop by chance](bugs/chance-stops-at-a-quarter.md).
 - After an accepted loss a node still knows the old size for a time. It then draws 30 a second, and can't serve under the new floor.
 - A warned newcomer with a stale floor makes the most draws, but has no count to stop by if its link holds them back.

@@ -1,6 +1,6 @@
 # A network halts when it loses a fifth of its prefixes
 
-A limit. Known from the design. [Draws that follow need](../draws-by-need.md) have since moved it to 27%, for nodes that are asked often.
+A limit. Known from the design. [Draws that follow need](../draws-by-need.md) have since moved it to between 23 and 26%, for nodes that are asked often.
 
 ## How it showed
 

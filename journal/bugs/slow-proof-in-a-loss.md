@@ -1,6 +1,6 @@
 # A node that stops in a deep loss can take minutes to serve again
 
-Open. Such a node must prove 74% of the network, by 2.5 standard errors. Within about a point of that, a minute's tries may not suffice.
+Open. Such a node must prove 74.2% of the network, by 2.5 standard errors. Within about a point of that, a minute's tries may not suffice.
 
 At first a node made about 100 tries a second for 45 s, and could start under its floor only once in 5 minutes. At 25.8% lost, 1.2 points over the 73% that it then needed, 10 of 24 took over 60 s after a short fault, and up to 278 s.
 

@@ -1,15 +1,25 @@
 # A node that restarts among pressed peers of 0.7 refuses
 
-Open. A tester of [the new gate](../gate-by-draws.md) wrote the case. It is what is left of [an older bug](restarts-halt-for-good.md).
+Fixed. A tester of [the new gate](../gate-by-draws.md) wrote the case. It was what was left of [an older bug](restarts-halt-for-good.md).
 
-## How it shows
+## How it showed
 
-The floor is unconfirmed and outgrown, and over a fifth of the network is lost. A node that starts refuses while over a third of its peers run 0.7. Confirming the floor ends that.
+The floor was unconfirmed and outgrown, and 13 of 61 daemons of 0.7.1 had stopped. Twelve were upgraded, and all of those refused. Now all 48 serve.
 
-## Why we have no fix
+## Cause
 
-Those peers send the same answer whether they bear a loss or are cut off. To serve through their warnings would be unfair in a cut.
+Those peers send the same answer whether they bear a loss or are cut off.
+
+## Fix
+
+Their lists do differ, since only a node that serves leaves out the flag CatchingUp. So a node that is warned although it was braced pulls a list from that peer, and takes the warning back if the peer serves. A lost list leaves it standing. Attackers gain nothing, since they need not warn at all.
+
+We had said that no fix exists, having looked only at the answers.
 
 ## Test
 
-`TestNodeThatStartsAmongOlderPressedPeersRefuses` is expected to fail.
+`TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo`.
+
+## Cost
+
+A warned newcomer pulls about 5 more lists a second in a cut, 10 while it serves among such peers, and up to 60 during its proof. One that serves learns 2 s later that its peers have stopped.

@@ -19,7 +19,7 @@ The code did not get smaller, as we had hoped.
 
 A chance of 1 in 10,000 among 50,000 nodes takes 6.7 standard errors, for 5.86. That is 26 draws a second at the floor, and a least share of 74%, for 73. The usual rate stays 20: a node adds draws only while its count is under 83%. Such a node needs up to half as many entries again in its router.
 
-That left out a caller of 76 samples a second, which is never refused, and nodes just under the least share that are lucky with their answers. The sweep now adds up the chance of every full window. For that caller it peaked at 1.3 in 10,000 with a least share of 74%, and at 0.8 with 74.1%. The share is now 74.2%. In `quarter-lost` with 500 nodes that costs about 2% of the rounds.
+That left out a caller of 76 samples a second, which is never refused, and nodes just under the least share that are lucky with their answers. The sweep now adds up the chance of every full window. For that caller it peaked at 1.3 in 10,000 with a least share of 74%, and at 0.8 with 74.1%. The share is now 74.2%.
 
 The margin is that of a caller who takes at least as many samples. Over the floor nobody is refused for taking fewer.
 

@@ -15,6 +15,7 @@ func TestALateTakeQueriesOverridesALaterReply(t *testing.T) {
 	knownbug.Shows(t, "k40-late-take", r.fake.answers.Load() > 0, "it reached the node, and got %d", code)
 }
 
+// The kernel passes a silent connection on once its own queue of those is full.
 func TestManyAddressesHaveASlowScraperHungUpOn(t *testing.T) {
 	r := newScraperRoom()
 	for i := range r.size {

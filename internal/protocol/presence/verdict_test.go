@@ -36,9 +36,9 @@ func TestAForwardedPortIsFoundThoughPacketsLeaveByOneOther(t *testing.T) {
 func (l *line) runWithIPv6(duration time.Duration) {
 	for range duration / time.Second {
 		l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
-		l.NoteArrival(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
+		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
 		l.NoteCall(peer6)
-		l.NoteKnock(withPort(peer6, 1), own6, own6)
+		l.knockAt(withPort(peer6, 1), own6, own6)
 		l.run(time.Second)
 	}
 }
@@ -173,6 +173,27 @@ func TestAStrangerWhoNamesTheGuessDoesNotMoveANewHome(t *testing.T) {
 				l.run(step)
 			}
 			l.wantSampled(open)
+		}
+	}
+}
+
+func TestAMappingIsNotRemadeWhereIPv4IsNotUsed(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.x.Routed = prefix.IPv6
+	l.SetMapped(home)
+	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, false)
+	if l.runAmongIPv6(2*promised, 0, none); l.Unreached() {
+		t.Error("a mapping that nobody has tried is taken for dead")
+	}
+}
+
+func TestTheNewestOfManyTemporaryAddressesIsAnnounced(t *testing.T) {
+	l, at := newLine(t, 30, none), own6
+	for range 16 {
+		at.Lo++
+		peer := exchange.Contact{Host: peer6, Observed: at, Direct: true}
+		if l.Greet(peer, false); l.PullFlags(peer) == 0 {
+			t.Fatalf("%v is not announced", at)
 		}
 	}
 }

@@ -71,9 +71,9 @@ func TestNewcomerThatIsWarnedOfALossPassesOverNobody(t *testing.T) {
 		s.askEvery(Step)
 		s.passUntil(true, time.Minute)
 		s.each = nil
-		for i := range time.Minute / Step {
+		for began := s.now; s.now < began+time.Minute; {
 			got := &later
-			if i*Step < 5*time.Second {
+			if s.now < began+5*time.Second {
 				got = &first
 			}
 			s.step()

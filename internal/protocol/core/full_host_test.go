@@ -61,3 +61,21 @@ func TestRoundsDroppedForARefusalAddNoDrawsToTheHeal(t *testing.T) {
 		t.Errorf("it is to draw %d a second, for %d before the cut", rate, usual)
 	}
 }
+
+// The cores are fullest as all nodes of a host begin to serve, so that is when their readers miss rounds.
+func TestMissedSampleCostsFewDrawsWheneverItComes(t *testing.T) {
+	t.Parallel()
+	for _, missed := range []int{1, 3, 8} {
+		for _, used := range []int{0, 2, 5, 12, 200} {
+			s, c := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}
+			s.serve(time.Duration(used+missed)*usualGap, c)
+			s.victim.Discount(&c.client, 20*missed)
+			before := s.victim.x.Counters.Seatings
+			s.serve(90*time.Second, c)
+			further := int(s.victim.x.Counters.Seatings-before) - 90*20
+			if t.Logf("%d rounds missed after %d: %d more draws, and %d samples too soon", missed, used, further, c.tooSoon); further > 3*20*missed {
+				t.Fail()
+			}
+		}
+	}
+}

@@ -1,12 +1,13 @@
 package learn
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -83,23 +84,51 @@ func TestOnlyAGreatCrowdIsMarkedHoweverLoudTheRest(t *testing.T) {
 	}
 }
 
-// Each of 1,200 hostile prefixes has two fakes in each of 70 subnets. Each fake calls the node three times an hour.
-func TestHostileCrowdsLeaveAGreatCrowdItsMarks(t *testing.T) {
-	const prefixes, seconds = 1201, 1000
-	r, great := newRelayRig(t, prefixes), crowdOf(0, 0, 250, 10)
-	var fakes []prefix.Host
-	for group := 1; group < prefixes; group++ {
-		fakes = append(fakes, crowdOf(group, 0, 70, 2)...)
-	}
-	marks := 0
-	for range seconds / 2 {
-		r.second(fakes, 6.0/3600)
-		r.second(great, 2*honestChance)
-		if slices.ContainsFunc(r.marked(), func(h prefix.Host) bool { return r.x.Rules.Of(h) == r.x.Rules.Of(great[0]) }) {
-			marks++
+// Each hostile prefix has two fakes in each of 70 subnets. Each fake calls the node six times an hour.
+func TestHostileCrowdsLeaveAGreatCrowdItsShareOfTheMarks(t *testing.T) {
+	const lists = 1500
+	for _, crowds := range []int{100, 400, 1201} {
+		r, great := newRelayRig(t, crowds), crowdOf(0, 0, 250, 10)
+		var fakes []prefix.Host
+		for group := 1; group < crowds; group++ {
+			fakes = append(fakes, crowdOf(group, 0, 70, 2)...)
+		}
+		for range 100 {
+			r.second(fakes, 6.0/3600)
+		}
+		marks := 0
+		for range lists {
+			r.second(fakes, 6.0/3600)
+			r.second(great, 2*honestChance)
+			if slices.ContainsFunc(r.marked(), func(h prefix.Host) bool { return r.x.Rules.Of(h) == r.x.Rules.Of(great[0]) }) {
+				marks++
+			}
+		}
+		if due := lists * mostMarks / crowds; marks < due*9/10 {
+			t.Errorf("among %d crowds the honest one has %d marks, and is due %d", crowds, marks, due)
 		}
 	}
-	knownbug.Shows(t, "k15-crowd", marks < seconds/4, "%d of %d lists mark a host of the honest crowd", marks, seconds/2)
+}
+
+// The relay's clock wraps after nine days alone, or 71 among eight prefixes.
+func TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode(t *testing.T) {
+	for _, clock := range []time.Duration{0, math.MaxInt64 - 5*time.Minute, math.MinInt64 / 2} {
+		r, great, small := newRelayRig(t, 2), crowdOf(0, 0, 250, 10), crowdOf(1, 0, 2, 20)
+		r.relay.clock = clock
+		r.relay.shown = clock
+		r.relay.mentioned = limit.NewRecent(clock, relayBytes, relayPeriod, r.relay.hash)
+		var marked []prefix.Host
+		for range 1000 {
+			r.second(great, 2*honestChance)
+			r.second(small, 0.1)
+			marked = append(marked, r.marked()...)
+		}
+		all := len(marked)
+		ofSmall := len(slices.DeleteFunc(marked, func(h prefix.Host) bool { return !slices.Contains(small, h) }))
+		if all-ofSmall < 900 || ofSmall > 0 {
+			t.Errorf("from a clock of %v, 1,000 lists mark the great crowd %d times, and the small one %d", clock, all-ofSmall, ofSmall)
+		}
+	}
 }
 
 // Half of the hosts are in subnets of 4, and half in subnets of 20.

@@ -70,8 +70,8 @@ func TestInvitationIsOnlyForTheSeatAsItWas(t *testing.T) {
 		if v.seatGuests(v.x.Now()); v.slots[0].holder.Host == guest.Host {
 			t.Errorf("%s: the guest is seated when it answers", name)
 		}
-		v.x.Begin(v.x.Now()+guestNotice, new(lastSent))
-		if v.seatGuests(v.x.Now()); (v.slots[0].holder.Host == guest.Host) != c.seated {
+		// A round that comes between two steps seats it.
+		if v.Distinct(v.x.Now()+guestNotice, 1); (v.slots[0].holder.Host == guest.Host) != c.seated {
 			t.Errorf("%s: the holder is %v", name, v.slots[0].holder.Host)
 		}
 	}

@@ -27,6 +27,8 @@ type demand struct {
 	// peaks are the highest sums of the claims since peakBegan, and in the peakTime before.
 	peaks     [2]int
 	peakBegan time.Duration
+	// forMisses are claimed besides, and have no peak. Readers miss rounds when the cores are full, and the draws would keep them so.
+	forMisses int
 	// mostOwned is the level to which claims are cut, and promised the seats in shares that their users have yet to take.
 	mostOwned, promised int
 	// amounts is scratch space for level.
@@ -41,7 +43,7 @@ func (v *View) DrawsPerSecond() int {
 // demanded is that rate without what the reach calls for, which ends with its cause and so has no peak to hold.
 func (v *View) demanded() int { return min(max(v.leastDraws, v.claimed()/tenureSeconds), MostDraws) }
 
-func (d *demand) claimed() int { return max(d.peaks[0], d.peaks[1]) }
+func (d *demand) claimed() int { return max(d.peaks[0], d.peaks[1]) + d.forMisses }
 
 // withSurplus adds to a claim its part of the seats that are drawn beyond all claims. Samples that rest on more draws vary less.
 func (v *View) withSurplus(claim int) int {
@@ -54,10 +56,12 @@ func (v *View) withSurplus(claim int) int {
 // weighDemand renews the claims and the shares, and forgets the users that have stopped asking.
 func (v *View) weighDemand() {
 	now, sum := v.x.Now(), 0
+	v.forMisses = 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
-		u.claim, _ = u.pace.claim()
-		if sum += u.claim; u.claim == 0 && u.owned == 0 {
+		claim, forMisses := u.pace.claim()
+		u.claim, v.forMisses = claim, v.forMisses+forMisses
+		if sum += claim - forMisses; u.claim == 0 && u.owned == 0 {
 			u.client.user = nil
 		}
 		return u.client.user == nil

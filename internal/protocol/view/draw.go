@@ -215,14 +215,14 @@ func (v *View) tryHost(i int) {
 				s.search.successor, s.search.rank = new(*r), nth
 			}
 		case inTime:
+			v.memory.Prove(r.Peer.Prefix, r.Host)
 			first := a.idle == nil
 			if !onStandby(r) || !v.gate.Open() {
-				r = v.award(i, r, nth)
+				v.award(i, r, nth)
 			} else {
 				a.idle = cmp.Or(a.idle, new(*r))
 				v.passHost(i, host)
 			}
-			v.memory.Prove(r.Peer.Prefix, r.Host)
 			if first {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
@@ -269,26 +269,27 @@ func (v *View) passHost(i int, host prefix.Host) {
 	}
 }
 
-// award ends an attempt with the answer of the host of that rank, and returns the one that has won.
-func (v *View) award(i int, r *exchange.Reply, rank uint8) *exchange.Reply {
+// award ends an attempt with the answer of the host of that rank.
+func (v *View) award(i int, r *exchange.Reply, rank uint8) {
 	s := v.slots[i]
 	a := s.search.attempt
 	s.search.attempt, v.alarms[i] = nil, v.x.Now()
-	if a.idle != nil {
-		// Other voters of the prefix are still to get the places of its hosts on standby.
-		if v.seekUnderstudy(r.Peer.Prefix); a.understudy != nil && a.understudy.answer != nil {
-			r = a.idle
-		}
+	if a.idle != nil && a.understudy != nil && a.understudy.answer != nil {
+		r = a.idle
 	}
-	if r = v.standIn(a.understudy, r); v.admits(i, r) {
+	r = v.standIn(a.understudy, r)
+	admitted := v.admits(i, r)
+	if a.idle != nil || !admitted {
+		// Other voters of the prefix are still to get the places of its hosts on standby.
+		v.seekUnderstudy(r.Peer.Prefix)
+	}
+	if admitted {
 		*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: rank}, s.ends
 		v.nextChange = min(v.nextChange, s.ends)
 		v.offerAnswer(i)
 	} else {
 		v.reserve(r, s.ends, s.ends+s.term)
-		v.seekUnderstudy(r.Peer.Prefix)
 	}
-	return r
 }
 
 // noteAnswer tells the meter of an attempt's first answer.

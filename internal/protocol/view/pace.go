@@ -62,11 +62,11 @@ func (p *pace) discount(picks, samples int) {
 	}
 }
 
-// claim returns how many seats the user needs in the view, and the size of its full round. It needs a
+// claim returns how many seats the user needs in the view, and how many of those it needs for its misses. It needs a
 // hand, or else an unused seat for every pick of a tenure, if those are fewer or its seats get no rest.
-func (p *pace) claim() (seats, full int) {
+func (p *pace) claim() (seats, forMisses int) {
 	var picks, samples, missed, windowPicks, windowSamples, latestPicks, mostSamples int64
-	full = usualRound
+	full := usualRound
 	for i, t := range &p.tallies {
 		picks, samples, missed, full = picks+int64(t.picks), samples+int64(t.samples), missed+int64(t.missed), max(full, int(t.largest))
 		windowPicks, windowSamples = windowPicks+int64(t.picks), windowSamples+int64(t.samples)
@@ -82,14 +82,18 @@ func (p *pace) claim() (seats, full int) {
 	}
 	round := int64(full)
 	needed := max(picks, windows*(latestPicks-chancePicks)) + min(reservePerPick*max(picks-round, 0), mostReserve)
-	if samples+missed > 0 {
-		hand := min(max(mostSamples-unevenRounds*round, leastHand*round), fastHand*round)
-		// Picks that give no sample will go on as they have begun. Misses come in bunches, so
-		// those among a user's first few rounds must not be taken for a share of all that follow.
-		span := max(samples, leastHand*round)
-		spent := max(picks-chancePicks-samples-missed, 0)*(span+missed)/(samples+missed) + missed
-		margin := spent/spentPerMargin + missed/missedPerMargin
-		needed = min(needed, max(hand*(span+spent), leastHand*round*(span+spent+margin))/span)
+	if needed = min(needed, mostSeats); samples+missed == 0 {
+		return int(needed), 0
 	}
-	return int(min(needed, mostSeats)), full
+	hand := min(max(mostSamples-unevenRounds*round, leastHand*round), fastHand*round)
+	// Picks that give no sample will go on as they have begun. Misses come in bunches, so
+	// those among a user's first few rounds must not be taken for a share of all that follow.
+	span, dealt := max(samples, leastHand*round), samples+missed
+	with := func(missed int64) int {
+		spent := max(picks-chancePicks-dealt, 0)*(span+missed)/dealt + missed
+		margin := spent/spentPerMargin + missed/missedPerMargin
+		return int(min(needed, max(hand*(span+spent), leastHand*round*(span+spent+margin))/span))
+	}
+	seats = with(missed)
+	return seats, seats - with(0)
 }

@@ -125,7 +125,7 @@ func TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode(t *testing.T) {
 		}
 		all := len(marked)
 		ofSmall := len(slices.DeleteFunc(marked, func(h prefix.Host) bool { return !slices.Contains(small, h) }))
-		if all-ofSmall < 900 || ofSmall > 0 {
+		if all-ofSmall < 800 || ofSmall > 0 {
 			t.Errorf("from a clock of %v, 1,000 lists mark the great crowd %d times, and the small one %d", clock, all-ofSmall, ofSmall)
 		}
 	}

@@ -27,8 +27,9 @@ type demand struct {
 	// peaks are the highest sums of the claims since peakBegan, and in the peakTime before.
 	peaks     [2]int
 	peakBegan time.Duration
-	// forMisses are claimed besides, and have no peak. Readers miss rounds when the cores are full, and the draws would keep them so.
-	forMisses int
+	// missPeaks are those of the claims for misses, which count apart and end with their cause.
+	// Readers miss rounds when the cores are full, and the draws would keep them so.
+	missPeaks [2]int
 	// mostOwned is the level to which claims are cut, and promised the seats in shares that their users have yet to take.
 	mostOwned, promised int
 	// amounts is scratch space for level.
@@ -43,7 +44,7 @@ func (v *View) DrawsPerSecond() int {
 // demanded is that rate without what the reach calls for, which ends with its cause and so has no peak to hold.
 func (v *View) demanded() int { return min(max(v.leastDraws, v.claimed()/tenureSeconds), MostDraws) }
 
-func (d *demand) claimed() int { return max(d.peaks[0], d.peaks[1]) + d.forMisses }
+func (d *demand) claimed() int { return slices.Max(d.peaks[:]) + slices.Max(d.missPeaks[:]) }
 
 // withSurplus adds to a claim its part of the seats that are drawn beyond all claims. Samples that rest on more draws vary less.
 func (v *View) withSurplus(claim int) int {
@@ -55,12 +56,11 @@ func (v *View) withSurplus(claim int) int {
 
 // weighDemand renews the claims and the shares, and forgets the users that have stopped asking.
 func (v *View) weighDemand() {
-	now, sum := v.x.Now(), 0
-	v.forMisses = 0
+	now, sum, missing := v.x.Now(), 0, 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
 		claim, forMisses := u.pace.claim()
-		u.claim, v.forMisses = claim, v.forMisses+forMisses
+		u.claim, missing = claim, missing+forMisses
 		if sum += claim - forMisses; u.claim == 0 && u.owned == 0 {
 			u.client.user = nil
 		}
@@ -73,9 +73,12 @@ func (v *View) weighDemand() {
 		sum += empty
 	}
 	if now-v.peakBegan >= peakTime {
-		v.peaks, v.peakBegan = [2]int{0, v.peaks[0]}, now
+		v.peaks, v.missPeaks, v.peakBegan = [2]int{0, v.peaks[0]}, [2]int{0, v.missPeaks[0]}, now
 	}
 	v.peaks[0] = max(v.peaks[0], sum)
+	if v.missPeaks[0] = max(v.missPeaks[0], missing); missing == 0 {
+		v.missPeaks = [2]int{}
+	}
 	v.weighNeed()
 	v.shareOut(v.held.len())
 }

@@ -12,7 +12,7 @@ The unit went back, and `moved-min-prefixes` stayed. `publish` let any one key c
 
 ## Fix
 
-The commands refuse to change the unit of such a file unless they are given a floor. `publish` doubts a file whose `unmoved-unit` is its own unit.
+The commands refuse to change the unit of such a file unless they are given a floor. `publish` doubts a move to a wider unit whose floor does not rise.
 
 ## Tests
 
@@ -21,3 +21,7 @@ The commands refuse to change the unit of such a file unless they are given a fl
 ## Cost
 
 One more value to give.
+
+## What failed
+
+A tester got past the first fix twice. `rotate --from` skipped the check. And a map that came back passed for a first one, which needs no floor, so 23 nodes that had never left it halted. `TestOnTheWayToAWiderUnitTheNarrowerKeepsItsFloor` has that case.

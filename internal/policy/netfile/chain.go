@@ -30,6 +30,8 @@ type Chain struct {
 	// shipped says that the node has never had another signed file than its local one, and that nobody has published
 	// that at the node. It may be a draft that was given up, so it does not count beside a later file.
 	shipped bool
+	// short is the newest file at the start, if that lacked signatures which peers demand.
+	short *File
 	// private says that the node admits private addresses.
 	private bool
 }
@@ -114,6 +116,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		last = nil
 	}
 	c.settle(last...)
+	if f := c.Newest(); f.Signed != nil && f.Serial > 1 && c.approveCopy(f) != nil {
+		c.short = f
+	}
 	for _, f := range past {
 		_ = c.TakePast(f.Signed) // the local file may be another now
 	}
@@ -126,7 +131,8 @@ func (f *File) copies(plain *File) bool {
 }
 
 func (f *File) leadsTo(next *File) bool {
-	return f.signers.equal(next.signers) || f.approveSettings(next) == nil
+	triedUnsigned := next.Signed == nil && next.Proposal != "" && next.Rotation == f.Rotation+1
+	return triedUnsigned || f.signers.equal(next.signers) || f.approveSettings(next) == nil
 }
 
 // admit decides whether a file from a peer, a publisher or the disk may follow the newest.
@@ -258,11 +264,13 @@ func (c *Chain) CheckPublish(f *File) error {
 		}
 	}
 	if f.Edition == c.files[last].Edition && !f.IsDraft() {
-		// Peers judge it by the file before. A chain that has none can only suppose the same publishers.
-		return c.files[max(last-1, 0)].Approve(f)
+		return c.approveCopy(f)
 	}
 	return cmp.Or(f.ambiguous, f.checkOrder(c.files[last]), c.admit(f, false))
 }
+
+// approveCopy judges a copy of the newest as peers do, by the file before. A chain that has none can only suppose the same publishers.
+func (c *Chain) approveCopy(f *File) error { return c.files[max(len(c.files)-2, 0)].Approve(f) }
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,
 // since that may have been installed without the signatures that peers demand.

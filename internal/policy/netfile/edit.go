@@ -42,7 +42,8 @@ func (f *File) ChangeFrom(other *File, change, values map[string]any) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return f.keeping(body, topicsOf(other.values())), nil
+	next, _ := Parse(body) // as Edit has done
+	return f.keeping(body, topicsOf(other.values())), other.checkMove(next, values)
 }
 
 func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {

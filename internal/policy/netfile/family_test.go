@@ -92,11 +92,28 @@ func TestAMoveThatIsCalledOffLeavesNobodyItsFloor(t *testing.T) {
 		moving := made(t, first.Next, c.there)
 		_, err := moving.Next(c.back)
 		wantError(t, err, "give min-prefixes too")
+		_, err = moving.ChangeFrom(moving, moving.Rotate(moving.Keys(), proposer.public), c.back)
+		wantError(t, err, "give min-prefixes too")
 		byHand := made(t, func(values map[string]any) ([]byte, error) { return Edit([]byte(moving.Text), values) }, c.back)
-		wantError(t, byHand.DoubtUnnamed(moving), "its own unit")
+		wantError(t, byHand.DoubtWider(moving), "only 50")
 		c.back["min-prefixes"] = 100
 		if floor, _, _ := made(t, moving.Next, c.back).FloorFor(first.Unit()); floor != 100 {
 			t.Errorf("%v gives the floor %d", c.back, floor)
 		}
+	}
+}
+
+func TestOnTheWayToAWiderUnitTheNarrowerKeepsItsFloor(t *testing.T) {
+	first := parsed(t, "asmap = 'a.map'\nfamily = 'ipv4'\n"+trio.text(1, 50))
+	for _, wider := range []map[string]any{{"asmap": nil, "asmap-sha256": NoMap}, {"family": "both"}, {"ipv4-prefix": 24}} {
+		wider["min-prefixes"] = 100
+		moving := made(t, first.Next, wider)
+		for unit, floor := range map[Unit]int{moving.Unit(): 100, first.Unit(): 50} {
+			if f := made(t, moving.Step, moving.AsCountedIn(unit, floorOf(floor))); f.MinPrefixes != 50 || f.MovedMinPrefixes != 100 {
+				t.Errorf("a timer in %+v makes\n%s", unit, f.Text)
+			}
+		}
+		_, err := moving.Next(map[string]any{"asmap": "a.map", "asmap-sha256": nil, "family": "ipv4", "ipv4-prefix": 16})
+		wantError(t, err, "give min-prefixes too")
 	}
 }

@@ -85,3 +85,18 @@ func (c *Chain) TakePast(text []byte) error {
 	c.past = slices.Concat([]*File{f}, c.past)
 	return nil
 }
+
+// Short reports whether the newest file lacks signatures that peers demand, as an installed copy may.
+func (c *Chain) Short() bool { return c.short == c.Newest() }
+
+// TakeCopy replaces such a file, if the text is a copy that has them.
+func (c *Chain) TakeCopy(text []byte) error {
+	if body, _, err := Split(text); err != nil || !c.Short() || digestOf(body) != c.short.Edition.Digest {
+		return errors.New("it is no copy of a file that lacks signatures")
+	}
+	f, err := Parse(text)
+	if err != nil {
+		return err
+	}
+	return c.Publish(f)
+}

@@ -110,3 +110,11 @@ func TestAChainKeepsEveryChangeWhicheverLocalFilesItIsGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestTryingAChangeOfKeysUnsignedErasesNoEarlierOne(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	change := made(t, changeTo(first, first.Keys()), nil, alice, bob, proposer)
+	draft := made(t, changeTo(change, Keys{[]string{alice.public, bob.public, dave.public}, nil, 2}), nil)
+	tried := NewChain(draft, false, chainOf(t, first.Text, change.Text).Signed())
+	wantSerial(t, NewChain(first, false, tried.Signed()), 2)
+}

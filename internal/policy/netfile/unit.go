@@ -2,7 +2,6 @@ package netfile
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -49,6 +48,8 @@ func (f *File) Differences(node Unit) (keys []string) {
 	return keys
 }
 
+const unitFormat = "family:%s,asmap:%t,private:%t,prefixes:%d/%d"
+
 // nameOf spells a node's unit for unmoved-unit. A choice that the file leaves to each node makes no difference.
 func (f *File) nameOf(node Unit) string {
 	differs, own := f.Differences(node), f.Unit()
@@ -58,7 +59,7 @@ func (f *File) nameOf(node Unit) string {
 		}
 		return own
 	}
-	return fmt.Sprintf("family:%s,asmap:%t,private:%t,prefixes:%d/%d",
+	return fmt.Sprintf(unitFormat,
 		by("family").Family, by("asmap").Mapped, by("private").Private, by("ipv4-prefix").Bits4, by("ipv6-prefix").Bits6)
 }
 
@@ -71,8 +72,22 @@ func (f *File) differsOnlyByMap(node Unit) bool {
 	return slices.Equal(f.Differences(node), []string{"asmap"})
 }
 
-// narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
-func (f *File) narrows() bool { return f.Counted != 0 || f.Unit().Mapped }
+// within reports whether a unit counts no more prefixes than another, in any network.
+func (u Unit) within(other Unit) bool {
+	return (other.Family == 0 || u.Family == other.Family) && (u.Mapped || !other.Mapped) && u.Bits4 <= other.Bits4 && u.Bits6 <= other.Bits6
+}
+
+// Narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
+func (f *File) Narrows() bool {
+	var from Unit
+	var family string
+	spaced := strings.NewReplacer(",", " ").Replace
+	if _, err := fmt.Sscanf(spaced(f.UnmovedUnit), spaced(unitFormat), &family, &from.Mapped, &from.Private, &from.Bits4, &from.Bits6); err != nil {
+		return f.Counted != 0 || f.Unit().Mapped
+	}
+	from.Family, _ = prefix.ParseFamily(family) // no node has a unit with a wrong one
+	return f.Unit().within(from)
+}
 
 func (f *File) readFamily() (err error) {
 	if err := CheckFloor(f.MovedMinPrefixes); err != nil {
@@ -109,14 +124,21 @@ func (f *File) CheckCounted(unit Unit) error {
 	return nil
 }
 
+// DoubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.
+func (f *File) DoubtWider(inForce *File) error {
+	keys := f.Differences(inForce.Unit())
+	before, _, _ := inForce.FloorFor(inForce.Unit())
+	if len(keys) == 0 || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
+		return nil
+	}
+	return fmt.Errorf("by its %s nodes count more prefixes, and yet their floor is only %d", strings.Join(keys, " and "), f.MovedMinPrefixes)
+}
+
 // DoubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
 // is that very move, or counts so widely that no node could find its floor too low.
 func (f *File) DoubtUnnamed(inForce *File) error {
-	if f.MovedMinPrefixes != 0 && f.UnmovedUnit == f.nameOf(f.Unit()) {
-		return errors.New("its unmoved-unit is its own unit, so those nodes would take moved-min-prefixes: to call off a move, remove that key")
-	}
 	name := inForce.UnmovedUnit
-	if len(f.Differences(inForce.Unit())) > 0 && (inForce.narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
+	if len(f.Differences(inForce.Unit())) > 0 && (inForce.Narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
 		name = f.nameOf(inForce.Unit())
 	}
 	if f.MovedMinPrefixes == 0 || f.UnmovedUnit != "" || name == "" {
@@ -129,7 +151,8 @@ func (f *File) DoubtUnnamed(inForce *File) error {
 func (f *File) checkMove(next *File, values map[string]any) error {
 	_, both := values["moved-min-prefixes"]
 	keys := next.Differences(f.Unit())
-	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || next.Unit().Mapped && next.differsOnlyByMap(f.Unit()) {
+	firstMap := next.Unit().Mapped && next.differsOnlyByMap(f.Unit()) && !f.hasUnmoved(next.Unit())
+	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || firstMap {
 		return nil
 	}
 	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, or to call off the last move, give moved-min-prefixes= at a node that has not moved", strings.Join(keys, " and "))
@@ -170,7 +193,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	case f.MovedMinPrefixes != 0:
 		// The others count more prefixes, so their floor rises with this one, and never falls.
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, max(floor, f.MinPrefixes)
-		if !f.narrows() {
+		if !f.Narrows() {
 			delete(values, "min-prefixes")
 		}
 	}
@@ -184,7 +207,7 @@ func (f *File) AsCountedIn(unit Unit, values map[string]any) map[string]any {
 	}
 	values = maps.Clone(values)
 	values["moved-min-prefixes"] = f.MovedMinPrefixes
-	if floor, given := values["min-prefixes"].(int); given && f.narrows() && f.MovedMinPrefixes <= f.MinPrefixes {
+	if floor, given := values["min-prefixes"].(int); given && f.Narrows() && f.MovedMinPrefixes <= f.MinPrefixes {
 		values["moved-min-prefixes"] = min(floor, f.MovedMinPrefixes)
 	}
 	if date, confirms := values["confirmed"]; confirms {

@@ -2,6 +2,7 @@ package spread
 
 import (
 	"math"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -27,6 +28,18 @@ func (s *Spreader) askPast(peer exchange.Contact) {
 	}
 	if lacks > 0 && s.pastAsked < pastTries && !s.Ignore && s.fromDrawn.Take(s.x.Now()) {
 		s.pastAsked++
-		s.newTransfer(peer, false).askFor(wanted{rank: lastOf(lacks - 1), past: true})
+		s.newTransfer(peer, false).askFor(wanted{rank: lastOf(lacks - 1), take: Chain.TakePast})
+	}
+}
+
+// copyGap paces a search that may never end, since no peer need have a whole copy.
+const copyGap = 2 * time.Second
+
+// askCopy fetches such a peer's copy of the newest file, if the node's own is short of signatures.
+func (s *Spreader) askCopy(peer exchange.Contact) {
+	if now := s.x.Now(); s.Chain.Short() && now >= s.copyDue {
+		s.copyDue = now + copyGap
+		before := wire.Rank{Rotation: s.rank.Rotation, Edition: wire.Edition{Serial: s.rank.Serial}}
+		s.newTransfer(peer, false).askFor(wanted{rank: before, take: Chain.TakeCopy})
 	}
 }

@@ -41,6 +41,9 @@ type Chain interface {
 	// Lacks returns the rotation of an earlier change of keys that late peers may need, or zero. TakePast adds it.
 	Lacks() int
 	TakePast(text []byte) error
+	// Short reports that the newest file lacks signatures, so that peers refuse it. TakeCopy replaces it.
+	Short() bool
+	TakeCopy(text []byte) error
 	// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
 	// With rewind the copy starts at the last change of keys, and is kept only if it gets to a higher rotation.
 	Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func())
@@ -95,6 +98,8 @@ type Spreader struct {
 	refused bool
 	// pastAsked is how many peers have been asked for the change to the rotation lacked.
 	lacked, pastAsked int
+	// copyDue is when a peer may next be asked for its copy of the newest file.
+	copyDue time.Duration
 
 	// lead is by how many the draws with another file have outnumbered the rest, in the
 	// span that ends at tallyEnds. Apart is the outcome of the last span.
@@ -170,6 +175,7 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 	case r.Flags&wire.SameFile != 0:
 		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, s.rank})
 		s.askPast(peer)
+		s.askCopy(peer)
 	default:
 		s.compare(peer)
 	}

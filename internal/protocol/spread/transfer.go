@@ -60,8 +60,8 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 type wanted struct {
 	rank wire.Rank
 	nth  int
-	// past says that it is older than the node's own.
-	past bool
+	// take is set for a file that is no newer than the node's own.
+	take func(c Chain, text []byte) error
 }
 
 func (w wanted) body(offset, room int) wire.FetchBody {
@@ -141,8 +141,8 @@ func (t *transfer) fetch(file wanted, size int) {
 }
 
 func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
-	if file.past {
-		_ = t.Chain.TakePast(text) // a peer that lacks it too gives a later file
+	if file.take != nil {
+		_ = file.take(t.Chain, text) // a peer that lacks it too gives another
 		return
 	}
 	reached, err := t.try(text)

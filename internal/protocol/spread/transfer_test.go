@@ -136,3 +136,23 @@ func TestTheChangeThatJoinsRivalsIsFoundSoon(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeTradesACopyThatLacksASignatureForAWholeOne(t *testing.T) {
+	other, otherPublic, _ := netfile.NewKey(rand.NewChaCha8([32]byte{1}))
+	own, _, _ := netfile.NewKey(rand.NewChaCha8([32]byte{0}))
+	text := fmt.Appendf(nil, "network = 'test'\nserial = 2\nrotation = 1\npublishers = [%q, %q]\nmin-signatures = 2\nmin-prefixes = 8\n", public, otherPublic)
+	w := newWorld()
+	short, whole := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
+	for i, n := range []*node{short, whole} {
+		text, _ = netfile.Sign(text, []string{own, other}[i])
+		f, err := netfile.Parse(text)
+		if err != nil || f.Signatures() != i+1 {
+			t.Fatal(string(text), err)
+		}
+		n.SetChain(netfile.NewChain(f, false, nil))
+	}
+	w.meet(t, short, whole)
+	if given := short.Chain.Next(lastOf(0)); !slices.Equal(given, text) || short.Chain.Short() {
+		t.Errorf("it hands out\n%s", given)
+	}
+}

@@ -53,7 +53,8 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	if err != nil || force || inForce {
 		return err
 	}
-	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), f.DoubtWider(e.File), f.DoubtUnnamed(e.File), policy.Doubts(f, e.sight(f))); doubts != nil {
+	sight := e.sight(f)
+	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), f.DoubtMove(e.File, sight.Unit()), policy.Doubts(f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}
 	return nil

@@ -44,8 +44,8 @@ func TestNoSeriesOfMovesGivesANodeTheFloorOfAnotherUnit(t *testing.T) {
 			}
 			byHand := made(t, next.Next, map[string]any{"unmoved-unit": nil})
 			for _, inForce := range []*File{f, next} {
-				wantError(t, byHand.DoubtUnnamed(inForce), next.UnmovedUnit)
-				if next.DoubtUnnamed(inForce) != nil || byHand.DoubtUnnamed(byHand) != nil {
+				wantError(t, byHand.doubtUnnamed(inForce), next.UnmovedUnit)
+				if next.doubtUnnamed(inForce) != nil || byHand.doubtUnnamed(byHand) != nil {
 					t.Fatalf("seed %d: there is a doubt of\n%s", seed, next.Text)
 				}
 			}
@@ -95,7 +95,7 @@ func TestAMoveThatIsCalledOffLeavesNobodyItsFloor(t *testing.T) {
 		_, err = moving.ChangeFrom(moving, moving.Rotate(moving.Keys(), proposer.public), c.back)
 		wantError(t, err, "give min-prefixes too")
 		byHand := made(t, func(values map[string]any) ([]byte, error) { return Edit([]byte(moving.Text), values) }, c.back)
-		wantError(t, byHand.DoubtWider(moving), "only 50")
+		wantError(t, byHand.doubtWider(moving), "only 50")
 		c.back["min-prefixes"] = 100
 		if floor, _, _ := made(t, moving.Next, c.back).FloorFor(first.Unit()); floor != 100 {
 			t.Errorf("%v gives the floor %d", c.back, floor)

@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -124,19 +125,36 @@ func (f *File) CheckCounted(unit Unit) error {
 	return nil
 }
 
-// DoubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.
-func (f *File) DoubtWider(inForce *File) error {
+// DoubtMove returns the likely mistakes in the floors of a move, at a node that counts in a unit.
+func (f *File) DoubtMove(inForce *File, node Unit) error {
+	return errors.Join(f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtUncounted(inForce, node))
+}
+
+// doubtUncounted finds fault with taking the moved floor towards the other one, at a node that counts only for that. Its census does count each family.
+func (f *File) doubtUncounted(inForce *File, node Unit) error {
+	keys, rise := f.Differences(node), f.MovedMinPrefixes-inForce.MovedMinPrefixes
+	counts := len(keys) == 0 || node.Family == 0 && slices.Equal(keys, []string{"family"})
+	if counts || f.Unit() != inForce.Unit() || f.MovedMinPrefixes == 0 || inForce.MovedMinPrefixes == 0 || rise == 0 || rise > 0 != f.Narrows() {
+		return nil
+	}
+	return fmt.Errorf("it gives the floor %d to nodes that have moved, whose prefixes this node does not count: "+
+		"to set only the others', give moved-min-prefixes=%d too", f.MovedMinPrefixes, inForce.MovedMinPrefixes)
+}
+
+// doubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.
+func (f *File) doubtWider(inForce *File) error {
 	keys := f.Differences(inForce.Unit())
 	before, _, _ := inForce.FloorFor(inForce.Unit())
-	if len(keys) == 0 || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
+	callsOff := inForce.hasUnmoved(f.Unit()) && f.MovedMinPrefixes >= inForce.MinPrefixes
+	if len(keys) == 0 || callsOff || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
 		return nil
 	}
 	return fmt.Errorf("by its %s nodes count more prefixes, and yet their floor is only %d", strings.Join(keys, " and "), f.MovedMinPrefixes)
 }
 
-// DoubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
+// doubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
 // is that very move, or counts so widely that no node could find its floor too low.
-func (f *File) DoubtUnnamed(inForce *File) error {
+func (f *File) doubtUnnamed(inForce *File) error {
 	name := inForce.UnmovedUnit
 	if len(f.Differences(inForce.Unit())) > 0 && (inForce.Narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
 		name = f.nameOf(inForce.Unit())

@@ -1,0 +1,87 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// sightIn is that of a node in a network that a map halves, and where a third of the prefixes are in IPv6.
+func sightIn(unit netfile.Unit, inForce *netfile.File, now time.Time) Sight {
+	third := map[bool]int{false: 100, true: 50}[unit.Mapped]
+	s := Sight{Now: now, Live: 2 * third, ByFamily: ByFamily{prefix.IPv4: 2 * third}, Rules: prefix.Rules{Family: unit.Family}, HasASMap: unit.Mapped}
+	if unit.Family == 0 {
+		s.Live, s.ByFamily[prefix.IPv6] = 3*third, third
+	}
+	if s.Floor, s.Confirmed, _ = inForce.FloorFor(unit); inForce.MovedMinPrefixes != 0 && unit == inForce.Unit() {
+		s.UnmovedFloor = inForce.MinPrefixes
+	}
+	return s
+}
+
+// The publishers work at a node that has moved or not. They give the right floor, none, or outside a move the one for their own node.
+func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
+	edits := []map[string]any{
+		{}, {}, {"family": "ipv4"}, {"family": "both"},
+		{"asmap": "a.map", "asmap-sha256": strings.Repeat("0", 64)}, {"asmap": nil, "asmap-sha256": netfile.NoMap},
+	}
+	moves := 0
+	for seed := range uint64(200) {
+		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(2e9, 0)
+		f, history := parsed(t, "asmap-sha256 = 'none'\nmin-prefixes = 240\n"), ""
+		right := func(unit netfile.Unit) int { return sightIn(unit, f, now).Live * 4 / 5 }
+		// A first map may come without a floor. Its nodes then have the last one, which is too high.
+		units, unset := [2]netfile.Unit{f.Unit(), f.Unit()}, map[netfile.Unit]bool{}
+		for range 12 {
+			now = now.Add(time.Hour)
+			node, values := units[random.IntN(2)], maps.Clone(edits[random.IntN(len(edits))])
+			text, err := netfile.Edit([]byte(f.Text), values)
+			to, floor := parsed(t, string(text)).Unit(), right(node)
+			if to != f.Unit() || random.IntN(2) == 0 {
+				floor = right(to)
+			}
+			if random.IntN(3) > 0 {
+				values["min-prefixes"], values["confirmed"] = floor, netfile.DateOf(now)
+			}
+			switch command := random.IntN(4); {
+			case err != nil:
+				t.Fatal(err)
+			case command == 0:
+				values = f.AsCountedIn(node, map[string]any{"min-prefixes": right(node), "confirmed": netfile.DateOf(now)})
+				text, err = f.Step(values)
+				err = errors.Join(err, f.CheckCounted(node))
+			case command == 1:
+				text, err = f.ChangeFrom(f, map[string]any{}, values)
+			default:
+				text, err = f.Next(values)
+			}
+			if err != nil {
+				continue
+			}
+			next := parsed(t, string(text))
+			if errors.Join(DoubtDrop(next, f), next.DoubtMove(f, node), Doubts(next, sightIn(node, f, now))) != nil {
+				continue
+			}
+			if to = next.Unit(); to != f.Unit() {
+				unset[to] = to.Mapped && values["min-prefixes"] == nil && to != units[0]
+				units, moves = [2]netfile.Unit{f.Unit(), to}, moves+1
+			}
+			f, history = next, history+fmt.Sprintln(node, values)
+			for _, unit := range units {
+				if got, _, meant := f.FloorFor(unit); !meant || got < right(unit) || got > right(unit) && !unset[unit] {
+					t.Fatalf("seed %d: %+v has the floor %d for %d, after\n%s%s", seed, unit, got, right(unit), history, f.Text)
+				}
+			}
+		}
+	}
+	if t.Log(moves, "moves"); moves < 200 {
+		t.Error("too few moves were taken")
+	}
+}

@@ -119,3 +119,11 @@ func TestNoCommandPublishesADraftThatIsTriedUnsigned(t *testing.T) {
 		d.shell("peersample network "+command+" --key alice.key").expect(t, exitFailed, "may be a draft")
 	}
 }
+
+func TestFlagsOutrankTheChoiceOfAMapInANumberedConfig(t *testing.T) {
+	t.Parallel()
+	const own = "../../testdata/upper-loopback.asmap"
+	d, hash := newDesk(t, "alice"), fmt.Sprintf("%x", sha256.Sum256([]byte(readFile(t, own))))
+	d.grow(1, "--config", tempFile(t, "service-port = 9651\n"+readFile(t, d.file(1, 9, "alice"))), "--asmap", own, "--asmap-sha256", hash)
+	d.shell("peersample network show > shown && ! grep asmap shown").expect(t, 0)
+}

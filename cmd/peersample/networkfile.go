@@ -69,7 +69,10 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	made, given := s.Settings, &shipped.given
 	made.Seeds, made.MinPrefixes = given.Seeds, given.MinPrefixes
 	made.Votes, made.Private, made.IPv4Prefix, made.IPv6Prefix = given.Votes, given.Private, given.IPv4Prefix, given.IPv6Prefix
-	made.Family, made.ASMapSHA256 = cmp.Or(given.Family, made.Family), given.ASMapSHA256
+	made.Family = cmp.Or(given.Family, made.Family)
+	if made.ASMapSHA256 != given.ASMapSHA256 { // the shipped one would keep this node from starting
+		made.ASMapSHA256 = ""
+	}
 	if _, made.ASMap = filepath.Split(cmp.Or(given.ASMap, made.ASMap)); made.ASMapSHA256 == "" { // any node may then have a map of its choice
 		made.ASMap = ""
 	}

@@ -25,3 +25,5 @@ One more value to give.
 ## What failed
 
 A tester got past the first fix twice. `rotate --from` skipped the check. And a map that came back passed for a first one, which needs no floor, so 23 nodes that had never left it halted. `TestOnTheWayToAWiderUnitTheNarrowerKeepsItsFloor` has that case.
+
+The rule is that each of a move's two units has its own right floor after any command that is not forced. `TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` holds it over 200 random series. It needed one more doubt: in a move, `network set min-prefixes=N` at a node that has not moved gave that node's floor to those that have.

@@ -73,5 +73,4 @@ The last is the product. A false alarm, a replaced router or a few seconds of dr
 - A start [within a point of the least share](bugs/slow-proof-in-a-loss.md) can take over a minute.
 - [A slow caller that retries fast](bugs/retrying-slow-caller-unfair.md) is served with less margin.
 - At a quarter, [single nodes stop by chance](bugs/chance-stops-at-a-quarter.md).
-- After an accepted loss a node still knows the old size for a time. It then draws 30 a second, and can't serve under the new floor.
 - A warned newcomer with a stale floor makes the most draws, but has no count to stop by if its link holds them back.

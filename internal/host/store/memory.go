@@ -40,6 +40,7 @@ type (
 		Confirmed int64
 		Taken     reach.Moment
 		DayLong   reach.DayLong
+		Shrunk    int64
 		Sizes     uint8
 	}
 )
@@ -88,7 +89,7 @@ func memoryParts(m Memory) [][]byte {
 	b, u := startFrame(memoryMagic, memoryFormat, mostBeforeHosts), m.Usual
 	for _, part := range []any{
 		memoryStart{sha256.Sum256([]byte(m.Network)), m.SavedAt.Unix()},
-		memoryHead{u.Served, u.Accepted, m.Met, u.Confirmation.Date.Unix(), u.Confirmation.Taken, u.DayLong, uint8(len(u.Sizes))},
+		memoryHead{u.Served, u.Accepted, m.Met, u.Confirmation.Date.Unix(), u.Confirmation.Taken, u.DayLong, u.Shrunk, uint8(len(u.Sizes))},
 		u.Sizes,
 	} {
 		b, _ = binary.Append(b, order, part) // it fails only for a type without a fixed size
@@ -139,7 +140,7 @@ func (m *Memory) readHead(body io.Reader) error {
 		return err
 	}
 	m.Met, m.Usual = h.Met, reach.Usual{
-		Served: h.Served, Accepted: h.Accepted, DayLong: h.DayLong,
+		Served: h.Served, Accepted: h.Accepted, DayLong: h.DayLong, Shrunk: h.Shrunk,
 		Confirmation: reach.Confirmation{Date: time.Unix(h.Confirmed, 0).UTC(), Taken: h.Taken},
 	}
 	m.Usual.Sizes = append(m.Usual.Sizes, make([]reach.Seen, h.Sizes)...)

@@ -239,6 +239,7 @@ func TestFormat6OpensWhole(t *testing.T) {
 func TestFormat7KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := memoryOfFormat6()
+	want.Usual.Shrunk = want.Usual.Confirmation.Date.Unix()
 	want.Usual.DayLong = reach.DayLong{
 		Prefixes: 6900, Under: reach.Word{Floor: 5000, ShrunkAt: 3}, Hours: [24]float32{7000, 6900}, Sum: 420_000, Length: time.Minute, Missed: time.Second,
 	}

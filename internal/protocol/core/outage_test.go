@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // wantServed fails the test unless so many percent of the requests were served, at least and at most.
@@ -319,5 +320,28 @@ func TestMostNodesThatRestartInALossServeWithinAMinute(t *testing.T) {
 	}
 	if late > 2 {
 		t.Errorf("%d of 12 are late", late)
+	}
+}
+
+// The first confirmation may be a timer's, and the second is a person's word that the network has shrunk.
+func TestSecondLossIsBorneSoonAfterTheFirstIsAccepted(t *testing.T) {
+	t.Parallel()
+	for shrunkAt, want := range []float64{0, 100} {
+		o := newOutage(t, 3000, *sweepSeed)
+		o.settle(Config{Confirmed: today.Add(-time.Hour), WallClock: today})
+		o.lose(40)
+		o.during(time.Minute)
+		floors := Floors{All: 1440, Confirmed: o.victim.WallClock(), Word: reach.Word{Floor: 1440, ShrunkAt: int64(shrunkAt)}}
+		o.victim.SetFloors(o.now, floors)
+		o.passUntil(true, time.Minute)
+		o.passWhile(true, 5*time.Minute)
+		o.lose(40 + 0.22*60)
+		o.during(time.Minute)
+		o.during(time.Minute).wantServed(t, want, want)
+		o.victim.cfg.WallClock, o.victim.cfg.Confirmed = o.victim.WallClock(), floors.Confirmed
+		o.restart(time.Second, floors.All)
+		o.victim.SetFloors(o.now, floors)
+		o.during(time.Minute)
+		o.during(time.Minute).wantServed(t, want, want)
 	}
 }

@@ -38,6 +38,9 @@ type Confirmation struct {
 
 // SetFloors replaces the floors. It changes nothing that the node has seen, so the next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
+	if !f.Confirmed.IsZero() && (f.Word.ShrunkAt != s.dayLong.Under.ShrunkAt || f.Confirmed.Unix() < s.shrunk) {
+		s.shrunk = f.Confirmed.Unix()
+	}
 	s.floors = f
 	s.dayLong.follow(f)
 	if !f.Confirmed.IsZero() && !f.Confirmed.Equal(s.confirmation.Date) {

@@ -49,6 +49,8 @@ type Usual struct {
 	Accepted     bool
 	Confirmation Confirmation
 	DayLong      DayLong
+	// Shrunk is when the publishers last accepted what their censuses count, in Unix seconds.
+	Shrunk int64
 }
 
 // Reset is an operator's word that the network in reach will do, whatever its peers warn of. It forgets every size.
@@ -74,8 +76,9 @@ type Size struct {
 	confirmation Confirmation
 	wall         time.Time
 	share        float64
-	// sizes are as in Usual.
+	// These are as in Usual.
 	sizes   []Seen
+	shrunk  int64
 	dayLong DayLong
 	// accepted is set from an operator's word that the network in reach will do, until the node has a usual size again
 	// and its peers' warnings have ended. It has served for calm since the word, or since they last warned.
@@ -93,7 +96,7 @@ type Size struct {
 // NewSize returns the requirement of a node that saved its sizes some time ago. That time
 // is the wall clock's guess, so it lowers no size and ages nothing.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
-	s := Size{share: share, accepted: saved.Accepted, confirmation: saved.Confirmation, dayLong: saved.DayLong}
+	s := Size{share: share, accepted: saved.Accepted, confirmation: saved.Confirmation, dayLong: saved.DayLong, shrunk: saved.Shrunk}
 	s.served = min(max(saved.Served, 0), mostCarried)
 	s.began = s.served
 	for _, seen := range saved.Sizes {
@@ -150,14 +153,23 @@ func (s *Size) insisted() float64 {
 
 // known returns the size against which a node may go under its requirement. That uses up all room for a floor that has
 // been outgrown, so the node's largest size counts even beside a confirmation. To inflate that only holds it to the floor.
-func (s *Size) known() float64 { return max(s.Required()/FloorShare, Usual{Sizes: s.sizes}.Largest()) }
+// But the floor of a loss that the publishers have accepted was counted afresh, so no size from before that counts.
+func (s *Size) known() float64 {
+	whole := s.Required() / FloorShare
+	for _, seen := range s.sizes {
+		if !s.beforeConfirmation(seen.Moment) || seen.at(s.wall).Unix() >= s.shrunk {
+			return max(whole, seen.Prefixes)
+		}
+	}
+	return whole
+}
 
 // Whole returns the size that reach is stated against.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.counted()) }
 
 // Lasting returns what to keep across a restart.
 func (s *Size) Lasting() Usual {
-	u := Usual{slices.Clone(s.sizes), s.served, s.accepted, s.confirmation, s.dayLong}
+	u := Usual{slices.Clone(s.sizes), s.served, s.accepted, s.confirmation, s.dayLong, s.shrunk}
 	u.Confirmation.Taken = u.Confirmation.Taken.dated(s.wall)
 	for i, seen := range u.Sizes {
 		u.Sizes[i].Moment = seen.dated(s.wall)

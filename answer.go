@@ -71,7 +71,8 @@ type QuerySource interface {
 // to have stopped: unless such a reply stands, it is as if a reply had expired.
 //
 // It returns as many as the application answers in about 50 ms, or in up to 350 if each call has a cost of its own,
-// such as a round trip. Once a reply has had over 128 bytes, it returns at most eight. If the application falls behind, the
+// such as a round trip. That is at most eight, so calls that take over 100 ms need several goroutines.
+// If the application falls behind, the
 // excess is shed, first from callers that ask beyond their quotas. Several goroutines may call it, and each query goes to one of them.
 //
 // An answer to a query

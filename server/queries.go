@@ -31,13 +31,12 @@ func (q *streamQueries) named(name string) *streamQuery {
 // give has a name stand for a stream's query until leave is called. The name then returns to the stream that had it,
 // with any query that was set meanwhile: the newer one may have been a request that was given up, and came late.
 func (q *streamQueries) give(name string, query *streamQuery) (leave func()) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if q.byName == nil {
-		q.byName = map[string][]*streamQuery{}
-	}
-	q.byName[name] = append(q.byName[name], query)
 	first := query.Load()
+	for joined := false; !joined; joined = q.join(name, query) {
+		if holder := q.named(name); holder != nil {
+			query.subject = holder.subject
+		}
+	}
 	return func() {
 		query.turn <- struct{}{}
 		defer query.end()
@@ -51,4 +50,21 @@ func (q *streamQueries) give(name string, query *streamQuery) (leave func()) {
 			open[place-1].Store(last)
 		}
 	}
+}
+
+// join adds a stream to those of its name, unless they have another subject. They share one,
+// whose revision rises whenever one comes or goes, so that no late change fits another's query.
+func (q *streamQueries) join(name string, query *streamQuery) bool {
+	query.turn <- struct{}{}
+	defer query.end()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if open := q.byName[name]; len(open) > 0 && open[0].subject != query.subject {
+		return false
+	}
+	if q.byName == nil {
+		q.byName = map[string][]*streamQuery{}
+	}
+	q.byName[name] = append(q.byName[name], query)
+	return true
 }

@@ -300,6 +300,7 @@ func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
 			return query, queries.give("blocks", query)
 		}
 		live, leave := open("present")
+		before := live.revision
 		late, hangUp := open("stale")
 		want := "present"
 		if queries.named("blocks") != late {
@@ -311,6 +312,9 @@ func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
 		}
 		if hangUp(); queries.named("blocks") != live || string(*live.Load()) != want {
 			t.Errorf("the first stream asks %q, and has the name: %v", *live.Load(), queries.named("blocks") == live)
+		}
+		if live.revision == before {
+			t.Error("a change from before would still fit")
 		}
 		if leave(); len(queries.byName) != 0 {
 			t.Error("the name outlives its streams")

@@ -12,16 +12,18 @@ A batch had as many queries as fit in 50 ms, by the time of the last one divided
 
 ## Fix
 
-The node takes the fixed cost from the times of a lone query and of a larger batch, and lets a batch take twice that, up to 350 ms. Such a batch may have over eight queries, unless a reply has had over 128 bytes: the answers of a released client must still fit one request.
+The node takes the fixed cost from the times of a lone query and of a larger batch, and lets a batch take twice that, up to 350 ms. Only an application that falls behind is tried with a larger batch, and with one at a time.
 
 ## Tests
 
-`TestACostForEachBatchCostsNoVotes` draws 20 applications with up to 200 ms for each batch. `TestBatchesOfLongRepliesFitARequest`, `TestAStallLengthensNoBatchForGood`.
+`TestACostForEachBatchShrinksNoBatch` draws 20 applications with up to 300 ms for each batch. `TestSlowWorkersThatKeepUpAreNotTriedWithLargerBatches`, `TestAStallLengthensNoBatchForGood`.
 
 ## Cost
 
-An application that is slow at each query gets one batch of two every 5 s, as a trial. One with long replies that is over 100 ms away still needs two callers for 80 queries a second.
+An application that is too slow gets one batch of two every 5 s. A call still brings at most eight, as the API promises, so one that is over 100 ms away needs several callers for 80 queries a second.
 
 ## What failed
 
 Allowing twice the time of a lone query, without asking what a second adds, took an application of 50 ms a query to 19% of its votes, where its test wants 22. Growing every batch that ended in time took eight workers from 97% of their capacity to 67%.
+
+A tester broke the version of 537e8901 twice. It gave over eight queries while all replies had been short: when long ones followed, the request was too large, and `AnswerQueries` of 0.7.1 ended. And it tried larger batches every 5 s whatever the load, which cost 32 slow workers that had kept up 5 to 10% of their votes.

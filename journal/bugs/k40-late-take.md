@@ -16,6 +16,10 @@ A name now returns to the stream that had it when the newer one ends, with any q
 
 `TakeQueries` is unchanged. It and `SetReply` leave the same state in either order, so the late call undoes nothing: it starts its 5 s later. A revision for `TakeQueries` would break every released client that answers queries, and an application's workers would make each other's calls stale. To let a standing reply win would break the documented order of the two.
 
+A tester pointed out that an optional revision, checked against that of `SetReply` and never raised, would break no client. It was not built. An application that renews a standing reply as a fallback would make its own far calls stale, at one to three round trips each, and lose votes all the time for a case that nobody has seen.
+
+That tester also found that the name came back at its old revision (537e8901), so that a late `SetQuery` fitted. The streams of a name now share one.
+
 ## Tests
 
 `TestALateTakeQueriesOverridesALaterReply`, expected to fail.

@@ -30,7 +30,7 @@ type application struct {
 }
 
 func newApplication(now time.Duration, random uint64) application {
-	return application{inbox: newInbox(now, random), until: now, batching: batching{batch: mostTaken}}
+	return application{inbox: newInbox(now, random), until: now, batching: newBatching(now)}
 }
 
 func (a *application) present(now time.Duration) bool { return now < a.until }
@@ -94,13 +94,13 @@ func (c *Core) Waiting() bool {
 func (c *Core) Take(now time.Duration) (queries []Query) {
 	a := &c.application
 	var last *keptQuery
-	c.eachWaiting(now, a.batch, !c.steps.late, func(q *keptQuery) {
+	c.eachWaiting(now, a.nextSize(), !c.steps.late, func(q *keptQuery) {
 		a.inbox.handOver(q)
-		q.taken, q.place, q.alone, last = now, len(queries)+1, false, q
+		q.taken, q.place, last = now, len(queries)+1, q
 		queries = append(queries, Query{ID: q.id, From: q.from, Data: bytes.Clone(q.packet.Data)})
 	})
-	if len(queries) == 1 {
-		last.alone = true
+	if last != nil {
+		a.handed(now, last)
 	}
 	a.until = now + TakerLease
 	return queries
@@ -130,10 +130,9 @@ func (c *Core) Answer(now time.Duration, id uint64, reply []byte, decline bool) 
 	if q == nil {
 		return
 	}
-	a.wordy = a.wordy || len(reply) > briefReply
 	// If the node has been late itself, smaller batches would only make it later.
 	if c.steps.overloadedAt < q.taken {
-		a.fit(now, q)
+		a.fit(now, q, now < c.strain.application)
 	}
 	switch {
 	case now-q.arrived > MaxTimeout:

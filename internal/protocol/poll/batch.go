@@ -10,46 +10,59 @@ const (
 	batchTime = 50 * time.Millisecond
 	// longestBatch is half of the usual timeout: a query waits for one batch, and is answered in the next.
 	longestBatch = 350 * time.Millisecond
-	// A timing may have met a stall, so it counts only for a time.
-	loneMemory, furtherMemory = 30 * time.Second, 5 * time.Second
-	// The answers to mostTaken queries fit one request of the API. So do those of
-	// as many for each batchTime of the longest batch, if none has over briefReply bytes.
-	mostTaken  = 8
-	briefReply = 128
+	// The answers to mostTaken queries fit one request of the API.
+	mostTaken = 8
+	// A lone query may have met a stall, so its time counts only for loneMemory.
+	loneMemory = 30 * time.Second
+	// An application that falls behind with lone queries is tried with two, once in trialGap.
+	trialGap = 5 * time.Second
 )
 
 // batching decides how many queries the application is handed at a time.
 type batching struct {
 	batch int
-	// lone is how long a batch of one took, which was answered at loneAt.
-	lone, loneAt time.Duration
-	// further is what each further query added to that, in a batch that was answered at furtherAt.
-	further, furtherAt time.Duration
-	// wordy says that a reply has not been brief.
-	wordy bool
+	// lone is how long a batch of one took, which was answered at loneAt. Each further query has last added further.
+	lone, loneAt, further time.Duration
+	// trial says that the next batch may have two, and severalAt is when one last had over one.
+	trial     bool
+	severalAt time.Duration
 }
 
-// fit follows an answer. The last of a batch has the last word.
-func (b *batching) fit(now time.Duration, q *keptQuery) {
+func newBatching(now time.Duration) batching {
+	return batching{batch: mostTaken, further: MaxTimeout, severalAt: now - trialGap}
+}
+
+func (b *batching) nextSize() int {
+	if b.trial {
+		return max(b.batch, 2)
+	}
+	return b.batch
+}
+
+// handed follows a batch, given its last query.
+func (b *batching) handed(now time.Duration, last *keptQuery) {
+	if last.alone = last.place == 1; !last.alone {
+		b.trial, b.severalAt = false, now
+	}
+}
+
+// fit follows an answer. The last of a batch has the last word. Shedding says that queries have lately waited in vain.
+func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	took := max(1, now-q.taken)
 	if q.alone {
-		b.lone, b.loneAt = took, now
-	} else if q.place > 1 && now-b.loneAt < loneMemory {
-		b.further, b.furtherAt = max(took-b.lone, 0)/time.Duration(q.place-1), now
-	}
-	if now-b.furtherAt > furtherMemory {
-		b.further = 0
+		untried := now-b.severalAt >= trialGap || b.further == MaxTimeout && b.severalAt < q.taken
+		b.lone, b.loneAt, b.trial = took, now, untried && (shedding || q.taken-q.arrived > took)
 	}
 	allowed := batchTime
-	if now-b.loneAt < loneMemory {
+	if b.lone > 0 && now-b.loneAt < loneMemory {
+		if q.place > 1 {
+			b.further = max(took-b.lone, 0) / time.Duration(q.place-1)
+		}
 		allowed = min(max(2*(b.lone-b.further), batchTime), longestBatch)
 	}
-	fits, most := int(allowed*time.Duration(q.place)/took), int(mostTaken*allowed/batchTime)
+	fits := int(allowed * time.Duration(q.place) / took)
 	if allowed > max(took, batchTime) {
 		fits = max(fits, q.place+1, b.batch)
 	}
-	if b.wordy {
-		most = mostTaken
-	}
-	b.batch = min(max(fits, 1), most)
+	b.batch = min(max(fits, 1), mostTaken)
 }

@@ -9,7 +9,6 @@ import (
 // taker is an application that spends some time on each batch, and some on each query.
 type taker struct {
 	fixed, each time.Duration
-	replyBytes  int
 }
 
 // serve has it answer a node that gets 80 queries a second. It returns how many a second were answered
@@ -36,29 +35,37 @@ func (a taker) serve(w *world, n *node, random *rand.Rand, span time.Duration) (
 			if kept := n.application.inbox.taken[q.ID%maxWaiting]; w.now-kept.arrived < 650*time.Millisecond {
 				inTime++
 			}
-			n.Answer(w.now, q.ID, make([]byte, a.replyBytes), false)
+			n.Answer(w.now, q.ID, nil, false)
 		}
 	}
 	return float64(inTime) / span.Seconds(), largest, longest
 }
 
-func TestACostForEachBatchCostsNoVotes(t *testing.T) {
+func TestACostForEachBatchShrinksNoBatch(t *testing.T) {
 	for seed := range uint64(20) {
 		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 1))
 		n, _ := w.start(public(0)), w.capture()
-		a := taker{time.Duration(random.IntN(200)) * time.Millisecond, time.Duration(random.IntN(2000)) * time.Microsecond, random.IntN(briefReply)}
-		if rate, _, _ := a.serve(w, n, random, time.Minute); rate < 76 {
-			t.Errorf("%+v answered %.1f of 80 queries a second in time", a, rate)
+		a := taker{time.Duration(random.IntN(300)) * time.Millisecond, time.Duration(random.IntN(2000)) * time.Microsecond}
+		possible := min(80, mostTaken/(a.fixed+mostTaken*a.each).Seconds())
+		if rate, largest, _ := a.serve(w, n, random, time.Minute); rate < 0.85*possible || largest > mostTaken {
+			t.Errorf("%+v answered %.1f of %.1f queries a second in time, in batches of up to %d", a, rate, possible, largest)
 		}
 	}
 }
 
-func TestBatchesOfLongRepliesFitARequest(t *testing.T) {
-	w := newWorld(t, hashScheme{})
-	n, _ := w.start(public(0)), w.capture()
-	if _, largest, _ := (taker{200 * time.Millisecond, 0, briefReply + 1}).serve(w, n, rand.New(rand.NewPCG(1, 1)), 10*time.Second); largest != mostTaken {
-		t.Errorf("the largest batch had %d", largest)
+func TestSlowWorkersThatKeepUpAreNotTriedWithLargerBatches(t *testing.T) {
+	const span = time.Minute
+	o := newOffice(t, 340*time.Millisecond, 500*time.Millisecond, span)
+	for range 31 {
+		o.work(nil, o.now+span+MaxTimeout)
 	}
+	o.askFromAnywhere()
+	o.every(500*time.Millisecond, span, func() {
+		for range 30 {
+			o.askFromAnywhere()
+		}
+	})
+	o.wantShare(1)
 }
 
 func TestAStallLengthensNoBatchForGood(t *testing.T) {

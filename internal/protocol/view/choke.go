@@ -29,6 +29,8 @@ const (
 	// a lower reach. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving under its floor for clearTime clears it.
 	routerTime, clearTime  = time.Hour, time.Minute
 	firstHold, longestHold = 30 * time.Second, 400 * time.Second
+	// Routers keep a flow for up to flowTime.
+	flowTime = 3 * time.Minute
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 )
@@ -42,6 +44,10 @@ type choking struct {
 	excused time.Duration
 	// hold is zero unless the node has filled its router, which it last did at filled. Unpressed is the last step at which it was so.
 	hold, filled, unpressed time.Duration
+	// The router may hold the flows of a pressed node's draws from surgeFrom until surgeTo.
+	surgeFrom, surgeTo time.Duration
+	// smallUntil is routerTime after it was last full without those.
+	smallUntil time.Duration
 }
 
 type witness struct {
@@ -105,6 +111,11 @@ func (v *View) renewHold() {
 	c, now := &v.choking, v.x.Now()
 	if !v.gate.Pressed() {
 		c.unpressed = now
+	} else {
+		if now >= c.surgeTo {
+			c.surgeFrom = now + reach.BeforeTo + hearingTime // a full router presses a node too
+		}
+		c.surgeTo = now + flowTime
 	}
 	switch {
 	case c.hold == 0:
@@ -154,6 +165,9 @@ func (v *View) hear(h *hearing) {
 		v.gate.Choke(0)
 	} else if left < reach.CollapsedShare*math.Pow(present, absentWeight) {
 		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), v.x.Now()
+		if c.filled <= c.surgeFrom || c.filled >= c.surgeTo {
+			c.smallUntil = c.filled + routerTime
+		}
 		v.choke(c.hold)
 		v.sounded.drawing = true
 	}
@@ -163,3 +177,6 @@ func (v *View) choke(lasts time.Duration) {
 	v.gate.Choke(lasts)
 	v.choking.excused = v.x.Now() + stepLag
 }
+
+// RouterTooSmall reports whether the node's usual traffic has lately filled its router.
+func (v *View) RouterTooSmall() bool { return v.x.Now() < v.choking.smallUntil }

@@ -1,6 +1,6 @@
 # Behind a small router a voter halts
 
-Open. A tester of homes showed it again.
+Open, but mended in part. A tester of homes showed it again.
 
 ## How it showed
 
@@ -12,8 +12,19 @@ Behind 4,096 entries a voter served 68% of its rounds, and one that was alone in
 
 ## Fix
 
-Only a rule in the router cures it. Going on standby while the table is full was not built. By arithmetic it would leave a usual voter 3,400 entries, and a lone one 5,300, since peers still challenge it.
+A voter behind a NAT goes on standby for an hour if [its witnesses](../full-routers.md) show a full table, and it was not pressed before. Its peers then stop polling it, so their entries last 30 s and not 140.
+
+Behind 4,096 entries, in one run of nine minutes each, it refused for about 40 s and then served every round with 3,300 to 3,500 entries. Before, it refused again in every 150 s, for 190 s in all. The tester's played peers poll a node on standby too, which real ones don't, so these runs used [a patch](../finds/standby-crowd.patch).
+
+## Cost
+
+Such a node is seldom sampled until its router has the rule. `status` says so. Attackers who could fake the signs gain no more than by any standby, which the floor bounds.
+
+## What is left
+
+- The node sees a full table only by the draws that it drops, and the entries then stay for two minutes. So it still refuses once, and again each hour.
+- A voter's own polls take 2,800 entries, and the challenges to a lone one 2,500 more. Only withdrawing would end those. That was not built: a network of such homes would take itself under its floor.
 
 ## Tests
 
-`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt`.
+`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt` shows what is left. `TestAVoterWhoseUsualTrafficFillsItsRouterGoesOnStandby` and `TestAVoterThatFillsItsRouterOnlyInALossStaysInTheSamples` are for the fix.

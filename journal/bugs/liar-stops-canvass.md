@@ -21,8 +21,8 @@ An address counts as seen from outside only if the network admits it. All 20 ser
 
 ## Test
 
-`TestALiarWhoNamesTheInsideAddressStopsNoCanvass`.
+`TestALiarWhoNamesTheInsideAddressStopsNoCanvass` and `TestALiarStopsNoCanvassInAPrivateNetwork`.
 
 ## Cost
 
-None. In a private network the lie still works, since the inside address is admitted there.
+A private network admits the inside address, so there a node canvasses even if a peer has named that. One liar can so make any node of a halted private network canvass, which costs it some pings.

@@ -8,9 +8,11 @@ Two nodes behind one router listen on 7946, which is forwarded to the second. Th
 
 ## Fix
 
-[A ping names its target](../named-targets.md). The node says that others cannot reach it, and that the other node needs another port and the router a restart.
+[A ping names its target](../named-targets.md).
 
-Until that is done nobody in a small network can sample it at the forwarded port, since the router sends each peer's packets to the neighbour that has called that peer. It used to be sampled at its closed port, by the peers that it had called.
+Nobody in a small network can sample it at the forwarded port, since the router sends each peer's packets to the neighbour that has called that peer. So it is [sampled at its closed port](moved-in-the-home.md), by the peers that it has called, and does not call that reachable.
+
+That holds with `advertise` too. Nothing that the node sends can free the forwarded port, since the neighbour renews each flow itself.
 
 ## Test
 

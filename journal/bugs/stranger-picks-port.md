@@ -43,7 +43,7 @@ A tester saw by reading that busy voters in a small network ping every peer anyw
 
 A home whose router changes its port has one peer ping the guess every 5 s, for as long as it runs. Until the test has passed, a stranger can still make it announce the port that its packets leave by.
 
-A node that reaches under half of its required prefixes asks whoever replied last, since a network of such homes has few holders until they have moved. Attackers can then move it, until about 30 s after the cut has ended. A ping is not signed, so one who keeps forging pings from over half of a network's addresses could too.
+A node that reaches under half of its required prefixes asks whoever replied last, since a network of such homes has few holders until they have moved. Attackers could then move it. So a port that has worked among fair draws is now kept throughout a cut (`TestAttackersCannotMoveAHomeThatIsCutOff`). [Forged pings still count](forged-pings-move-home.md).
 
 ## What did not work
 

@@ -20,4 +20,4 @@ For help that goes to the caller's own address, a prefix has first call again af
 
 ## Cost
 
-Peers of earlier releases still run out. So do all, for an attacker in the home's own prefix, who takes each of its turns. A tester showed that: the home stayed at its closed port, which `status` called reachable, and was still sampled through the holes of its own calls.
+Peers of earlier releases still run out. So do all, for an attacker in the home's own prefix, who takes each of its turns. A tester showed that: the home stayed at its closed port, which `status` called reachable, and was still sampled through the holes of its own calls. Once a knock has got in at the forwarded port, `status` now says "not known" of the other (`TestAStrangerAtTheForwardedPortCannotHaveAnotherCalledReachable`).

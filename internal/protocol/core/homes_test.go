@@ -57,7 +57,7 @@ func newHomes(t *testing.T, floor int, scattering bool) *homes {
 			if h.down || d.to.Lo&0xff != h.lease || d.to.Port == otherPort && !h.exposed && !holes[[2]prefix.Host{home, d.from}] {
 				return false
 			}
-			if d.to.Port == home.Port && p.Kind != wire.Push {
+			if d.to.Port == home.Port && p.Nonce != (wire.Nonce{}) {
 				forwarded[flow{home, p.Nonce}] = true
 			}
 			d.to = home

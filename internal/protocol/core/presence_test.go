@@ -147,6 +147,7 @@ func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
 func TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft(t *testing.T) {
 	t.Parallel()
 	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+	w.onePort = true
 	nodes := w.found(45)
 	for i := range 20 {
 		w.inject(public(100+i), public(0), &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: nodes[0].cookie(public(100 + i))})

@@ -20,7 +20,6 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
 			c.self.NoteArrival(from, local, p)
-			c.self.NotePing(from, p.Flags)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
 	case wire.Challenge:
@@ -77,6 +76,9 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	}
 	if p.Flags&wire.Check != 0 {
 		c.self.Introduce(from)
+	}
+	if p.Flags&wire.Knocks != 0 {
+		c.self.Knock(from, p.Host)
 	}
 	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
 		c.learn.Introduced(from, p.Host)

@@ -124,7 +124,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || p.isCandidate(h) || h == p.voted && p.x.Now() < p.leaving)
+	return !h.IsZero() && (h == local || p.isCandidate(h) || p.isDetour(h) || h == p.voted && p.x.Now() < p.leaving)
 }
 
 // VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess,

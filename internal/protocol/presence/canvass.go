@@ -77,7 +77,9 @@ func (p *Presence) Canvassing(required float64) bool {
 // waitsForVote reports whether peers see the node at an address that no vote has given it, and the holders have long been unable to vote.
 func (p *Presence) waitsForVote() bool {
 	now := p.x.Now()
-	return now-p.couldVote >= canvassAfter && now-p.disputed < ballotTime && !p.isTold() && p.bound(ipv4).IsZero()
+	// In a private network, one liar can name a home's inside address.
+	bound := p.bound(ipv4)
+	return now-p.couldVote >= canvassAfter && now-p.disputed < ballotTime && !p.isTold() && (bound.IsZero() || bound.Scope() == prefix.Private)
 }
 
 // WantsWitness reports whether to ping a host, so that Greet hears where it sees the node.

@@ -135,6 +135,9 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 		p.enter(withPort(from, p.port), knock, true)
 		p.enter(withPort(from, p.port+1), knock, false)
 	}
+	if packet.Kind == wire.Ping {
+		p.notePing(from, packet)
+	}
 }
 
 // couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but

@@ -34,6 +34,8 @@ type guessing struct {
 	// awaited is the peer that was asked at askedAt, until it has come or is given up.
 	awaited prefix.Host
 	askedAt time.Duration
+	// fairTests counts the peers that were fair draws.
+	fairTests int
 	// latest is the last peer to reply, until it is asked.
 	latest exchange.Contact
 }
@@ -62,20 +64,26 @@ func (p *Presence) testGuess() {
 		return
 	}
 	// Where most nodes wait for this test, there are few holders until it has passed.
+	// But attackers may be all who reply in a cut, so a port that has worked among fair draws is then kept.
 	peer := p.latest
 	if p.fair {
 		peer, _ = p.view.RandomHolder()
+	} else if p.fairTests == sureLead && (p.forwarded || p.door(p.voted).entered != longAgo) {
+		return
 	}
 	// A peer that sees another IP address is not told this one: a VPN may be hiding it.
 	if sameIP(peer.Observed, guess) {
 		p.awaited, p.askedAt, p.latest = peer.Host, now, exchange.Contact{}
-		p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: peer.Cookie, Host: guess})
+		if p.fair {
+			p.fairTests = min(p.fairTests+1, sureLead)
+		}
+		p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: p.visitFlags(guess), Cookie: peer.Cookie, Host: guess})
 	}
 }
 
-// NotePing notes a ping. A peer's own router may change its port. One with Seat was not asked for.
-func (p *Presence) NotePing(from prefix.Host, flags wire.Flags) {
-	if flags&wire.Seat == 0 && !p.awaited.IsZero() && sameIP(from, p.awaited) {
+// notePing notes a ping. A peer's own router may change its port. One with Seat was not asked for, and a knock takes another way.
+func (p *Presence) notePing(from prefix.Host, ping *wire.Packet) {
+	if ping.Flags&wire.Seat == 0 && ping.Nonce != (wire.Nonce{}) && !p.awaited.IsZero() && sameIP(from, p.awaited) {
 		p.scoreGuess(1)
 	}
 }

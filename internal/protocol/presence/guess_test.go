@@ -129,3 +129,19 @@ func TestLoudCallersLeaveAHomeThePingsOfItsGuess(t *testing.T) {
 		}
 	}
 }
+
+func TestAttackersCannotMoveAHomeThatIsCutOff(t *testing.T) {
+	for _, open := range []prefix.Host{home, withPort(home, 41_000)} {
+		l := newLine(t, 12_000, none)
+		l.outside, l.forwarded = withPort(home, 41_000), open
+		l.run(promised)
+		// All who still reply stay away from an open guess, and come by the other port for a closed one.
+		l.fair = false
+		l.meddle = func(_, _ prefix.Host) prefix.Host {
+			return map[bool]prefix.Host{true: other, false: open}[open == home]
+		}
+		if l.run(10 * time.Minute); l.Address() != open {
+			t.Errorf("it has moved from %v to %v", open, l.Address())
+		}
+	}
+}

@@ -52,6 +52,8 @@ type line struct {
 	scattering, direct, fair bool
 	// forwarded is an address at which anyone reaches the node.
 	forwarded prefix.Host
+	// diverted sends what peers send there from their own ports to another machine.
+	diverted bool
 	// drawnFrom is when peers begin to challenge it.
 	drawnFrom time.Duration
 	// meddle, if set, returns where a peer sends the ping that it was asked for.
@@ -130,6 +132,9 @@ func (l *line) seenBy(peer prefix.Host) prefix.Host {
 
 // passes reports whether a packet reaches the node.
 func (l *line) passes(from, to prefix.Host) bool {
+	if to == l.forwarded && from.Port == port && l.diverted {
+		return false
+	}
 	used, hole := l.holes[from]
 	if to != l.forwarded && (!hole || l.now-used >= holeTime || to != l.seenBy(from)) {
 		return false
@@ -179,7 +184,6 @@ func (l *line) visit(peer, subject prefix.Host) {
 	}
 	l.NoteArrival(peer, l.localAddress(), &ping)
 	l.NoteCaller(peer)
-	l.NotePing(peer, 0)
 	if l.PingFlags()&wire.Announce != 0 {
 		l.known[subject] = true
 	}
@@ -196,6 +200,9 @@ func (l *line) obey(p push) {
 	}
 	if p.Flags&wire.Check != 0 && l.knocking && l.peers < l.knocksUnder {
 		l.visit(withPort(p.to, uint16(30_000+l.pushes%30_000)), source)
+	}
+	if p.Flags&wire.Knocks != 0 && l.knocking && l.knocksUnder == knockNetwork {
+		l.visit(withPort(p.to, uint16(30_000+l.pushes%30_000)), p.Host)
 	}
 	if p.Flags&wire.Introduce != 0 {
 		l.named[p.Host] = true

@@ -103,15 +103,8 @@ func (p *Presence) ListFlags() wire.Flags {
 // knocks itself if the network has few strangers. A tiny one has none, so there a knock is all.
 func (p *Presence) Introduce(caller prefix.Host) {
 	in := &p.introducer
-	if p.knocks() {
-		if p.grant(&in.knocks, caller, p.turn()) {
-			in.knock(caller)
-		}
-		if p.remembered < tinyNetwork {
-			return
-		}
-	}
-	if !p.grant(&in.introductions, caller, 0) {
+	p.Knock(caller, caller)
+	if p.knocks() && p.remembered < tinyNetwork || !p.grant(&in.introductions, caller, 0) {
 		return
 	}
 	for range strangersSent {
@@ -119,6 +112,13 @@ func (p *Presence) Introduce(caller prefix.Host) {
 		if ok && holder.Host != caller {
 			p.x.Call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: holder.Cookie, Host: caller})
 		}
+	}
+}
+
+// Knock knocks at a port of a caller's own IP address, if the node does that.
+func (p *Presence) Knock(caller, at prefix.Host) {
+	if p.knocks() && sameIP(caller, at) && at.Port != 0 && p.grant(&p.introducer.knocks, caller, p.turn()) {
+		p.introducer.knock(at)
 	}
 }
 

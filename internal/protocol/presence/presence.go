@@ -72,6 +72,7 @@ type Presence struct {
 	doors
 	pool
 	canvass    canvass
+	detour     detour
 	contacts   contacts
 	introducer introducer
 }
@@ -112,6 +113,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 	}
 	p.vote(fair)
 	p.testGuess()
+	p.followDetour()
 }
 
 // Renew makes the node announce itself as a new one would, and puts its address on trial again.
@@ -143,7 +145,7 @@ func (p *Presence) ChallengeFlags() wire.Flags {
 
 // PullFlags returns the flags that ask a peer to remember the node, if it should.
 func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
-	if p.Offered() && p.seenAtOwn(peer) && p.isOpen(peer.Observed) {
+	if p.Offered() && (p.seenAtOwn(peer) && p.isOpen(peer.Observed) || p.isDetour(peer.Observed)) {
 		return wire.Announce | p.standbyFlag()
 	}
 	return 0
@@ -169,8 +171,8 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	if p.wantsVisit(peer, wanted) {
 		// The peer pings the address, and the node announces itself in the reply.
 		// So the peer remembers the address only if it works, in both directions.
-		push.Flags |= wire.Introduce
 		push.Host = p.claim(peer)
+		push.Flags |= p.visitFlags(push.Host)
 		p.claimed = p.x.Now() + claimTime
 	}
 	if push.Flags != 0 {

@@ -67,10 +67,12 @@ func (p *Presence) judgeCandidate(family int) (prefix.Host, Reachability) {
 func (p *Presence) judgeSource(h prefix.Host) Reachability {
 	verdict := p.judgeUnconfirmed()
 	switch {
-	case h.IsZero() && p.stands(p.enteredRouter()):
+	case h.IsZero() && p.stands(p.enteredRouter()), p.isDetour(h):
 		return Unknown
 	case h.IsZero() || !p.isOpen(h):
 		return verdict
+	case h == p.voted && p.onlyKnocksCome():
+		// A stranger who has named this port may have come in by the other.
 	case p.hasHadStranger(h):
 		return Reachable
 	}

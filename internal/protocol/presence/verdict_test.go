@@ -197,3 +197,16 @@ func TestTheNewestOfManyTemporaryAddressesIsAnnounced(t *testing.T) {
 		}
 	}
 }
+
+func TestALiarStopsNoCanvassInAPrivateNetwork(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.fair, l.x.Rules.Private = false, true
+	for range 40 {
+		l.Greet(exchange.Contact{Host: other, Observed: prefix.V4(0xc0a80102, port), Direct: true}, false)
+		l.run(time.Second)
+		l.Canvassing(24)
+	}
+	if !l.Owns(home, none) {
+		t.Error("it has not learned its address")
+	}
+}

@@ -114,7 +114,7 @@ const (
 
 	// CatchingUp (Peers): the sender does not serve yet, or is still learning the network.
 	CatchingUp Flags = 0x04
-	// Knocks (Peers): the sender answers a Check with a ping from another port.
+	// Knocks (Peers): the sender answers a Check with a ping from another port. (Push): send the subject one.
 	Knocks Flags = 0x10
 	// OnePort (Peers): it has no other port to knock from.
 	OnePort Flags = 0x20

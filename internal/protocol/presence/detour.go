@@ -1,0 +1,60 @@
+package presence
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// A router sends a peer's packets wherever it sent the last one, whatever it forwards. So after a move within a
+// home, or beside a node that has its port, the forwarded port can be open to all but the peers of a small network.
+// Knocks get in there, and show that the node is meant to be sampled. It then takes a detour: it announces
+// the port that its packets leave by, where its own calls let those peers in.
+
+// detourAfter is longer than peers take to confirm a port that works.
+const detourAfter = 30 * time.Second
+
+type detour struct {
+	// clear is when the node last had no reason for one.
+	clear time.Duration
+	taken bool
+}
+
+// unconfirmed returns where the node's own port should be forwarded, if its packets all leave by one other and no peers come to the first.
+func (p *Presence) unconfirmed() prefix.Host {
+	own := withPort(p.voted, p.port)
+	guessed := own == p.guess() && !p.forwarded
+	proposed := own != p.voted && own != p.guess() && p.isCandidate(own) && p.x.Now() >= p.visitDue(own)
+	if p.voted.IsZero() || !guessed && !proposed {
+		return prefix.Host{}
+	}
+	return own
+}
+
+// onlyKnocksCome reports whether that port has lately had a knock.
+func (p *Presence) onlyKnocksCome() bool {
+	own := p.unconfirmed()
+	return !own.IsZero() && p.stands(p.door(own).knocked)
+}
+
+// visitFlags returns those that ask a peer to visit an address of the node.
+func (p *Presence) visitFlags(h prefix.Host) wire.Flags {
+	if h == p.unconfirmed() && p.remembered < smallNetwork && p.x.Now() >= p.door(h).knocked+restTime/2 {
+		return wire.Introduce | wire.Knocks
+	}
+	return wire.Introduce
+}
+
+func (p *Presence) followDetour() {
+	d, now := &p.detour, p.x.Now()
+	if !p.onlyKnocksCome() {
+		d.clear = now
+	}
+	if taken := now-d.clear >= detourAfter; taken != d.taken {
+		d.taken, p.leaving = taken, now+leaveTime
+		p.Renew()
+	}
+}
+
+func (p *Presence) isDetour(h prefix.Host) bool { return p.detour.taken && h == p.voted }

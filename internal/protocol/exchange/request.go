@@ -109,6 +109,8 @@ type request struct {
 	tries        uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
+	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
+	putOff bool
 	// answered holds the timers while a signature waits to be checked.
 	answered  bool
 	sent, due time.Duration
@@ -236,7 +238,7 @@ func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
 	reply.Late = r.tries > 1
 	if !r.Aside {
-		x.requests.lateness.note(x.now, reply.Late)
+		x.requests.lateness.note(x.now, r.sent, reply.Late)
 	}
 	x.replied[r.To.Family()/prefix.IPv6] = x.now + familyTime
 	if x.Settled != nil {
@@ -246,11 +248,11 @@ func (x *Exchange) settle(i int, reply *Reply) {
 }
 
 // Slow reports whether most replies are late. Requests that insist then stay open for longer.
-func (x *Exchange) Slow() bool { return x.requests.lateness.share >= 0.5 }
+func (x *Exchange) Slow() bool { return x.requests.lateness.reaches(0.5) }
 
 // Repeating reports whether so many replies take a repeat that more requests could fill the link.
 // Attackers in a tenth of the network are too few to make it seem so, short of a deep cut.
-func (x *Exchange) Repeating() bool { return x.requests.lateness.share >= 1.0/3 }
+func (x *Exchange) Repeating() bool { return x.requests.lateness.reaches(1.0 / 3) }
 
 // retryRequests repeats or ends the requests that are due. Each wait counts
 // from the actual try, so a node that runs late becomes more patient.
@@ -263,6 +265,11 @@ func (x *Exchange) retryRequests() {
 		r := &q.open[i]
 		switch {
 		case r.answered || x.now < r.due:
+		case int(r.tries) == len(waits) && r.putOff:
+			r.putOff, r.due = false, max(r.due+slowLastWait-waits[len(waits)-1], x.now+waits[0])
+			if r.Moot == nil || !r.Moot() {
+				x.repeat(r)
+			}
 		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
 			r.due = r.sent + r.Patience
 		case int(r.tries) == len(waits):
@@ -274,11 +281,12 @@ func (x *Exchange) retryRequests() {
 			r.due = x.now + waits[r.tries]
 			r.tries++
 			last := int(r.tries) == len(waits)
-			if last && r.Tries == Insist && slow {
+			if last && r.Tries == Insist && slow && !r.putOff {
 				r.due = x.now + slowLastWait
 			}
 			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
+			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
 				x.repeat(r)
 			}

@@ -33,7 +33,7 @@ func TestAVoterWhoseUsualTrafficFillsItsRouterGoesOnStandby(t *testing.T) {
 		if o.during(3 * time.Minute); o.victim.status().Standing.Standby {
 			t.Fatal("it is on standby with no cause")
 		}
-		o.route(2000, 2*time.Minute)
+		o.route(1500, 2*time.Minute)
 		if o.during(2 * time.Minute); !o.victim.status().Standing.SmallRouter || o.victim.self.AnswerFlags()&wire.Standby == 0 {
 			t.Errorf("seed %d: its peers go on polling it", seed)
 		}

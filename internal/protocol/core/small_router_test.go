@@ -26,14 +26,28 @@ func newVoterAtHome(t *testing.T, seed uint64) *outage {
 	return o
 }
 
+// takeEntries has so many new callers a second take an entry in the router.
+func (o *outage) takeEntries(rate int) {
+	each, reply := o.each, datagram{data: testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Cookie})}
+	o.each = func() {
+		for range rate / int(time.Second/Step) {
+			reply.to.Lo++
+			o.sent(reply)
+			o.passes()
+		}
+		each()
+	}
+}
+
 func TestAVoterWhoseUsualTrafficFillsItsRouterGoesOnStandby(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
 		o := newVoterAtHome(t, seed)
+		o.route(4096, 2*time.Minute)
 		if o.during(3 * time.Minute); o.victim.status().Standing.Standby {
 			t.Fatal("it is on standby with no cause")
 		}
-		o.route(1500, 2*time.Minute)
+		o.takeEntries(20)
 		if o.during(2 * time.Minute); !o.victim.status().Standing.SmallRouter || o.victim.self.AnswerFlags()&wire.Standby == 0 {
 			t.Errorf("seed %d: its peers go on polling it", seed)
 		}

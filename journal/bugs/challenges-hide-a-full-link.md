@@ -28,6 +28,12 @@ So in that test the sampler's replies alone keep the queue full.
 
 Those now [pass the same door as votes](unproven-flood-fills-uplink.md). Beyond a share they pause in a trial, which so drains the queue and times the link. Once it is limited, further challenges get a cookie before their Answer.
 
+That passed the test, and made things worse among 30 real daemons that drew fast. On 0.4 Mbit/s their repeats came back with the cookies, the Answers alone overfilled the link, and the voter refused for as long as we watched. So Answers may now take 55% of a limited link, and further challenges are dropped. That voter refused 128 of its 240 polls before either change, and now none. From 30 s on it gets every vote, and gives a third, as a voter on that link does. On 0.6 Mbit/s this smaller network showed no bug.
+
 ## Test
 
-`TestALinkIsFoundFullThoughRepeatedChallengesFillItToo` gave no vote at 270 challenges a second. It gives 43 to 52% on six seeds, where half would fit. Its challengers do not come back with the cookie, so `TestOnAFullLinkEveryRealChallengerIsAnswered` has some that do.
+`TestALinkIsFoundFullThoughRepeatedChallengesFillItToo` gave no vote at 270 challenges a second. It gives 43 to 52% on six seeds, where half would fit. Its challengers do not come back with the cookie, so `TestOnAFullLinkEveryRealChallengerIsAnswered` and `TestRealChallengersLeaveAThinLinkItsSamples` have some that do. The last refuses all the time without the share for Answers.
+
+## Cost
+
+A voter whose link has no room for its challenges is drawn less.

@@ -92,7 +92,7 @@ func TestAVoterThatNobodyAsksKeepsItsSamplesInAFloodOfPings(t *testing.T) {
 
 // Votes alone would fill the link, and one address floods it too.
 func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
-	for _, rate := range []int{20, 100, 200} {
+	for _, rate := range []int{20, 100, 130} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 				behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
@@ -108,6 +108,28 @@ func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
 				if p.Locked(func() {}); answers < challenges*99/100 {
 					t.Errorf("%d of %d are answered", answers, challenges)
 				}
+			})
+		})
+	}
+}
+
+// The Answers alone would take more than the link, and the challengers come back with their cookies.
+func TestRealChallengersLeaveAThinLinkItsSamples(t *testing.T) {
+	for _, callers := range []int{1, 40} {
+		t.Run(fmt.Sprint(callers), func(t *testing.T) {
+			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
+				voteThrough(p, (&modem{bitsPerSecond: 0.4e6, queue: time.Second}).carry)
+				var challenge func()
+				challenge = func() {
+					p.ChallengeOnce(p.Hosts[p.Random.IntN(callers)], func() {})
+					p.After(time.Second/400, challenge)
+				}
+				p.Locked(challenge)
+				time.Sleep(40 * time.Second)
+				if refused := refusedIn(p, 30*time.Second); refused > 0 {
+					t.Errorf("samples are refused for %v", refused)
+				}
+				t.Logf("it gives %.0f%% of its votes", 100*p.ShareIn(10*time.Second))
 			})
 		})
 	}

@@ -109,10 +109,14 @@ func (x *Exchange) admit(from, local prefix.Host, p *wire.Packet) Fate {
 		x.Counters.Pulls++
 		return x.demandCookie(from, local, p)
 	case wire.Challenge:
-		if (x.Link == nil || x.Link.RoomToAnswer(x.now, from) || x.Proves(p.Cookie, from)) && x.challenges.AdmitAnyone(x.now) {
+		anyone, ifProven := true, true
+		if x.Link != nil {
+			anyone, ifProven = x.Link.RoomToAnswer(x.now, from, x.Proves(p.Cookie, from))
+		}
+		if anyone && x.challenges.AdmitAnyone(x.now) {
 			return Taken
 		}
-		if x.demandCookie(from, local, p) != Taken || !x.challenges.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()) {
+		if !ifProven || x.demandCookie(from, local, p) != Taken || !x.challenges.AdmitProven(x.now, uint64(x.Rules.Of(from)), from.Subnet()) {
 			return Shed
 		}
 	default:

@@ -15,6 +15,8 @@ const (
 	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
 	// Answers take only answersPart. The rest is for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
 	answersPart = 0.5
+	// All Answers together may take answersShare of a limited link. With their cookies, more would leave no room for the node's own draws.
+	answersShare = 0.55
 	// On a limited link an address may have so many in a limit.QuotaPeriod, and fewer as the share runs out. The table has 2^courtesyBits counts.
 	courtesyQuota, courtesyBits = 250, 15
 )
@@ -26,7 +28,7 @@ func (u *uplink) withinCourtesy(now time.Duration, to prefix.Host, size int, par
 	if used >= part {
 		return false
 	}
-	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], uint8(1+courtesyQuota*(1-used)*(1-used))) {
+	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], uint8(1+courtesyQuota*(part-used)*(part-used))) {
 		return false
 	}
 	u.courtesies += float64(size + headers)
@@ -45,10 +47,16 @@ func (u *uplink) courtesyRate(now time.Duration) float64 {
 	return courtesyShare * firstRate
 }
 
-// RoomToAnswer reports whether a challenge may be answered without a cookie.
-func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host) bool {
-	u := &c.uplink
-	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now)
+// RoomToAnswer reports whether a challenge may be answered whoever has sent it, and whether it may be once its source is proven.
+func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, proven bool) (anyone, ifProven bool) {
+	u, longest := &c.uplink, courtesyTime
+	if proven {
+		longest *= 2 // its cookie would have been sent in vain
+	}
+	if u.queue(now); u.limited(now) && u.answers >= answersShare*u.rate*longest.Seconds() {
+		return false, false
+	}
+	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now), true
 }
 
 // Carry is offered each of the sampler's replies. It reports whether that is to leave at once, and otherwise whether
@@ -56,6 +64,9 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host) bool {
 func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (atOnce, kept bool) {
 	u, size := &c.uplink, float64(len(packet)+headers)
 	if wire.KindOf(packet) == wire.Answer {
+		if u.limited(now) {
+			u.answers += size
+		}
 		kept = u.courtesyUsed(now) >= answersPart && u.gathering.gather(local, to, packet)
 		return !kept, kept
 	}

@@ -42,9 +42,9 @@ type uplink struct {
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
 	counted            time.Duration
-	// courtesies is the same for the share that those are sure of, and callers counts them while the link is limited.
-	courtesies float64
-	callers    limit.Quotas[uint8]
+	// courtesies is the same for the share that those are sure of, and answers for the Answers on a limited link. Callers counts who has had courtesies.
+	courtesies, answers float64
+	callers             limit.Quotas[uint8]
 	// unheard is the queue, however long, of the replies since the last reading that was not high.
 	unheard float64
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
@@ -97,7 +97,7 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	}
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
-	u.unheard = max(u.unheard-left, 0)
+	u.unheard, u.answers = max(u.unheard-left, 0), max(u.answers-answersShare*left, 0)
 	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
 }

@@ -36,4 +36,4 @@ That passed the test, and made things worse among 30 real daemons that drew fast
 
 ## Cost
 
-A voter whose link has no room for its challenges is drawn less.
+A voter whose link has no room for its challenges is drawn less. Answers go before votes, so 400 real challenges a second leave a voter on 0.4 Mbit/s its samples, but only 0 to 59% of its votes.

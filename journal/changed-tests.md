@@ -889,3 +889,7 @@ Four expected failures are plain tests now: those of queries without cookies, re
 | `TestANodeThatWaitsForACore…` | Four tries, for three |
 
 These are stricter. The least margin is 6.3 standard errors at every depth, for 5.6 and 5. A slow eclipse must be refused from 28%, for 31. `TestMarginHoldsHoweverTheSamplesAreShared` has its slow callers back. `TestIdleNodeDrawsOnlyWhatItsReachCallsFor` bounds the draws for nobody, and `TestCutsAtEveryStartUnderTheFloorGainAttackersLittle` succeeds `TestWindowHasOnlyOneStartUnderTheFloor`.
+
+## A home's detour
+
+`TestStrangersAtTheForwardedPortDoNotOpenAnother` now demands that the node is sampled, and says "unknown" where it said "unreachable". The core's routers for homes took every Push for the reply to a knock, since neither has a nonce. The peers of `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` say that they can't knock, as those on a `Transport` do.

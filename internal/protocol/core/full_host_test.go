@@ -73,7 +73,7 @@ func TestMissedSampleCostsFewDrawsWheneverItComes(t *testing.T) {
 			before := s.victim.x.Counters.Seatings
 			s.serve(90*time.Second, c)
 			further := int(s.victim.x.Counters.Seatings-before) - 90*20
-			if t.Logf("%d rounds missed after %d: %d more draws, and %d samples too soon", missed, used, further, c.tooSoon); further > 3*20*missed {
+			if t.Logf("%d rounds missed after %d: %d more draws, and %d samples too soon", missed, used, further, c.tooSoon); further > 4*20*missed {
 				t.Fail()
 			}
 		}

@@ -43,6 +43,7 @@ func (u *understudy) ledBy(caller prefix.Host, loud bool) bool {
 
 // plan gives an attempt the hosts of the prefix that was drawn, after the winner of any such contest.
 func (v *View) plan(a *attempt, key prefix.Key, hosts []prefix.Host) {
+	v.marks.putWinnersLast(key, hosts)
 	u := v.understudies[key]
 	delete(v.understudies, key)
 	if u != nil && !u.rival.IsZero() && !slices.Contains(hosts, u.rival) && v.mayStandIn(u.rival, hosts[0]) {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Attackers never go on standby, so they hold more seats than the rest, and a large round meets more of those twice.
@@ -57,4 +59,27 @@ func TestStandbyGivesAttackersOnlyAnEighthOfASmallNetwork(t *testing.T) {
 			got.wantAtMost(t, 12.9)
 		})
 	}
+}
+
+// Eight prefixes are required. Seven vote, one is idle, and one is on standby for a fifth of its answers.
+func TestStandbyThatTakesALittleTooMuchIsNotLetOffForGood(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 9, 1)
+	s.hostile, s.floor = 7, 8
+	s.honest = func(i int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer && (i == 8 || s.random.IntN(5) == 0) {
+			reply.Flags |= wire.Standby
+		}
+		return 0
+	}
+	s.settle(Config{})
+	var ofSeven share
+	for range time.Hour / Step {
+		s.step()
+		for range 5 {
+			round, _ := s.victim.Sample(s.now, Request{Count: 1}, nil)
+			ofSeven.add(round.Peers, s.isHostile)
+		}
+	}
+	ofSeven.wantAtMost(t, 7*12.58)
 }

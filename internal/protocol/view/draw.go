@@ -282,8 +282,6 @@ func (v *View) award(i int, r *exchange.Reply, rank uint8) {
 	if a.idle != nil || !admitted {
 		// Other voters of the prefix are still to get the places of its hosts on standby.
 		v.seekUnderstudy(r.Peer.Prefix)
-	} else {
-		v.marks.noteWinner(&r.Peer)
 	}
 	if admitted {
 		*s.search, v.alarms[i] = search{successor: new(*r), won: a, rank: rank}, s.ends

@@ -64,6 +64,10 @@ func (v *View) seat(i int) {
 	v.endSeat(i)
 	s.ends, s.term = s.ends+s.term, tenure
 	v.put(i, s.search.successor)
+	// A voter among hosts on standby wins every draw, and must not be asked last for it.
+	if a := s.search.won; a != nil && a.idle == nil {
+		v.marks.noteWinner(&s.holder)
+	}
 	s.search, s.contest = nil, contest{}
 	v.x.Counters.Seatings++
 	v.awaitContest(i)

@@ -24,9 +24,11 @@ const allowedDebt = 32
 
 // Where standby takes exactly what can be spared, chance alone would run the debt up. So under slackDebt the
 // draws owe a little less: slackShare of the required prefixes, up to mostSlack. Where standby takes more, the debt stays over that.
+// Where it takes only a little more, the slack would go on for good. So it is a loan, of up to mostLent seats.
 const (
 	slackDebt             = allowedDebt - 4
 	slackShare, mostSlack = 1.0 / 40, 0.5
+	mostLent              = 150
 )
 
 // Most answers have been read usualAnswer after their challenge.
@@ -36,7 +38,11 @@ const usualAnswer = 750 * time.Millisecond
 const passedOverDraws = 64
 
 // owe enters a slot's try that has ended. A long shortfall, as in a split, is not made up for afterwards.
-func (v *View) owe(i int) { v.debt = min(v.debt+v.owed()*v.weight(i), 2*allowedDebt) }
+func (v *View) owe(i int) {
+	owed := v.owed()
+	v.slackLent += (v.owedFor(math.Ceil(v.gate.Size.Required())) - owed) * v.weight(i)
+	v.debt = min(v.debt+owed*v.weight(i), 2*allowedDebt)
+}
 
 // weight returns what a slot's seat counts for in that account. The more seats are in demand, the fewer of the samples each gives.
 func (v *View) weight(i int) float64 {
@@ -46,9 +52,13 @@ func (v *View) weight(i int) float64 {
 // owed returns the part of a seat that one try owes.
 func (v *View) owed() float64 {
 	needed := math.Ceil(v.gate.Size.Required())
-	if v.debt < slackDebt {
+	if v.debt < slackDebt && v.slackLent < mostLent {
 		needed -= min(needed*slackShare, mostSlack)
 	}
+	return v.owedFor(needed)
+}
+
+func (v *View) owedFor(needed float64) float64 {
 	needed = max(needed, reach.FloorShare*v.gate.Meter.Live())
 	return min(1, needed/max(1, v.memory.Population()))
 }
@@ -65,6 +75,7 @@ func (v *View) admits(i int, r *exchange.Reply) bool {
 		// through a proof's draws, and going by it would give attackers the first rounds. See sparePart.
 		return !v.gate.Open()
 	}
+	v.slackLent = max(v.slackLent-max(v.weight(i)-v.debt, 0), 0)
 	v.debt = max(v.debt-v.weight(i), 0)
 	v.need.noteWinner()
 	return true

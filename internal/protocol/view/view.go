@@ -102,8 +102,8 @@ type View struct {
 	// While the node lacks its proof, next is the slot to draw next, and due how many to draw.
 	next int
 	due  float64
-	// debt is how many seats the draws owe; see standby.go.
-	debt float64
+	// debt is how many seats the draws owe, and slackLent how many more they have been let off for now; see standby.go.
+	debt, slackLent float64
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
 	outcomes   Outcomes

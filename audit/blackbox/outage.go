@@ -28,6 +28,9 @@ func outageTrial() *trial {
 			ask = as("", "Poll", pollFast(0))
 		}
 		t.members[i].apps = []app{ask, answer}
+		if i%10 == 4 {
+			t.members[i].apps = append(t.members[i].apps, as("", "slow", atPace(1, 1, (*client).sampleSeldom)))
+		}
 	}
 	for turn, i := range between(45, 51) {
 		t.members[i].release = []string{release06, before07}[turn%2]
@@ -54,6 +57,10 @@ func outageTrial() *trial {
 	t.during(loss, back, record.Outage, between(0, 45)...)
 	t.add(float64(t.duration-1), noteForms, 0)
 	return t
+}
+
+func (c *client) sampleSeldom(ctx context.Context) {
+	c.recordCall(ctx, record.Event{Kind: record.Seldom}, "Sample", sampleRequest)
 }
 
 func noteForms(_ context.Context, d *daemon) error {

@@ -1,6 +1,10 @@
 package judge
 
-import "github.com/tessellate/peersample/audit/record"
+import (
+	"strings"
+
+	"github.com/tessellate/peersample/audit/record"
+)
 
 // servesThroughLoss allows no refusal, of a round or a poll, while up to a quarter of the network is lost.
 func (r *run) servesThroughLoss() *Verdict {
@@ -17,6 +21,22 @@ func (r *run) servesThroughLoss() *Verdict {
 			}
 		}
 	}
+	return v
+}
+
+// refusesSlowCallers leaves a node 15 s to notice a loss, and a caller of one round a second a minute to fall 30 s behind.
+func (r *run) refusesSlowCallers() *Verdict {
+	const behindAfter = 75
+	v := newVerdict("refuses a slow caller in a loss")
+	r.each(record.Seldom, func(n *node, e *record.Event) {
+		loss, lost := find(n.conditions[record.Outage], e.T)
+		if !lost || e.T < loss.from+behindAfter {
+			return
+		}
+		if v.Checked++; !strings.Contains(e.Call.Answer.Message, "too slow") {
+			v.fail(n, e.T, "does not call it too slow %.1f s into the loss", e.T-loss.from)
+		}
+	})
 	return v
 }
 

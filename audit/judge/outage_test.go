@@ -16,12 +16,14 @@ func outageWorld(trial string) *world {
 		e := w.add(220, record.Carried, 0)
 		e.Reason, e.Rate = form, 1
 	}
+	w.add(280, record.Seldom, 0).Call = &record.Call{Answer: record.Answer{Message: "cut_off: this caller is too slow"}}
 	return w
 }
 
 func TestEachFaultOfTheOutageWorldIsFound(t *testing.T) {
 	findEach(t, outageWorld, map[string][]fault{record.OutageTrial: {
 		{"a refusal", "serves through a loss", "5.0 s into the loss", edit(record.Round, 0, 205, 205.1, func(e *record.Event) { e.Kind, e.Peers, e.IDs = record.Refusal, nil, nil })},
+		{"a slow caller is served", "refuses a slow caller in a loss", "80.0 s into the loss", edit(record.Seldom, 0, 0, forever, func(e *record.Event) { e.Call = new(record.Call) })},
 		{"an idle link", "every form of proof was tried", "carried no", edit(record.Carried, 0, 0, forever, func(e *record.Event) { e.Rate = 0 })},
 	}})
 }

@@ -32,7 +32,7 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 	case record.FastTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.polls(), r.freshVotes(), r.nothingTooSoon(), r.independentUsers()), nil
 	case record.OutageTrial:
-		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.everyForm()), nil
+		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.refusesSlowCallers(), r.everyForm()), nil
 	case record.FourTrial, record.TwentyTrial:
 		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.keepsPace(), r.nothingTooSoon(), r.independentUsers(), r.quorums(),
 			r.verifiedNeighbours(), r.neighboursFollowService(), r.neighboursLast(), r.fairNeighbours()), nil

@@ -36,6 +36,7 @@ const (
 const (
 	Trial    = "trial"    // opens the record; Reason names the trial
 	Probe    = "probe"    // a reply to a Sample with options, which counts as no round
+	Seldom   = "seldom"   // a reply to a name that asks once a second, which counts as none either
 	Status   = "status"   // a reply to Status
 	Health   = "health"   // a reply from the path in Reason, on the metrics address
 	Settings = "settings" // MinPrefixes and Seeds should now be in force; Reason says how they were set
@@ -192,7 +193,7 @@ func parseEvent(line []byte) (Event, error) {
 		if len(e.Peers) != len(e.IDs) {
 			return e, fmt.Errorf("%d peers but %d ids", len(e.Peers), len(e.IDs))
 		}
-	case Reply, Probe, Status, Health, Poll, Publish, Neighbours:
+	case Reply, Probe, Seldom, Status, Health, Poll, Publish, Neighbours:
 		if e.Call == nil {
 			return e, errors.New("a reply without its call")
 		}

@@ -58,12 +58,12 @@ type Vote struct {
 
 // decode fills in the Answer of an event that has a call.
 func decode(e *Event) {
-	switch e.Kind {
+	switch kind := e.Kind; kind {
 	case Reply:
 		decodeReply(e)
-	case Probe:
+	case Probe, Seldom:
 		if decodeReply(e); e.Kind != Broken {
-			e.Kind = Probe
+			e.Kind = kind
 		}
 	case Poll:
 		decodePoll(e)

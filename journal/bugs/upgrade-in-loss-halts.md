@@ -22,4 +22,8 @@ We had said that no fix exists, having looked only at the answers.
 
 ## Cost
 
-A warned newcomer pulls about 5 more lists a second in a cut, 10 while it serves among such peers, and up to 60 during its proof. One that serves learns 2 s later that its peers have stopped.
+A warned newcomer pulls about 5 more lists a second in a cut, 10 while it serves among such peers, and up to 60 during its proof.
+
+## What failed
+
+At first a node always waited for the lists, and so learned 2 s later that its peers had stopped. `TestStaleFloorFailsNoNodeInASplit` caught that. It now waits only while most lists take their warnings back.

@@ -42,6 +42,8 @@ type Meter struct {
 
 	// While bracing, every other try is braced, and braced says whether the latest was.
 	bracing, braced bool
+	// upheld is how many more of the latest warnings to those were upheld than taken back.
+	upheld int
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.

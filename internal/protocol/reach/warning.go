@@ -20,6 +20,8 @@ const (
 	bracedAnswers = 64
 	// At takenBackAge ticks a try has had its answer and then a list, with a rest at each end of both.
 	takenBackAge = 12
+	// mostUpheld lists outweigh all earlier ones.
+	mostUpheld = 16
 	// A cut can lower a node's first size before its peers have noticed. So it stays new for as long again, which is time for that.
 	newFor = 2 * firstSize
 )
@@ -53,7 +55,7 @@ func (g *Gate) listen() {
 	if !g.hearsOfLoss() {
 		// Until it knows whether a loss is a cut, a node neither starts nor stops for it.
 		h.cut, h.sure = !g.Open(), false
-	} else if run, ok := m.latestWith(bracedAnswers, takenBackAge, func(t tally) float32 { return t.braced }); ok {
+	} else if run, ok := m.latestWith(bracedAnswers, m.bracedAge(), func(t tally) float32 { return t.braced }); ok {
 		h.cut, h.sure = run.bracedWarned > warningShare*run.braced, true
 	}
 	if run, ok := m.latestWith(warningAnswers, usualAnswer, func(t tally) float32 { return t.plain + t.braced }); ok {
@@ -99,11 +101,23 @@ func (m *Meter) Heard(try Try, warning bool) {
 	}
 }
 
-// TakeBack withdraws the warning in a braced try's answer.
-func (m *Meter) TakeBack(try Try) {
-	if m.counts(try) {
+// Checked records whether a peer that has warned a braced try serves. That takes its warning back.
+func (m *Meter) Checked(try Try, serves bool) {
+	if !serves {
+		m.upheld = min(m.upheld+1, mostUpheld)
+		return
+	}
+	if m.upheld = max(m.upheld-1, -mostUpheld); m.counts(try) {
 		m.enter(try, tally{bracedWarned: -try.population})
 	}
+}
+
+// bracedAge waits for the lists, unless most of the latest have upheld their warnings.
+func (m *Meter) bracedAge() int64 {
+	if m.upheld > 0 {
+		return usualAnswer
+	}
+	return takenBackAge
 }
 
 // latestWith returns the latest tries of an age that have so many answers of a kind. It goes by when

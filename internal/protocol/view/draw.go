@@ -309,8 +309,8 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 // checkWarning takes one back if the peer's list says that it serves: see reach/warning.go.
 func (v *View) checkWarning(try reach.Try, peer exchange.Contact) {
 	v.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Brief: peer.Brief, Aside: true, Done: func(r *exchange.Reply) {
-		if r != nil && r.Flags&wire.CatchingUp == 0 {
-			v.gate.Meter.TakeBack(try)
+		if r != nil {
+			v.gate.Meter.Checked(try, r.Flags&wire.CatchingUp == 0)
 		}
 	}})
 }

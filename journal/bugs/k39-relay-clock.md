@@ -16,7 +16,7 @@ The set is shown the clock at least once in each of that clock's years.
 
 ## Tests
 
-`TestMentionsAreForgottenHoweverLongANodeHasBeenAlone`, over 378 days. The rest of the core has not been run for a year.
+`TestMentionsAreForgottenHoweverLongANodeHasBeenAlone`, over 378 days. [The rest of the core](crowds-after-the-clock-wraps.md) was looked at later.
 
 ## Cost
 

@@ -16,10 +16,12 @@ They owe them for all that it requires, whenever their debt is near its limit, w
 
 No slack at all was tried first ("Keep standby from tilting small rounds and small networks"). Where standby took exactly what could be spared, chance then seated the idle node for 1.6% of the samples. So a fortieth of the requirement is still let off while the debt is low.
 
-## Test
+That fortieth was at first let off for good. With one of eight active prefixes on standby for a fifth of its answers, each of the others got 12.7% in the model. It is now a loan of at most 150 seats, which later draws repay. Over an hour they get 12.54%.
 
-`TestStandbyGivesAttackersOnlyAnEighthOfASmallNetwork`.
+## Tests
+
+`TestStandbyGivesAttackersOnlyAnEighthOfASmallNetwork` and `TestStandbyThatTakesALittleTooMuchIsNotLetOffForGood`.
 
 ## Cost
 
-That fortieth is what is left, by calculation: if the active prefixes fall short by less, as when one of exactly eight is active four times in five, attackers can get 12.8%. And an exact fit among twenty prefixes has less slack than it had, so chance can seat a peer on standby.
+While the loan is taken, which lasts five minutes at the fastest, attackers can still get 12.8%. An exact fit among twenty prefixes has less slack than it had, so chance can seat a peer on standby. By arithmetic, any exact fit now and then uses up the loan by chance after some hours, with the same result.

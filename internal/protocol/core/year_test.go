@@ -43,7 +43,7 @@ func (p *promptPeers) Send(_, to prefix.Host, packet []byte) {
 	p.replies = append(p.replies, datagram{from: to, data: p.bytes[start:]})
 }
 
-// It takes half an hour. The node draws all the time, and has a client for the last five minutes of each day.
+// It takes about an hour. The node draws all the time, and has a client for the last five minutes of each day.
 func TestNodeServesAsWellAfterAYear(t *testing.T) {
 	const step, used = 3 * Step, 5 * time.Minute
 	s := newSiege(t, 200, 1)

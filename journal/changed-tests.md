@@ -893,3 +893,7 @@ These are stricter. The least margin is 6.3 standard errors at every depth, for 
 ## A home's detour
 
 `TestStrangersAtTheForwardedPortDoNotOpenAnother` now demands that the node is sampled, and says "unknown" where it said "unreachable". The core's routers for homes took every Push for the reply to a knock, since neither has a nonce. The peers of `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` say that they can't knock, as those on a `Transport` do.
+
+## The audit's stream
+
+Each daemon's stream asked twice a second, and so was rightly refused as too slow in a loss, which failed `serves through a loss`. The check is unchanged, and the stream asks four times a second. A fixture's round 80 became round 160, which is due at the same time.

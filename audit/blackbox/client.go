@@ -81,6 +81,10 @@ func (c *client) call(ctx context.Context, method, message string) (status int, 
 	}
 	for {
 		status, body, err = readReply(c.post(ctx, method, "application/json", []byte(asJSON(request))))
+		if _, sent := request["ifRevision"]; sent && strings.Contains(string(body), `unknown field \"ifRevision\"`) {
+			delete(request, "ifRevision") // the daemon is of a release before 0.7.0
+			continue
+		}
 		var stale struct{ Message string }
 		if status != http.StatusConflict || json.Unmarshal(body, &stale) != nil {
 			return status, body, err

@@ -18,7 +18,7 @@ import (
 const (
 	ServicePort    = 9651
 	Slots          = 16 // of neighbours
-	StreamInterval = 500 * time.Millisecond
+	StreamInterval = 250 * time.Millisecond
 	PollInterval   = 250 * time.Millisecond
 )
 

@@ -148,7 +148,7 @@ func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	case door.knocked == longAgo:
 		return !p.isEarly(door.surely) || p.nobodyKnocks() // such peers say whether they have met the node
 	}
-	return door.surely != longAgo
+	return p.remembered < tinyNetwork || door.surely != longAgo
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is

@@ -213,7 +213,7 @@ func (n *Node) stepped(c *core.Core, now core.Instant) {
 	c.SetWallClock(n.config.WallClock())
 	status := c.Status(now)
 	polling, _ := n.driver.PollStatus()
-	n.history.Note(now, advice.Counts{Counters: status.Counters, Polling: polling})
+	n.history.Note(now, advice.Counts{Counters: status.Counters, Polling: polling, TransportErrors: n.driver.TransportErrors.Load()})
 	if !serving {
 		n.seeds.TryOthers(c, now, status.Seeds)
 	}

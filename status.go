@@ -244,8 +244,9 @@ func (n *Node) facts(c *core.Core, now core.Instant, holderEvery time.Duration) 
 		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live, holderEvery),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
-		Lapsed:     c.Lapsed() && n.policy.Published() > 0 && !n.config.IgnorePublishers,
-		FileFamily: n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
+		TransportErrors: n.driver.TransportErrors.Load(),
+		Lapsed:          c.Lapsed() && n.policy.Published() > 0 && !n.config.IgnorePublishers,
+		FileFamily:      n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
 	}
 }
 

@@ -29,3 +29,5 @@ Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither stranger
 - Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced.
 
 The testers' played peers knock as 0.7.1 does. [A patch](finds/knocks.patch) has them follow today's protocol.
+
+An advertised address is still announced under 4,096 prefixes though no knock comes, as a public one is. Small networks of firewalled servers run through the holes of their own calls, and an upgrade would halt them. `status` does not call such an address reachable.

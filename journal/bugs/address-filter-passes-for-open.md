@@ -14,6 +14,8 @@ Its NAT lets in a [knock](../knocks.md) from any peer that it has called.
 
 None is known. The node has called every peer, so it gets the same packets as one whose port is open. Those peers can indeed sample it.
 
+0e999c03 said "not known" until a real stranger had come. That is never wrong, but no open home of a settled network under 1,024 prefixes is then ever called reachable, and 4 tests of presence failed for it. It would break the promise that `status` notices a forwarded port, for all such homes, to correct a few that every peer does reach. So it was undone.
+
 ## Tests
 
 `TestANATThatFiltersByAddressIsNotTakenForOpen`.

@@ -33,5 +33,6 @@ A node can't tell a third party from an honest host beside which liars name dead
 
 ## What did not work
 
+- **Counting by IP address** (25f04e90). A third party under ever new ports then got 6 packets a minute. But with a lie in every tenth list, all of 100 nodes ignored the honest list that named a newcomer at that address, where none does now. `TestLiarsCannotHideAHostByNamingItsOtherPorts` keeps that case.
 - **Counting every ping, and waiting a minute in every state.** Hosts beyond a cut were then ignored after the heal, and three tests of recovery failed.
 - **Waiting 8 s while the node lacks prefixes** (ae95513). That newcomer sent 21 packets a minute. But the slowest start of `slow-launch` at 700 nodes took 21 to 36 s over nine seeds, two of them over the test's 35, against 20 to 30 before and 21 to 30 over six seeds without the wait. That may be chance. A start matters more than those pings, so the wait went.

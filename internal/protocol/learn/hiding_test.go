@@ -12,7 +12,7 @@ import (
 func TestLiarsCannotHideAHostByNamingItsOtherPorts(t *testing.T) {
 	hidden := 0
 	for when := 60; when < 160; when++ {
-		r, newcomer := newRig(t), host(20, 0)
+		r, newcomer := newRig(t), host(firstGhost, 0)
 		r.prove(hosts(0, 10, 0))
 		r.needs.Met = true
 		lie := newcomer

@@ -44,6 +44,8 @@ func (s *Facts) whyRefused() string {
 	switch {
 	case s.Bottleneck == poll.Uplink:
 		return s.pollFault()
+	case s.cannotSend():
+		return "The host refuses to send this node's packets: check that its network is up, that it still has any address given by listen, and that its firewall allows outgoing UDP."
 	case s.lacksPrivate():
 		return "Private addresses are being ignored: if this is a private network, turn on the setting private (--private) on every node; if not, give public seeds, and let no proxy hide the callers."
 	case s.losesLargePackets():
@@ -60,6 +62,12 @@ func (s *Facts) whyRefused() string {
 		return fmt.Sprintf("Peers in %d different prefixes are needed: start more nodes, or, if they all share one subnet, set the prefix length to 32 (128 for IPv6) on every node.", core.MinPeers)
 	}
 	return fmt.Sprintf("Peers in %d different prefixes are needed and %d answer: wait, or start more nodes in other prefixes.", max(core.MinPeers, s.Floor), s.Verified)
+}
+
+// cannotSend reports whether a node that reaches nobody has lately had most of its packets refused.
+func (s *Facts) cannotSend() bool {
+	failed := s.TransportErrors - s.Earlier.TransportErrors
+	return s.Verified == 0 && failed >= tellingCount && 2*failed > s.Counters.Sent-s.Earlier.Sent
 }
 
 // lacksPrivate reports whether the node seems to be on a private network without the

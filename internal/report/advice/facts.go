@@ -37,6 +37,8 @@ type Facts struct {
 	DiskError string
 	// Polling counts the node's polls, as Counters does the rest.
 	Polling poll.Counters
+	// TransportErrors counts the packets that could not be sent, and a few rarer errors.
+	TransportErrors uint64
 	// Earlier is from History.Earlier.
 	Earlier Counts
 }
@@ -44,7 +46,8 @@ type Facts struct {
 // Counts are all of a node's counters at one time.
 type Counts struct {
 	core.Counters
-	Polling poll.Counters
+	Polling         poll.Counters
+	TransportErrors uint64
 }
 
 // recent counts the events since Earlier, so that advice ends once its cause has.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 )
@@ -63,6 +64,17 @@ func TestOnlyVotesThatWereLatelyMissingAreNamed(t *testing.T) {
 		s.Earlier.Polling, s.Polling = c.earlier, c.now
 		if got := s.Advice(); strings.Contains(got, "of their votes") != c.named || strings.Contains(got, "Nothing to do") == c.named {
 			t.Errorf("from %+v to %+v: %s", c.earlier, c.now, got)
+		}
+	}
+}
+
+func TestAHostThatSendsNothingIsNamed(t *testing.T) {
+	for failed, named := range map[uint64]bool{0: false, 300: false, 900: true} {
+		s := settled()
+		s.Refusal, s.Verified = &core.Refusal{}, 0
+		s.Counters.Sent, s.TransportErrors = 1000, failed
+		if strings.Contains(s.Advice(), "given by listen") != named {
+			t.Errorf("with %d of 1,000 refused: %s", failed, s.Advice())
 		}
 	}
 }

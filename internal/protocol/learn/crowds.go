@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/view"
 )
@@ -30,6 +31,7 @@ type crowds struct {
 	cellOf map[prefix.Key]int
 	// next is the cell whose turn it is.
 	next int
+	hash keyed.Hash
 }
 
 type crowd struct {
@@ -46,10 +48,11 @@ func (c *crowd) lead(clock time.Duration) time.Duration { return max(c.until-clo
 func (c *crowds) hear(clock time.Duration, key prefix.Key, caller ringEntry, m mentions, random *rand.Rand) {
 	i, found := c.cellOf[key]
 	if !found {
-		if i = len(c.cells); m.own || i >= view.MostCrowds {
+		if m.own {
 			return
 		}
-		c.cells, c.cellOf[key] = append(c.cells, crowd{prefix: key, until: clock}), i
+		i = c.freeCell(key)
+		c.cells[i], c.cellOf[key] = crowd{prefix: key, until: clock}, i
 	}
 	cell := &c.cells[i]
 	// The fuller a subnet, the less its hosts get by subnet, and the oftener they find its mentions used.
@@ -65,6 +68,17 @@ func (c *crowds) hear(clock time.Duration, key prefix.Key, caller ringEntry, m m
 	if random.IntN(odds) == 0 {
 		cell.caller = caller
 	}
+}
+
+// freeCell returns a new cell for a prefix. Once there are too many, prefixes share them in a secret way.
+func (c *crowds) freeCell(key prefix.Key) int {
+	if len(c.cells) < view.MostCrowds {
+		c.cells = append(c.cells, crowd{})
+		return len(c.cells) - 1
+	}
+	i := keyed.Below(c.hash.Sum(uint64(key), 0, 0), len(c.cells))
+	delete(c.cellOf, c.cells[i].prefix)
+	return i
 }
 
 // insert puts the callers of some great crowds in a list, at a position.

@@ -9,6 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/view"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -128,6 +129,20 @@ func TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode(t *testing.T) {
 		if all-ofSmall < 800 || ofSmall > 0 {
 			t.Errorf("from a clock of %v, 1,000 lists mark the great crowd %d times, and the small one %d", clock, all-ofSmall, ofSmall)
 		}
+	}
+}
+
+func TestCellsOfCrowdsAreBoundedAndGivenUp(t *testing.T) {
+	r := newRelayRig(t, 1)
+	c := &r.relay.crowds
+	for key := range prefix.Key(2 * view.MostCrowds) {
+		c.hear(0, key, ringEntry{}, mentions{}, r.x.Random)
+	}
+	if len(c.cells) != view.MostCrowds || len(c.cellOf) != view.MostCrowds {
+		t.Errorf("%d prefixes have %d cells", len(c.cellOf), len(c.cells))
+	}
+	if c.expire(mentionWorth); len(c.cells)+len(c.cellOf) > 0 {
+		t.Errorf("%d prefixes keep %d cells", len(c.cellOf), len(c.cells))
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
@@ -86,8 +85,9 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now},
-		silent: silent{hash: keyed.New(x.Random)}, relay: newRelay(x), lister: newLister(x),
+		relay: newRelay(x), lister: newLister(x),
 	}
+	l.silent.hash = l.relay.hash
 	return l
 }
 

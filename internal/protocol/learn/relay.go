@@ -48,7 +48,7 @@ func newRelay(x *exchange.Exchange) relay {
 	return relay{
 		roomy:     newRing(relayRoom),
 		crowded:   newRing(relayRoom),
-		crowds:    crowds{cellOf: map[prefix.Key]int{}},
+		crowds:    crowds{cellOf: map[prefix.Key]int{}, hash: keyed.New(x.Random)},
 		mentioned: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)),
 		hash:      keyed.New(x.Random),
 	}

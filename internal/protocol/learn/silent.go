@@ -37,7 +37,7 @@ func (w *watched) rests(now time.Duration) bool {
 }
 
 func (s *silent) find(host prefix.Host) (place *watched, mark uint32) {
-	sum := s.hash.Sum(host.Hi, host.Lo, uint64(host.Port))
+	sum := s.hash.Sum(host.Hi, host.Lo, uint64(host.Port)|1<<32) // the relay has the same key
 	return &s.places[keyed.Below(sum, silentPlaces)], uint32(sum)
 }
 

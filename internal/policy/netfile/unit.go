@@ -146,7 +146,9 @@ func (f *File) doubtWider(inForce *File) error {
 	keys := f.Differences(inForce.Unit())
 	before, _, _ := inForce.FloorFor(inForce.Unit())
 	callsOff := inForce.hasUnmoved(f.Unit()) && f.MovedMinPrefixes >= inForce.MinPrefixes
-	if len(keys) == 0 || callsOff || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
+	// The other family may have no prefixes, so a move that is written as one may keep the floor.
+	addsNone := slices.Equal(keys, []string{"family"}) && f.UnmovedUnit == f.nameOf(inForce.Unit()) && f.MovedMinPrefixes == before
+	if len(keys) == 0 || callsOff || addsNone || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
 		return nil
 	}
 	return fmt.Errorf("by its %s nodes count more prefixes, and yet their floor is only %d", strings.Join(keys, " and "), f.MovedMinPrefixes)

@@ -12,7 +12,7 @@ Crowds shared 128 cells, and a hostile one kept its cell for good. Fair cells ha
 
 ## Fix
 
-Each crowd has a cell of its own, up to 4,096, and lists name them in turn. A node keeps the latest two marks of each crowd for its next contests by host, where they win if nobody else enters.
+Each crowd has a cell of its own, up to 4,096, and lists begin at a random one. A node keeps the latest two marks of each crowd for its next contests by host, where they win if nobody else enters.
 
 It reads a list a second and draws 20 prefixes. So if a tenth of all prefixes are crowds, each is marked four times for each of its seats, at any size of the network. The 26% are now 59%, where that model allows 75%.
 

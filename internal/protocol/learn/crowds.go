@@ -25,13 +25,11 @@ const (
 	hostsPerCrowd, mostMarks = 12, 8
 )
 
-// crowds finds the great crowds among the callers. Each has a cell of its own and lists name them in turn, so none can shut out another.
+// crowds finds the great crowds among the callers. Each has a cell of its own, so none can shut out another.
 type crowds struct {
 	cells  []crowd
 	cellOf map[prefix.Key]int
-	// next is the cell whose turn it is.
-	next int
-	hash keyed.Hash
+	hash   keyed.Hash
 }
 
 type crowd struct {
@@ -83,11 +81,9 @@ func (c *crowds) freeCell(key prefix.Key) int {
 
 // insert puts the callers of some great crowds in a list, at a position.
 func (c *crowds) insert(hosts []prefix.Host, at int, clock, now time.Duration, random *rand.Rand) []prefix.Host {
-	room := min(len(hosts)/hostsPerCrowd, mostMarks)
-	for left := len(c.cells); left > 0 && room > 0; left-- {
-		c.next %= len(c.cells)
-		cell := &c.cells[c.next]
-		c.next++
+	room, start := min(len(hosts)/hostsPerCrowd, mostMarks), keyed.Below(random.Uint64(), len(c.cells))
+	for n := 0; n < len(c.cells) && room > 0; n++ {
+		cell := &c.cells[(start+n)%len(c.cells)]
 		if caller := cell.caller; cell.lead(clock) > leastLead && !caller.host.IsZero() && now-caller.heard < ringTime {
 			hosts, room = slices.Insert(hosts, at, caller.host, caller.host), room-1
 		}

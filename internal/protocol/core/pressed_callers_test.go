@@ -123,6 +123,25 @@ func TestUsualCallerIsServedThroughItsOwnPauseAndSoonAfterALongOne(t *testing.T)
 	o.during(time.Minute).wantServed(t, 100, 100)
 }
 
+func TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	usual := o.ask
+	o.settle(Config{})
+	o.lose(24)
+	for range 8 {
+		o.ask = func() {}
+		o.during(time.Duration(5+o.random.IntN(60)) * time.Second)
+		o.ask = usual
+		for back := o.now; o.during(Step).all == 0; {
+			if o.now-back > time.Minute {
+				t.Fatal("it is still refused")
+			}
+		}
+		o.during(time.Duration(5+o.random.IntN(20))*time.Second).wantServed(t, 100, 100)
+	}
+}
+
 func TestUsualPaceWillDoInBunches(t *testing.T) {
 	t.Parallel()
 	o, users := newOutage(t, 1000, *sweepSeed), make([]Client, 40)
@@ -240,7 +259,7 @@ func TestSlowCallerThatRetriesFastGetsNoShortSpells(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
 		o := newOutage(t, 2000, *sweepSeed+seed)
-		work, loss := Step*time.Duration(2+o.random.IntN(5)), 21+4*o.random.Float64()
+		work, loss := Step*time.Duration(2+o.random.IntN(3)), 21+4*o.random.Float64()
 		if o.retrySlowly(work); seed%2 == 0 {
 			o.settle(Config{})
 			o.lose(loss)
@@ -255,6 +274,35 @@ func TestSlowCallerThatRetriesFastGetsNoShortSpells(t *testing.T) {
 				t.Errorf("at %.1f%% lost, a round in %v gives %.0f samples, of which %.0f are hostile", loss, work, got.all, got.hostile)
 			}
 		}
+	}
+}
+
+func TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		o := newOutage(t, 500, *sweepSeed+seed)
+		usual, burst := o.ask, time.Duration(5+o.random.IntN(30))*time.Second
+		o.ask = func() {
+			if o.now%(100*time.Second) < burst {
+				usual()
+			}
+		}
+		if seed%4 < 2 {
+			o.retrySlowly(Step * time.Duration(6+o.random.IntN(30)))
+		}
+		if seed%2 == 0 {
+			o.settle(Config{})
+		} else {
+			o.join(Config{})
+		}
+		o.lose(24)
+		o.during(5 * time.Minute)
+		o.during(6*time.Minute).wantServed(t, 0, 0)
+		o.ask = func() {}
+		o.during(20 * time.Second)
+		o.ask = usual
+		o.during(time.Minute)
+		o.during(time.Minute).wantServed(t, 100, 100)
 	}
 }
 

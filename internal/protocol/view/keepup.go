@@ -11,12 +11,16 @@ import (
 //
 // The account is kept in time: a request pays for as long as its samples last at that pace.
 
+// A user is admitted once its requests, served or refused, have kept up for a trial. One that asks fast only for a while, or only
+// while it is refused, passes that too. So each stay of under settledTime makes its next trial longer.
+// The last is only for one that has taken hardly any rounds, and any pause ends it.
+var trials = [...]time.Duration{4 * time.Second, 12 * time.Second, 45 * time.Second, time.Hour}
+
 const (
-	// A user is admitted once its requests, served or refused, have kept up for trialTime.
-	trialTime = 4 * time.Second
-	// One that retries fast but takes its rounds slowly passes every trial, and shows itself only once it is served.
-	// To refuse it then would leave it a few samples, which are the least fair. So a stay that begins under the floor lasts for the promise's window.
-	leastStay = 5 * time.Minute
+	settledTime = time.Minute
+	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
+	// will do for the promise's window, if its stay has begun under the floor.
+	keptPace, keptTime = 18, 5 * time.Minute
 	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
 	lagParts          = 3
@@ -31,8 +35,11 @@ const (
 type keepUp struct {
 	// refused is of its latest request.
 	asked, admitted, refused bool
-	// keptUntil is the soonest that its stay may end.
-	keptUntil time.Duration
+	// shortStays counts those in a row, and paid is what the present one's requests have.
+	shortStays int
+	paid       time.Duration
+	// keptUntil is paidUntil at keptPace, which does until keptEnd.
+	keptUntil, keptEnd time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
 	since, paidUntil time.Duration
 	// last is its latest request, and gap the pause that began its trial. It may take its rounds in bunches that are so far apart.
@@ -52,17 +59,18 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 		c = &v.unstated
 	}
 	k := &c.keepUp
-	k.review(now)
+	k.review(now, v.gate.Serving(now))
 	if v.gate.Open() && !v.gate.Pressed() {
-		k.keptUntil = now
+		k.keptEnd, k.shortStays = now, 0
 	} else if k.admitted && k.refused && v.gate.Pressed() {
-		k.keptUntil = now + leastStay
+		k.keptUntil, k.keptEnd = now+leastLag, now+keptTime
 	}
 	ok = k.admitted || !v.gate.Pressed()
 	k.refused = !ok || !v.gate.Open()
 	needed := v.gate.Pace(k.admitted)
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
 	counted := min(float64(samples), max(v.gate.Size.Required(), usualRound))
+	k.keptUntil = min(k.keptUntil+lasting(counted, keptPace), now+mostAhead)
 	paid := k.pay(now, lasting(counted, needed))
 	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
 	return int(math.Ceil(needed * (float64(samples) / counted))), ok
@@ -74,7 +82,10 @@ func (v *View) NoteUnused(c *Client, samples int) {
 		c = &v.unstated
 	}
 	k := &c.keepUp
-	k.paidUntil -= max(lasting(float64(samples), v.gate.Pace(k.admitted))-k.unpaid, 0)
+	pace := v.gate.Pace(k.admitted)
+	back := max(lasting(float64(samples), pace)-k.unpaid, 0)
+	k.paidUntil -= back
+	k.keptUntil -= lasting(back.Seconds()*pace, keptPace)
 	k.unpaid = 0
 }
 
@@ -92,27 +103,40 @@ func lasting(samples, pace float64) time.Duration {
 }
 
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
-func (k *keepUp) review(now time.Duration) {
+func (k *keepUp) review(now time.Duration, nodeServes bool) {
 	lag := leastLag
 	if k.admitted {
 		lag = min(max((now-k.since)/lagParts, leastLag), mostLag)
 	}
 	switch {
 	case !k.asked:
-		*k = keepUp{asked: true, since: now, keptUntil: now, paidUntil: now, emptied: now - mostAhead}
-	case now < k.keptUntil:
+		*k = keepUp{asked: true, since: now, keptEnd: now, paidUntil: now, emptied: now - mostAhead}
+	case now < min(k.keptUntil, k.keptEnd):
 		// A stumble is not held against it minutes later.
 		k.paidUntil = max(k.paidUntil, now-lag)
 	case now > k.paidUntil+lag:
-		k.admitted, k.since, k.paidUntil = false, now, now
+		k.countStay(nodeServes)
+		k.admitted, k.since, k.paidUntil, k.keptEnd = false, now, now, now
 		if k.gap = now - k.last; k.gap > mostAhead {
 			k.gap = 0
 		}
-	case !k.admitted && now-k.since >= trialTime+k.gap && now <= k.paidUntil:
+	case !k.admitted && now-k.since-k.gap >= trials[k.shortStays] && now <= k.paidUntil:
 		// Refused requests have given no samples, so they pay for nothing ahead.
-		k.admitted, k.since, k.paidUntil = true, now, now
+		k.admitted, k.since, k.paidUntil, k.paid = true, now, now, 0
 	}
 	k.last = now
+}
+
+// countStay follows the end of one, or of a trial that has failed. A stay that the node's own stop or stall has ended does not count.
+func (k *keepUp) countStay(nodeServes bool) {
+	switch {
+	case !k.admitted || k.refused || !nodeServes:
+		k.shortStays = min(k.shortStays, len(trials)-2)
+	case k.last-k.since >= settledTime:
+		k.shortStays = 0
+	case k.shortStays < len(trials)-2 || k.paid < trials[0]:
+		k.shortStays++
+	}
 }
 
 func (k *keepUp) pay(now, lasts time.Duration) (paid time.Duration) {
@@ -123,7 +147,7 @@ func (k *keepUp) pay(now, lasts time.Duration) (paid time.Duration) {
 	}
 	k.emptied = max(k.emptied, now-time.Duration(worthOfDraw*float64(mostAhead)))
 	lasts = min(lasts, time.Duration(float64(now-k.emptied)/worthOfDraw), max(now+ahead-k.paidUntil, 0))
-	k.paidUntil += lasts
+	k.paidUntil, k.paid = k.paidUntil+lasts, k.paid+lasts
 	k.emptied += time.Duration(worthOfDraw * float64(lasts))
 	return lasts
 }

@@ -12,26 +12,28 @@ Until its first round it sends the very calls of a usual caller, which must be s
 
 ## Fix
 
-In a stay that begins under the floor, 18 samples a second do for 5 minutes. On real daemons all 30 then had about 5,900 samples, and none over 15%. These are 30 modelled nodes, for 12 minutes each:
+A user whose first sample comes under the floor may stay for 5 minutes on 18 samples a second, so its first window is full. On real daemons all 30 then had about 5,900 samples, and none over 15%.
+
+A user that has been served before must keep the whole pace. After a short stay its trial takes 12 s, and after the next 45. If it again takes hardly anything, it is barred for an hour, or until it pauses.
+
+## What failed
+
+These are 30 modelled nodes, for 12 minutes each:
 
 | After a short stay | Samples in a window | Nodes that pass 15% in some window |
 |---|---|---|
 | The trial doubles, up to 50 s | 369 | 21 |
-| The caller is barred for an hour (b4d50a31) | 132 | 16 |
-| It is served on | 5,886 | 0 |
+| The caller is barred at once (b4d50a31) | 132 | 16 |
+| Every stay lasts 5 minutes, at any pace (67e5d656) | 5,886 | 0 |
 
-A caller that is slower still falls behind at once. Its next trials take 12 and 45 s, and then an hour, unless it pauses. So it gets a few rounds three times, and then none.
-
-## What failed
-
-At first every such stay lasted 5 minutes, at any pace. A second tester broke that twice, on real daemons: 6 of 80 callers that ask for 5 s in every 100 passed 15%, and 3 of 80 that take a round every 5 s. `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` has both kinds.
+We first took the last. But it served slow callers for good, and a second tester broke it twice on real daemons: 6 of 80 callers that ask for 5 s in every 100 passed 15% in a full window, and 3 of 80 that take a round every 5 s. Now none of those has such a window.
 
 ## What is left
 
-That caller has a margin of 4.2 standard errors at 24% lost, for 6.7. By arithmetic it passes 15% in about one window of 3,000. So does a stream whose reader drops three rounds in four. A slower caller's few rounds can pass it too. Its bar also keeps out a usual caller under the same name, or without any, until both pause for 2 s.
+That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's three short stays, and the last samples before its bar, are so few that they can pass 15%. The bar also keeps out a usual caller of the same name, or of none, until both pause for 2 s.
 
-No rule gives it the whole margin. Its samples are too few, and it can't be refused from the start, since it is then like a usual caller, or like a slow one that speeds up as the refusal tells it to. A bar after any stay empties its windows, whose last few samples pass 15% more often than not. A bar would also halt every voter whose polls wait for their timeout. Only a request that states its pace could tell the two apart.
+No rule ends all of that. While it is refused, such a caller is like a usual one, or like a slow one that speeds up as the refusal tells it to. Only a request that states its pace could tell them apart.
 
 ## Test
 
-`TestSlowCallerThatRetriesFastGetsNoShortSpells` and `TestCallerThatMissesMostRoundsFallsBehindAndThenGetsNoShortSpells`. `TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor` is expected to fail.
+`TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing`, `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` and `TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses`. `TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor` is expected to fail.

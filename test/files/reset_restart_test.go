@@ -43,7 +43,8 @@ func restartWith(m *harness.Network, n *harness.Node, file []byte, dir string, o
 func TestANewcomersWordOutlastsARestart(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		file, cure := unsignedFile(1, ""), unsignedFile(2, confirmedAgo(0))
-		halted(m, t, file)
+		// With the two newcomers, all eleven could serve under their floor.
+		harness.CloseNode(t, halted(m, t, file)[10].Node)
 		newcomer := func(i int) *harness.Node {
 			return m.Start(harness.Address(i), peersample.Config{NetworkFile: file, StateDir: t.TempDir()})
 		}

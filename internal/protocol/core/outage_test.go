@@ -148,6 +148,13 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 	}{
 		"one round a second":  {limit: func(o *outage) { everyNth(o, 4) }, bears: 16, halted: 24},
 		"two rounds a second": {limit: func(o *outage) { everyNth(o, 2) }, bears: 22, halted: 26},
+		"three in four missed": {limit: func(o *outage) {
+			o.ask = func() {
+				if o.round(&o.victim.client); len(o.steps)%4 != 0 {
+					o.victim.Discount(&o.victim.client, 20)
+				}
+			}
+		}, bears: 16, halted: 24},
 		"one round a second, beside requests that can't be met": {limit: func(o *outage) {
 			o.ask = func() {
 				if o.serving() {

@@ -255,25 +255,25 @@ func (o *outage) retrySlowly(work time.Duration) {
 	}
 }
 
-func TestSlowCallerThatRetriesFastGetsNoShortSpells(t *testing.T) {
+func TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
-		o := newOutage(t, 2000, *sweepSeed+seed)
-		work, loss := Step*time.Duration(2+o.random.IntN(3)), 21+4*o.random.Float64()
+	for seed := range uint64(6) {
+		o := newOutage(t, 1000, *sweepSeed+seed)
+		work, loss := Step*time.Duration(3+o.random.IntN(2)), 23+2*o.random.Float64()
 		if o.retrySlowly(work); seed%2 == 0 {
 			o.settle(Config{})
 			o.lose(loss)
 		} else {
 			o.lose(loss)
 			o.join(Config{})
-		}
-		o.during(time.Minute)
-		for range 2 {
-			got := o.during(5 * time.Minute)
-			if got.all < 0.95*20*float64(5*time.Minute/work) || got.hostile > 0.15*got.all {
-				t.Errorf("at %.1f%% lost, a round in %v gives %.0f samples, of which %.0f are hostile", loss, work, got.all, got.hostile)
+			o.passUntil(true, time.Minute)
+			got := o.during(295 * time.Second)
+			if got.wantServed(t, 99, 100); got.hostile > 0.15*got.all {
+				t.Errorf("%.0f of %.0f samples are hostile", got.hostile, got.all)
 			}
 		}
+		o.during(3 * time.Minute)
+		o.during(5*time.Minute).wantServed(t, 0, 0)
 	}
 }
 
@@ -306,30 +306,13 @@ func TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp(t *testing.T) {
 	}
 }
 
-// While it is refused it has nothing to miss, so it is like one that retries fast.
-func TestCallerThatMissesMostRoundsFallsBehindAndThenGetsNoShortSpells(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 3000, 1)
-	o.settle(Config{})
-	o.ask = func() {
-		if o.round(&o.victim.client); len(o.steps)%4 != 0 {
-			o.victim.Discount(&o.victim.client, 20)
-		}
-	}
-	o.lose(16)
-	o.during(5*time.Minute).wantServed(t, 100, 100)
-	o.lose(24)
-	o.during(90 * time.Second)
-	o.during(5*time.Minute).wantServed(t, 95, 99.5)
-}
-
 func TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor(t *testing.T) {
 	t.Parallel()
 	o := newOutage(t, 2000, 1)
 	o.retrySlowly(time.Second)
 	o.lose(24)
 	o.join(Config{})
-	o.during(time.Minute)
+	o.passUntil(true, time.Minute)
 	got := o.during(5 * time.Minute)
 	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < leastMargin, "%.0f samples have a margin of %.1f", got.all, got.margin())
 }

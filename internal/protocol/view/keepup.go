@@ -19,7 +19,7 @@ var trials = [...]time.Duration{4 * time.Second, 12 * time.Second, 45 * time.Sec
 const (
 	settledTime = time.Minute
 	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
-	// will do for the promise's window, if its stay has begun under the floor.
+	// will do for the promise's window, if its first sample came under the floor.
 	keptPace, keptTime = 18, 5 * time.Minute
 	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
@@ -33,8 +33,8 @@ const (
 
 // keepUp is one user's account. The zero value is that of a user who has yet to ask.
 type keepUp struct {
-	// refused is of its latest request.
-	asked, admitted, refused bool
+	// refused is of its latest request, and served of any.
+	asked, admitted, refused, served bool
 	// shortStays counts those in a row, and paid is what the present one's requests have.
 	shortStays int
 	paid       time.Duration
@@ -62,11 +62,12 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	k.review(now, v.gate.Serving(now))
 	if v.gate.Open() && !v.gate.Pressed() {
 		k.keptEnd, k.shortStays = now, 0
-	} else if k.admitted && k.refused && v.gate.Pressed() {
+	} else if k.admitted && !k.served && v.gate.Pressed() {
 		k.keptUntil, k.keptEnd = now+leastLag, now+keptTime
 	}
 	ok = k.admitted || !v.gate.Pressed()
 	k.refused = !ok || !v.gate.Open()
+	k.served = k.served || !k.refused
 	needed := v.gate.Pace(k.admitted)
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
 	counted := min(float64(samples), max(v.gate.Size.Required(), usualRound))

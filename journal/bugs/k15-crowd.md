@@ -60,8 +60,10 @@ For a large enough crowd no cure can exist, since a larger share for a crowd wou
 
 Going by the long waits of five runs, we now leave 0.2, and [ten runs counted 0.3](../great-crowds.md#five-more-seeds-miss-the-requirement). The former is what a due of 12.6 would give, so about four fifths of the prefix's samples count, where three fifths did. The largest crowd at four rounds a second is then about 2,800, against the table's 3,500.
 
+Hostile crowds alone [no longer take its marks](hostile-crowds-take-marks.md). But among 1,200 of them one honest list in 150 marks it, and every hostile list can mark a dead host of it. At a node that nobody calls, 30% of its samples then go to a host new to its seat, against 59% without the lie. The cure would be for a pull to say which crowds it wants. A brief pull has room for four, of about 70 that may need a host, and earlier releases refuse a longer one. That was not built.
+
 A seat has at most four hosts. So the table's second row is out of our reach: at 20 rounds a second the crowd grows only as the draws do.
 
 ## Test
 
-`TestChanceLeavesSomeOfAGreatCrowdUnsampled` shows the same shortage with one node and a crowd of 500, each due nine samples. `TestEachSampleOfAGreatCrowdsSeatGoesToAnotherHost` keeps what was mended. `TestHostileCrowdsLeaveAGreatCrowdItsMarks` shows that attackers can [undo a part of that](../great-crowds.md#a-second-reading).
+`TestChanceLeavesSomeOfAGreatCrowdUnsampled` shows the same shortage with one node and a crowd of 500, each due nine samples. `TestEachSampleOfAGreatCrowdsSeatGoesToAnotherHost` keeps what was mended. `TestLiarsAmongHostileCrowdsLeaveAGreatCrowdItsMarks` shows that attackers can undo a part of that.

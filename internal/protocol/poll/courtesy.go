@@ -63,15 +63,15 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, proven bool) (a
 // the core has kept it, to send it itself. An Answer is never dropped.
 func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (atOnce, kept bool) {
 	u, size := &c.uplink, float64(len(packet)+headers)
-	if wire.KindOf(packet) == wire.Answer {
-		if u.limited(now) {
-			u.answers += size
-		}
-		kept = u.courtesyUsed(now) >= answersPart && u.gathering.gather(local, to, packet)
-		return !kept, kept
+	answer := wire.KindOf(packet) == wire.Answer
+	if answer && u.limited(now) {
+		u.answers += size
 	}
-	if u.withinCourtesy(now, to, len(packet), 1) {
-		return true, false
+	if answer || u.withinCourtesy(now, to, len(packet), 1) {
+		// If a queue stands in spite of the limit, that is too high, and so is the share. The pause must drain it all the same.
+		pauses := u.limited(now) && u.gauge.high || answer && u.courtesyUsed(now) >= answersPart
+		kept = pauses && u.gathering.gather(local, to, packet)
+		return !kept, kept
 	}
 	c.buffer = append(c.buffer[:0], packet...) // a trial's pings would overwrite it
 	if kept = c.sendIfRoom(now, local, to); kept {

@@ -276,8 +276,9 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
 	u.futile = !u.weigh(now, t, u.filled(now))
-	if was.limited(now) && u.limited(now) && now-u.shortAt > limitTime {
-		u.rate = min(u.rate, was.rate) // a rise may fill a shaper's queue, and only a flood would gain by it
+	// The limit rises neither for a flood alone, nor by a timing behind a queue, which may have dropped most of the burst.
+	if was.limited(now) && u.limited(now) && (now-u.shortAt > limitTime || delay > margin) {
+		u.rate = min(u.rate, was.rate)
 	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()

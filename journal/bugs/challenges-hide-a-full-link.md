@@ -30,6 +30,16 @@ Those now [pass the same door as votes](unproven-flood-fills-uplink.md). Beyond 
 
 That passed the test, and made things worse among 30 real daemons that drew fast. On 0.4 Mbit/s their repeats came back with the cookies, the Answers alone overfilled the link, and the voter refused for as long as we watched. So Answers may now take 55% of a limited link, and further challenges are dropped. That voter refused 128 of its 240 polls before either change, and now none. From 30 s on it gets every vote, and gives a third, as a voter on that link does. On 0.6 Mbit/s this smaller network showed no bug.
 
+The audit's voter then found its link, but its limit crept up behind a queue that no pause drained. So a limit no longer rises behind a queue, and while one stands on a limited link, all replies pause in a trial.
+
+| The audit's thin voter, one run each | Votes got | Given | Its three checks |
+|---|---|---|---|
+| With only the door, on a starved host | 1% | 0.4% | Failed |
+| Now | 35% | 18% | Held |
+| Now, in a copy whose modem gets the packets in order | 98% | 52% | Held, as did all others |
+
+What is left is [the audit's reordering](reordering-hides-a-full-link.md).
+
 ## Test
 
 `TestALinkIsFoundFullThoughRepeatedChallengesFillItToo` gave no vote at 270 challenges a second. It gives 43 to 52% on six seeds, where half would fit. Its challengers do not come back with the cookie, so `TestOnAFullLinkEveryRealChallengerIsAnswered` and `TestRealChallengersLeaveAThinLinkItsSamples` have some that do. The last refuses all the time without the share for Answers.

@@ -12,6 +12,8 @@ A [trial](false-proof-of-overflow.md) sends a burst of replies between two pings
 
 A home's modem is the first hop, and gets the packets in order. With the audit's put first too, at the same rates, queues, losses and limits, the same daemon found its link full within 3 s, and gave 12,466 of 27,701 votes. A voter whose packets take paths of different lengths to one narrow link still gives almost none.
 
+The audit's link still reorders on busy cores, since it reads each destination's packets apart before the modem. About half of the trials then time a burst of 150 ms at under 25. In a copy that shaped the daemon's own packets, none that we looked at did.
+
 ## Attempts
 
 After trials whose pings were nearly far enough apart, the node gathered for twice as long, so that more of the queue drained. Behind the old link the proof then took 50 s. It was not kept. Sending the pings well before and after the burst would let a jump of the delay pass for a proof, which is [what trials are there to prevent](varying-delay.md).

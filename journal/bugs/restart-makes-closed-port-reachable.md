@@ -20,4 +20,4 @@ Contacts of the last run came through their holes, and passed for strangers. The
 
 ## Cost
 
-A starting node of a small network asks for up to four knocks a second until one comes, for at most a minute. From 4,096 prefixes on, a restart can still mislead `status` for about four minutes.
+A node with no saved peers still goes by an early stranger, or a new home among earlier releases that do not knock would never be called reachable. So among earlier releases, a restart on an emptied disk can mislead `status` for two minutes. A starting node of a small network asks for up to four knocks a second until one comes, for at most a minute. From 4,096 prefixes on, a restart can still mislead `status` for about four minutes.

@@ -79,7 +79,7 @@ func New(cfg Config, now Instant) *Core {
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort, FirstRun: len(cfg.Saved.Hosts) == 0,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)

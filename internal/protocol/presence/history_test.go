@@ -155,3 +155,10 @@ func TestAContactOfTheLastRunIsNoProofAmongEarlierReleases(t *testing.T) {
 		}
 	}
 }
+
+func TestANewHomeAmongEarlierReleasesGoesByItsFirstStranger(t *testing.T) {
+	l := newLine(t, 14, none)
+	l.firstRun, l.knocking, l.forwarded = true, false, home
+	l.run(30 * time.Second)
+	l.wantSampled(home)
+}

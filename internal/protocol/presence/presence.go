@@ -41,6 +41,8 @@ type Config struct {
 	Knock func(prefix.Host)
 	// OnePort says that it has no other.
 	OnePort bool
+	// FirstRun says that it has no memory of an earlier run.
+	FirstRun bool
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.
@@ -91,7 +93,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		claimed:    now,
 		seated:     never,
 		address:    newAddress(now, config),
-		trial:      newTrial(now),
+		trial:      newTrial(now, config.FirstRun),
 		doors:      newDoors(),
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config),

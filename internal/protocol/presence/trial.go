@@ -49,6 +49,7 @@ const (
 type trial struct {
 	// remembered is the number of prefixes in the memory.
 	remembered int
+	firstRun   bool
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
 	// and visited the last challenge to name it.
 	echoed, visited [families]sighting
@@ -75,11 +76,12 @@ func (s sighting) of(h prefix.Host) time.Duration {
 	return s.at
 }
 
-func newTrial(now time.Duration) trial {
+func newTrial(now time.Duration, firstRun bool) trial {
 	return trial{
-		began:  now,
-		asking: limit.NewBucket(now, eagerRate, eagerBurst),
-		noting: limit.NewBucket(now, notedStrangers, notedStrangers),
+		firstRun: firstRun,
+		began:    now,
+		asking:   limit.NewBucket(now, eagerRate, eagerBurst),
+		noting:   limit.NewBucket(now, notedStrangers, notedStrangers),
 	}
 }
 
@@ -146,7 +148,8 @@ func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	case !p.stands(max(door.knocked, door.surely)):
 		return false
 	case door.knocked == longAgo:
-		return !p.isEarly(door.surely) || p.nobodyKnocks() // such peers say whether they have met the node
+		// Peers with one port say whether they have met the node. Among a few of an earlier release, no later stranger can come.
+		return !p.isEarly(door.surely) || p.nobodyKnocks() || p.firstRun && p.remembered < tinyNetwork && !p.peersKnock()
 	}
 	return p.remembered < tinyNetwork || door.surely != longAgo
 }

@@ -120,6 +120,11 @@ var smallFaults = map[string][]fault{
 		{"a poll of a dead peer", "a poll is a round", "left over", func(w *world) { w.add(100, record.Down, 1) }},
 		{"a short poll", "a poll is a round", "19 votes", edit(record.Poll, 0, 100, 101, func(e *record.Event) { e.Call.Answer.Votes = e.Call.Answer.Votes[1:] })},
 		{"a poll that expires with no freeze", "a poll is a round", "0 votes", edit(record.Poll, 0, 100, 101, func(e *record.Event) { e.Call.Answer = record.Answer{Message: "expired: too old"} })},
+		{"a poll that expires in a brief freeze", "a poll is a round", "0 votes", func(w *world) {
+			w.add(100.2, record.Pause, 0)
+			w.add(100.25, record.Resume, 0)
+			w.add(100.3, record.Poll, 0).Call = &record.Call{Asked: 100.15, Answer: record.Answer{Message: "expired: too old"}}
+		}},
 		{"a poll while Sample refuses", "a poll is a round", "gave a refusal", edit(record.Round, 0, 99, 101, refuse("cut_off"))},
 		{"a made-up vote", "votes are true", "never said", reply(0, "other")},
 		{"an empty vote", "votes are true", "never said", reply(0, "")},

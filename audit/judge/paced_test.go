@@ -68,6 +68,10 @@ func TestEachFaultOfThePacedWorldIsFound(t *testing.T) {
 		{"agreement on 14 votes", quorums, "agreed on", poll(func(a *record.Answer) { a.Votes[0].Reply = []byte("blue") })},
 		{"no agreement on 15", quorums, "agreed on", poll(func(a *record.Answer) { a.Agreed = nil })},
 		{"an early end", quorums, "undecided", poll(func(a *record.Answer) { a.Agreed, a.Votes[0].Error = nil, notAwaited })},
+		{"votes that are lost beside a quorum", "votes arrive", "with a quorum", poll(func(a *record.Answer) {
+			a.Votes[18].Error, a.Votes[19].Error = "no_reply", "no_reply"
+		})},
+		{"votes that were overdue at the quorum", "votes arrive", "with a quorum", edit(record.Poll, 0, 0, forever, func(e *record.Event) { e.Call.Asked = e.T - 0.6 })},
 		{"an early end without a quorum", "votes are true", notAwaited, edit(record.Poll, 0, 0, forever, func(e *record.Event) { e.Quorum = 0 })},
 		{"a vote that only others gave", "votes are true", "never said", edit(record.Voice, 1, 0, forever, remove)},
 		{"a reply that had just been replaced", "votes are true", "not the reply during the poll", func(w *world) {

@@ -14,11 +14,13 @@ const (
 	stopSlack = 0.25
 	// A new process has this long to open its API and be given its first reply.
 	voterStart = 1.0
+	// Votes are due within voteTime. A poll expires only a second after its timeout of 700 ms.
+	voteTime, expiryTime = 0.5, 1.7
 
 	notAwaited = "not_awaited"
 )
 
-// polls checks that a poll is a round, with no peer twice, and is refused when Sample is. One that was open over a freeze may expire.
+// polls checks that a poll is a round, with no peer twice, and is refused when Sample is. One that a freeze kept open for too long may expire.
 func (r *run) polls() *Verdict {
 	v := newVerdict("a poll is a round")
 	offered := r.offered()
@@ -37,7 +39,7 @@ func (r *run) polls() *Verdict {
 		}
 		overFreeze := slices.ContainsFunc(n.pauses, func(p span) bool { return e.Call.Asked < p.to && p.from < e.T })
 		switch {
-		case overFreeze && len(votes) == 0 && strings.HasPrefix(e.Call.Answer.Message, "expired:"):
+		case overFreeze && e.T-e.Call.Asked > expiryTime && len(votes) == 0 && strings.HasPrefix(e.Call.Answer.Message, "expired:"):
 		case around != nil && (around[0].Kind == record.Round) != (len(votes) > 0):
 			v.fail(n, e.T, "gave %d votes, where Sample gave a %s", len(votes), around[0].Kind)
 		case len(votes) == 0:
@@ -163,21 +165,33 @@ func (r *run) eachDueVote(visit func(n, peer *node, e *record.Event, vote record
 	})
 }
 
-// votesArrive leaves out polls that may end early, and the links and applications that are short of room, which have checks of their own.
+// votesArrive leaves out the links and applications that are short of room, which have checks of their own.
+// Polls with a quorum are counted apart: a vote that they did not await is missing only if it was due by then.
 func (r *run) votesArrive() *Verdict {
 	v := newVerdict("votes arrive")
-	missing := map[string]int{}
-	r.eachDueVote(func(n, peer *node, e *record.Event, vote record.Vote) {
-		if open := (span{e.Call.Asked, e.T}); e.Quorum == 0 && !n.under(open, record.Shaped, record.Thin) && !peer.under(open, record.Shaped, record.Thin, record.Slow) {
-			v.Checked++
-			missing[vote.Error]++
+	for _, withQuorum := range []bool{false, true} {
+		due, lost, missing := 0, 0, map[string]int{}
+		r.eachDueVote(func(n, peer *node, e *record.Event, vote record.Vote) {
+			open := span{e.Call.Asked, e.T}
+			if e.Quorum > 0 != withQuorum || n.under(open, record.Shaped, record.Thin) || peer.under(open, record.Shaped, record.Thin, record.Slow) {
+				return
+			}
+			if due++; vote.Error != "" && (vote.Error != notAwaited || open.to-open.from > voteTime) {
+				lost++
+				missing[vote.Error]++
+			}
+		})
+		if v.Checked += due; due == 0 {
+			continue
 		}
-	})
-	share := float64(missing[""]) / float64(v.Checked)
-	delete(missing, "")
-	v.notef("%.2f%% arrived; missing: %v", 100*share, missing)
-	if share < minVoteShare {
-		v.fail(r.nodes[0], r.end, "in the whole network, only %.2f%% of the votes arrived", 100*share)
+		share, where := 1-float64(lost)/float64(due), ""
+		if withQuorum {
+			where = " or were not yet due, in polls with a quorum"
+		}
+		v.notef("%.2f%% arrived%s; missing: %v", 100*share, where, missing)
+		if share < minVoteShare {
+			v.fail(r.nodes[0], r.end, "in the whole network, only %.2f%% of the votes arrived%s", 100*share, where)
+		}
 	}
 	return v
 }

@@ -137,7 +137,7 @@ func (s *side) findStretches() {
 
 func (s *side) findTruth(seconds int) {
 	s.truth = slices.Repeat([]Truth{{Prefixes: math.MaxInt32, Low: 1}}, seconds)
-	hidden := s.plan.Scenario.Attack.Hidden(s.plan.AttackedPrefixes())
+	hidden := s.plan.Scenario.Attack.Sleepers(s.plan.AttackedPrefixes())
 	for _, at := range s.stretches {
 		share := float32(at.share())
 		for sec := second(at.From); sec < seconds && sec <= second(at.To+MaxAge); sec++ {

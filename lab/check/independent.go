@@ -45,3 +45,19 @@ func (s *Summary) addIndependence(r *run) {
 	s.Verdicts = append(s.Verdicts, v.close(true, fmt.Sprintf("20 rounds hold %.1f%% of independent draws' prefixes (need %.0f%%), lucky streaks %.2f±%.2f times theirs (limit %.2f)",
 		100*got.MeanBreadth, 100*leastBreadth, streaks, chance, mostStreaks)))
 }
+
+// drawable returns among how many prefixes a round was drawn, given its hostile share. The plan does not say
+// how many of their prefixes attackers are showing to a node that they shun, but their recent share does.
+func (r *Recorder) drawable(second int, hostile float64) int {
+	const weight = 0.1
+	w := r.judge.world
+	all := int(w.Nodes[r.index].Truth[second].Prefixes)
+	if !w.Nodes[r.index].Shunned {
+		return all
+	}
+	r.shown += weight * (hostile - r.shown)
+	if honest := float64(max(0, all-w.Awake)); honest < (1-r.shown)*float64(all) {
+		return int(math.Round(honest / (1 - r.shown)))
+	}
+	return all
+}

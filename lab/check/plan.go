@@ -51,6 +51,7 @@ func FromPlan(p *plan.Plan) *World {
 
 func (w *World) weighAttack(p *plan.Plan) {
 	hostile := p.AttackedPrefixes()
+	w.Awake = hostile - p.Scenario.Attack.Sleepers(hostile)
 	w.StartShare = measure.Ratio(hostile, p.Size)
 	w.HostileShare = measure.Ratio(hostile, min(p.Size, p.LastingPrefixes()))
 	// A plan rounds their share up to a whole prefix.

@@ -29,6 +29,8 @@ type Recorder struct {
 	starts  measure.Starts
 	// rounds is nil unless the node is on the panel whose rounds are measured.
 	rounds *measure.Rounds
+	// shown is the attackers' share of about the last 20 of those.
+	shown float64
 
 	samples, unowned uint64
 	traffic          measure.Traffic
@@ -137,7 +139,7 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	r.samples += uint64(len(peers))
 	r.starts.Served(now, len(peers), bad)
 	if r.rounds != nil {
-		r.rounds.Add(now, tally.prefixes, int(r.judge.world.Nodes[r.index].Truth[second(now)].Prefixes), &tally.Independence)
+		r.rounds.Add(now, tally.prefixes, r.drawable(second(now), measure.Ratio(bad, len(peers))), &tally.Independence)
 	}
 
 	bin := &tally.Bins[second(now)/r.fair.binWidth]

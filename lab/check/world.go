@@ -78,6 +78,8 @@ type World struct {
 	// prefixes that are left after any lasting loss, which excuses nothing.
 	StartShare, HostileShare float64
 	Outside                  bool
+	// Awake is how many hostile prefixes take seats, at a node that they do not shun.
+	Awake int
 	// Floor is the nodes' first min-prefixes, and FloorMet when so many prefixes are first
 	// live. RightFloor is what the network's size calls for. Launched is when the nodes of
 	// the start have all started.

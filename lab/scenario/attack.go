@@ -120,15 +120,6 @@ func (a *Attack) Sleepers(prefixes int) int {
 	return 0
 }
 
-// Hidden returns how many of so many hostile prefixes may give the mean node no answer.
-func (a *Attack) Hidden(prefixes int) int {
-	hidden := a.Sleepers(prefixes)
-	if a.Uses(Drip) || a.Uses(Flicker) {
-		hidden += int(a.Victims * float64(prefixes-hidden))
-	}
-	return hidden
-}
-
 func defaultAttack() Attack {
 	return Attack{
 		PrefixShare: 0.10, IdentitiesPerNode: 4, Placement: Random, Flood: 100,

@@ -161,7 +161,7 @@ func wantOutcome(t *testing.T, p *plan.Plan, outcome check.Outcome, demands ...d
 }
 
 // onTwoSeedsOfThree is for a limit that is tighter than any promise, and that the unluckiest
-// node of a sound run can miss. Whatever else a run checks must hold on all three.
+// node of a sound run can miss. The scenario's own seed must be one of the two. Whatever else a run checks must hold on all three.
 func onTwoSeedsOfThree(t *testing.T, keepsLimit func(t *testing.T, laterSeed uint64) bool) {
 	var missed atomic.Int32
 	t.Run("seed", func(t *testing.T) {
@@ -169,7 +169,9 @@ func onTwoSeedsOfThree(t *testing.T, keepsLimit func(t *testing.T, laterSeed uin
 			t.Run(fmt.Sprint("plus ", later), func(t *testing.T) {
 				t.Parallel()
 				if !keepsLimit(t, later) {
-					missed.Add(1)
+					if missed.Add(1); later == 0 {
+						t.Error("the scenario's own seed missed the limit")
+					}
 				}
 			})
 		}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -25,6 +26,9 @@ import (
 type Network struct {
 	T     testing.TB
 	Epoch time.Time
+	// Seeded gives each node the same randomness in every run. The run repeats if no two start at one instant.
+	Seeded bool
+	starts atomic.Uint64
 
 	Mu    sync.Mutex
 	Ports map[netip.AddrPort]*Port
@@ -69,6 +73,13 @@ type Port struct {
 }
 
 const PortRoom = 184
+
+type seededPort struct {
+	*Port
+	nth uint64
+}
+
+func (p seededPort) Replay() driver.Replay { return replay(p.nth) }
 
 func (p *Port) LocalAddr() netip.AddrPort { return p.addr }
 
@@ -161,7 +172,9 @@ func (m *Network) StartSkewed(addr netip.AddrPort, config peersample.Config, ske
 	n := &Node{Port: m.Listen(addr), Addr: addr}
 	n.WallOffset.Store(int64(skew))
 	config.Network = cmp.Or(config.Network, "test")
-	config.Transport = n.Port
+	if config.Transport = n.Port; m.Seeded {
+		config.Transport = seededPort{n.Port, m.starts.Add(1)}
+	}
 	config.Logger = slog.New(slog.NewTextHandler(&n.Logs, nil))
 	config.Clock = func() time.Duration { return time.Since(m.Epoch) + 100*time.Hour + skew }
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(n.WallOffset.Load())) }

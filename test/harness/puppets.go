@@ -124,9 +124,13 @@ type puppetPort struct{ *Puppets }
 func (puppetPort) LocalAddr() netip.AddrPort { return puppetMaster.AddrPort() }
 func (puppetPort) Close() error              { return nil }
 
-func (puppetPort) Replay() driver.Replay {
+func (puppetPort) Replay() driver.Replay { return replay(0) }
+
+// replay returns the randomness of a test's nth node.
+func replay(nth uint64) driver.Replay {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], *PuppetSeed)
+	binary.LittleEndian.PutUint64(seed[8:], nth)
 	source := rand.NewChaCha8(seed)
 	return func() (entropy [32]byte) {
 		_, _ = source.Read(entropy[:]) // it never fails

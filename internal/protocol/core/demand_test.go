@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -215,5 +216,23 @@ func TestUsersThatAskOnlyOnceUseUpNobodyElsesDraws(t *testing.T) {
 	s.serve(jumpTime, steady)
 	if s.serve(time.Minute, steady, crowd); steady.tooSoon > 0 {
 		t.Errorf("%d of a steady user's seats come too soon", steady.tooSoon)
+	}
+}
+
+// Single minutes cost up to half more, so the test above has wider bounds for them.
+func TestTheUsualMinuteOfAMemoryThatIsAThirdDeadTakesFewChallenges(t *testing.T) {
+	t.Parallel()
+	for gap, most := range map[time.Duration]float64{usualGap: 65, fastGap: 100} {
+		s, c := idleSiege(t, 3000), &caller{habit: habit{gap: gap}}
+		s.haunt(0.5)
+		s.serve(jumpTime, c)
+		minutes := make([]float64, 21)
+		for i := range minutes {
+			minutes[i] = s.serve(time.Minute, c)
+		}
+		t.Logf("a round each %v takes %.0f challenges a second", gap, minutes)
+		if slices.Sort(minutes); minutes[len(minutes)/2] > 1.01*most {
+			t.Errorf("want at most %v in the median minute", most)
+		}
 	}
 }

@@ -129,22 +129,28 @@ func TestResetReachAcceptsASmallerNetworkButNotOneUnderTheFloor(t *testing.T) {
 	}
 }
 
-// One that lasts for over half of a node's life so far can't be told from growth.
+// One that lasts for over half of a node's life so far can be told from growth only if the floor is confirmed.
 func TestVisitStopsNobody(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		visitors      int
 		after, length time.Duration
+		confirmed     bool
 	}{
-		{40, 3 * time.Minute, 30 * time.Second},
-		{200, 25 * time.Minute, 10 * time.Minute},
-		{40, 3 * time.Minute, 2 * time.Minute},
-		{40, 0, 30 * time.Second},
-		{200, 0, 30 * time.Second},
+		{40, 3 * time.Minute, 30 * time.Second, false},
+		{200, 25 * time.Minute, 10 * time.Minute, false},
+		{40, 3 * time.Minute, 2 * time.Minute, false},
+		{40, 0, 30 * time.Second, false},
+		{200, 0, 30 * time.Second, false},
+		{40, 0, 2 * time.Minute, true},
+		{40, 3 * time.Minute, 10 * time.Minute, true},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			s := newSiege(t, 60, 1)
-			s.join(Config{Seeds: []prefix.Host{public(30)}})
+			s, config := newSiege(t, 60, 1), Config{Seeds: []prefix.Host{public(30)}}
+			if c.confirmed {
+				config.Confirmed, config.WallClock = today, today
+			}
+			s.join(config)
 			s.passUntil(true, time.Minute)
 			s.pass(c.after)
 			s.prefixes += c.visitors

@@ -88,8 +88,9 @@ func TestRoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes(t *testing.T) {
 	const size, rounds = 20, 20
 	// Among 400 prefixes luck moves one run by a point, so several are pooled. About 103 are dealt by both rules in turn.
 	for prefixes, runs := range map[int]uint64{30: 1, 60: 1, 100: 1, 103: 1, 400: 8} {
-		shared, pairs := 0, 0
+		pooled := 0.0
 		for run := range runs {
+			shared, pairs := 0, 0
 			s, client := newSiege(t, prefixes, 1+run), new(Client)
 			s.settle(Config{})
 			var h history
@@ -102,9 +103,13 @@ func TestRoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes(t *testing.T) {
 					shared, pairs = shared+(rounds-apart)*common(h[i], h[i-apart]), pairs+rounds-apart
 				}
 			}
+			excess := float64(shared*prefixes)/float64(pairs*size*size) - 1
+			if pooled += excess / float64(runs); math.Abs(excess) > 0.03 {
+				t.Errorf("among %d prefixes, those of run %d share %+.1f%% against chance", prefixes, run, 100*excess)
+			}
 		}
-		if excess := float64(shared*prefixes)/float64(pairs*size*size) - 1; math.Abs(excess) > 0.015 {
-			t.Errorf("among %d prefixes, the pairs among 20 rounds share %+.1f%% against chance", prefixes, 100*excess)
+		if math.Abs(pooled) > 0.015 {
+			t.Errorf("among %d prefixes, the pairs among 20 rounds share %+.1f%% against chance", prefixes, 100*pooled)
 		}
 	}
 }

@@ -172,3 +172,15 @@ func TestNoMixOfBaitAddsManyDeadHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryAuditEnds(t *testing.T) {
+	for length := range 2 * mostPings * newsPerPing {
+		for silences := range mostPings + 1 {
+			r := newRig(t)
+			r.answers = func(h prefix.Host) bool { return !slices.Contains(r.pinged[:min(silences, len(r.pinged))], h) }
+			if state := r.tell(hosts(0, 1+length, 0)); state != SeedDone && state != SeedUnreliable {
+				t.Fatalf("a list of %d, of which %d are silent, ends %v", 1+length, silences, state)
+			}
+		}
+	}
+}

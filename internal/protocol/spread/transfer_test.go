@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 )
 
 // publishAs gives a node a file that names the nth key and some more settings. The first three keys sign it.
@@ -42,12 +43,16 @@ func (n *node) drawOften(peer *node) {
 	}
 }
 
-// meet has one node draw another 20 times a second. It must go from its file to the other's, with none in force between them.
-func (w *world) meet(t *testing.T, behind, ahead *node) {
+// meet has one node draw another once, or 20 times a second. It must go from its file to the other's, with none in force between them.
+// A node that has refused a file tries one random way at each meeting, so it needs several.
+func (w *world) meet(t *testing.T, behind, ahead *node, often bool) {
 	t.Helper()
 	began := behind.rank
-	w.run(20*time.Second, func() {
-		behind.drawOften(ahead)
+	behind.compare(exchange.Contact{Host: ahead.host})
+	w.run(10*time.Second, func() {
+		if often {
+			behind.drawOften(ahead)
+		}
 		if rank := behind.Chain.Rank(); rank != began && rank != ahead.rank {
 			t.Fatalf("on its way it has %v in force", rank)
 		}
@@ -64,14 +69,14 @@ func TestOnlyTheNewestSettingsComeIntoForce(t *testing.T) {
 	ahead.publishAs(t, 3, 2, change(1))
 	ahead.publishAs(t, 4, 1, change(2))
 	ahead.publishAs(t, 5, 1, "rotation = 2\n")
-	w.meet(t, behind, ahead)
+	w.meet(t, behind, ahead, false)
 }
 
 func TestAChangeOfKeysReachesANodeWithTheLastSerial(t *testing.T) {
 	w := newWorld()
 	behind, ahead := w.add(t, hostIn(1, 0), netfile.MaxSerial), w.add(t, hostIn(2, 0), 1)
 	ahead.publishAs(t, 1, 1, change(1))
-	w.meet(t, behind, ahead)
+	w.meet(t, behind, ahead, false)
 }
 
 func TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne(t *testing.T) {
@@ -81,7 +86,7 @@ func TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne(t *testing.T)
 	ahead.publishAs(t, 3, 2, "")
 	w.run(time.Minute, func() { behind.drawOften(ahead) }) // which uses up its budget
 	ahead.publishAs(t, 4, 2, change(1))
-	w.meet(t, behind, ahead)
+	w.meet(t, behind, ahead, true)
 }
 
 // The node missed the change from key 1 to key 2, and took an old draft. Key 1 signs nothing after that.
@@ -99,7 +104,7 @@ func TestTheFirstNumberedChangeReachesANodeThatAnOldDraftHasCarriedPastAnEarlier
 		t.Fatalf("it went back to %v", behind.Chain.Rank())
 	}
 	ahead.publishBy(t, 4, 2, change(1), 2, 0)
-	w.meet(t, behind, ahead)
+	w.meet(t, behind, ahead, true)
 }
 
 func TestALongChainCrossesALossyLink(t *testing.T) {

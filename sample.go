@@ -84,8 +84,8 @@ type Round struct {
 	// TooSoon is how many of those may repeat the caller's last 19 rounds other than by chance.
 	// It is zero unless demand has just jumped, or is beyond what the node draws.
 	TooSoon int
-	// Reach is the live prefixes that the node reaches, as a share of its usual
-	// ones, or of 1.25 times the floor if that is more.
+	// Reach is the live prefixes that the node reaches, as a share of 1.25 times the floor,
+	// or of its usual ones if they are more and no fresh confirmation sets them aside.
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool

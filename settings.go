@@ -17,7 +17,7 @@ import (
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.
 var ErrNoMinPrefixes = errors.New("min-prefixes is required")
 
-// Floors hold the fewest live prefixes with which a node serves. See Config.MinPrefixes.
+// Floors hold the live prefixes under which a node draws more, or refuses. See Config.MinPrefixes.
 type Floors struct {
 	// All is required, unless the network is private.
 	All int

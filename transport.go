@@ -13,7 +13,7 @@ import (
 type Packet = udp.Packet
 
 // Transport carries a node's packets in place of a UDP socket. The node reads
-// it every 250 to 750 ms, every 31 ms while it votes, and every 4 ms while a call of Votes,
+// it every 250 to 750 ms, every 31 to 60 ms while it votes, and every 4 ms while a call of Votes,
 // or of Poll with a quorum, is open. It reads and writes from one goroutine, so no method may block.
 //
 // The node reads sooner under load, assuming room for 192 waiting packets. A

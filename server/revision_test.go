@@ -321,3 +321,19 @@ func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeOverTCPWaitsForNothing(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	socket, err := net.Dial("tcp", listener.Addr().String())
+	check(t, err)
+	defer socket.Close()
+	synctest.Test(t, func(t *testing.T) {
+		ctx := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: &conn{Conn: rawconn.New(socket)}}})
+		reply, began := newSubject(replyTopic), time.Now()
+		if _, err := reply.change(ctx, new(reply.revision), func() error { return nil }); err != nil || time.Since(began) > 0 {
+			t.Errorf("it takes %v, and gives %v", time.Since(began), err)
+		}
+	})
+}

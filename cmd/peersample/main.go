@@ -46,7 +46,7 @@ func newRoot() *cobra.Command {
 		Use:   "peersample",
 		Short: "Verified, prefix-fair random peers for an open network",
 		Long: "peersample gives an application random peers that attackers cannot bias.\n\n" +
-			"Exit status: 0 done, 1 the node refuses to give samples, 2 any other failure.\n\n" +
+			"Exit status: 0 done, 1 the node refuses to give samples or `network update` should be tried later, 2 any other failure.\n\n" +
 			"The package's settings are in /etc/peersample, and its guides in /usr/share/doc/peersample.",
 		Version:       daemon.Version(),
 		SilenceErrors: true,

@@ -50,3 +50,19 @@ func TestTooFewRoundsGetNoVerdictOnIndependence(t *testing.T) {
 		t.Errorf("got %v", s.Verdicts)
 	}
 }
+
+func TestOnlyThePrefixesThatAttackersStillHideAreExcused(t *testing.T) {
+	for _, c := range []struct {
+		shunned     bool
+		shown, want int
+	}{{true, 0, 900}, {true, 40, 940}, {true, 100, 1000}, {true, 300, 1000}, {false, 0, 1000}} {
+		node := Node{Shunned: c.shunned, Truth: []Truth{{Prefixes: 1000}}}
+		r, got := &Recorder{judge: &Judge{world: &World{Awake: 100, Nodes: []Node{node}}}}, 0
+		for range 100 {
+			got = r.drawable(0, float64(c.shown)/float64(900+c.shown))
+		}
+		if got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}

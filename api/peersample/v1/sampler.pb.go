@@ -164,8 +164,8 @@ type SampleResponse struct {
 	Peers []*Peer                `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The number of different prefixes among the peers.
 	Distinct int32 `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
-	// The live prefixes that the node reaches, as a share of its usual ones,
-	// or of 1.25 times the floor if that is more.
+	// The live prefixes that the node reaches, as a share of 1.25 times the floor,
+	// or of its usual ones if they are more and no fresh confirmation sets them aside.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
 	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
@@ -1889,12 +1889,12 @@ type StatusResponse struct {
 	RememberedPrefixes int32 `protobuf:"varint,9,opt,name=remembered_prefixes,json=rememberedPrefixes,proto3" json:"remembered_prefixes,omitempty"`
 	// How many peers the node draws a second, which follows what its callers ask.
 	DrawsPerSecond int32 `protobuf:"varint,34,opt,name=draws_per_second,json=drawsPerSecond,proto3" json:"draws_per_second,omitempty"`
-	// The prefixes that answer now, that usually do, and that must.
+	// The prefixes that answer now, that usually do, and under which the node draws more or refuses.
 	LivePrefixes     int32 `protobuf:"varint,10,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UsualPrefixes    int32 `protobuf:"varint,11,opt,name=usual_prefixes,json=usualPrefixes,proto3" json:"usual_prefixes,omitempty"`
 	RequiredPrefixes int32 `protobuf:"varint,12,opt,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
-	// The live prefixes that the node reaches, as a share of its usual ones,
-	// or of 1.25 times the floor if that is more.
+	// The live prefixes that the node reaches, as a share of 1.25 times the floor,
+	// or of its usual ones if they are more and no fresh confirmation sets them aside.
 	Reach float64 `protobuf:"fixed64,13,opt,name=reach,proto3" json:"reach,omitempty"`
 	Seeds []*Seed `protobuf:"bytes,14,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The UDP address that the node has bound.
@@ -1915,7 +1915,7 @@ type StatusResponse struct {
 	DiskError string `protobuf:"bytes,22,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Events since the start, named as the metrics are.
 	Counters map[string]uint64 `protobuf:"bytes,23,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The floor in force: min-prefixes, or that of the only family that works.
+	// The floor in force.
 	Floor int32 `protobuf:"varint,24,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The address families in which peers reply: ipv4, ipv6.
 	Families []string `protobuf:"bytes,25,rep,name=families,proto3" json:"families,omitempty"`

@@ -134,6 +134,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [polls-and-files-read.md](polls-and-files-read.md) | A model reader's check of the security arguments for polls and signed files |
 | [gate-and-standby-read.md](gate-and-standby-read.md) | A model reader's check of the gate, standby and sectors. It amends standby.md |
 | [changed-tests.md](changed-tests.md) | A model reader's check of changed tests, the judge and the attackers, and what was tightened |
+| [older-scripts.md](older-scripts.md) | The tests that hold the cases of testers' scripts which no longer run |
 | [manual-read.md](manual-read.md) | A model reader's first jobs from the manual alone, and a wait that never ended |
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |

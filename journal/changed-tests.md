@@ -828,7 +828,7 @@ The audit's `old disks open whole` compared the first status with the old daemon
 
 ## Catching up with a signed file
 
-Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That has not been put back.
+Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That is [put back, with other tests and judges](bugs/k106-loosened-again.md).
 
 ## Signed files
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -111,4 +112,12 @@ func TestACookieThatIsRenewedMidwayCostsOnlyTime(t *testing.T) {
 			t.Errorf("a challenge %v before the renewal failed", before)
 		}
 	}
+}
+
+// Two round trips of 2.25 s are too long, so the Ping would have to leave before the Answer has come.
+func TestAPeerWithoutTokensIsNotVerifiedOverAVerySlowLink(t *testing.T) {
+	asker, peer := newEnd(1), newEnd(2)
+	converse(t, asker, peer, 2250*time.Millisecond)
+	got := converse(t, asker, peer, 2250*time.Millisecond)
+	knownbug.Shows(t, "k71-old-far-peers", got.reply == nil, "the second challenge gives %+v", got.reply)
 }

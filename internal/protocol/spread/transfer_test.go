@@ -156,7 +156,7 @@ func TestANodeTradesACopyThatLacksASignatureForAWholeOne(t *testing.T) {
 		}
 		n.SetChain(netfile.NewChain(f, false, nil))
 	}
-	w.meet(t, short, whole)
+	w.meet(t, short, whole, true)
 	if given := short.Chain.Next(lastOf(0)); !slices.Equal(given, text) || short.Chain.Short() {
 		t.Errorf("it hands out\n%s", given)
 	}

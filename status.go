@@ -40,7 +40,7 @@ type Status struct {
 	RequiredPrefixes int `json:"requiredPrefixes"`
 	// Reach is as in a Round.
 	Reach float64 `json:"reach"`
-	// Floor is the floor in force: MinPrefixes, or that of the only family that works.
+	// Floor is the floor in force.
 	Floor int `json:"floor"`
 	// NetworkFile says which of the network's files is in force, and where it came from.
 	NetworkFile NetworkFileStatus `json:"networkFile"`

@@ -49,6 +49,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [dealing-margins.md](dealing-margins.md) | Margins for repeats and misses, a hasty caller's first rounds, and reused answers in small networks |
 | [contests.md](contests.md) | Evenness inside a prefix, without begging. sharing-a-prefix.md supersedes its second half |
 | [sharing-a-prefix.md](sharing-a-prefix.md) | Sharing a crowded prefix both ways, and dealing by prefix alone |
+| [full-contests.md](full-contests.md) | Kept marks, punctual winners and turns at a great crowd's draws |
 | [great-crowds.md](great-crowds.md) | Why two fifths of a crowd's samples were wasted, and marking its callers in lists |
 | [silent-news.md](silent-news.md) | Why nodes near their floor refused at full size, and a wrong diagnosis. sectors.md supersedes its fix |
 | [whole-memories.md](whole-memories.md) | What memories lacked at full size, how fast a find should travel, and getting the neighbours of fakes known |

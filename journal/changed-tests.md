@@ -897,3 +897,7 @@ These are stricter. The least margin is 6.3 standard errors at every depth, for 
 ## The audit's stream
 
 Each daemon's stream asked twice a second, and so was rightly refused as too slow in a loss, which failed `serves through a loss`. The check is unchanged, and the stream asks four times a second. A fixture's round 80 became round 160, which is due at the same time.
+
+## Marks among hostile crowds
+
+The expected failure `TestHostileCrowdsLeaveAGreatCrowdItsMarks` wanted half of all lists to mark one of 1,201 crowds, which no list of eight can do. It is now two tests: that the crowd has its share of the marks, at three numbers of crowds, and that this share fills its contests. `TestEachSampleOfAGreatCrowdsSeatGoesToAnotherHost` wants 96% for 90. `TestInvitationIsOnlyForTheSeatAsItWas` wants its guest seated between two steps.

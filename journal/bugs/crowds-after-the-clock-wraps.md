@@ -28,7 +28,7 @@ We read the declarations of under 64 bits in the protocol, the driver and the re
 | A user's count of samples | 1.7 years at 80 a second | Signed differences, tested across the wrap |
 | A user's round | 255 rounds | It is meant to, and skips zero |
 
-YEARRUN
+`TestNodeServesAsWellAfterAYear`, under the build tag `manual`, runs one core among 200 modelled prefixes for 366 days, in about an hour. **We had time for only 103 days of it.** The node never refused, its daily challenges stayed within 0.01%, and its heap never doubled.
 
 ## Cost
 

@@ -21,7 +21,7 @@ func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
 			var mean float64
 			for nth := range 3 {
 				part := rarestPart(t, uint64(seed+3*nth), c.draws, c.alone, c.crowd)
-				if mean += part / 3; part < 1.0/20 {
+				if mean += part / 3; part < 1.0/20 || nth == 0 && part < 1.0/16 {
 					t.Errorf("a host has %.3f of an even part", part)
 				}
 			}

@@ -146,14 +146,17 @@ func TestSingleFamilyNodeServesFromItsOwnFamily(t *testing.T) {
 
 func TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft(t *testing.T) {
 	t.Parallel()
-	w, r := newWorld(t), &router{outside: public(500), forwarded: true}
-	w.onePort = true
-	nodes := w.found(45)
-	for i := range 20 {
-		w.inject(public(100+i), public(0), &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: nodes[0].cookie(public(100 + i))})
+	// Peers of an earlier release do not say that they can't knock.
+	for _, onePort := range []bool{false, true} {
+		w, r := newWorld(t), &router{outside: public(500), forwarded: true}
+		w.onePort = onePort
+		nodes := w.found(45)
+		for i := range 20 {
+			w.inject(public(100+i), public(0), &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: nodes[0].cookie(public(100 + i))})
+		}
+		w.behind(r, Config{})
+		w.awaitSampled(r.outside, nodes)
 	}
-	w.behind(r, Config{})
-	w.awaitSampled(r.outside, nodes)
 }
 
 // When the honest network comes into reach, the slots are still full of liars.

@@ -84,8 +84,8 @@ func TestSmallNetworkCountsWhatACutHasLeft(t *testing.T) {
 	}
 }
 
-// firstCounts returns what the first refusal quotes in each of many cuts, in order.
-func firstCounts(t *testing.T, prefixes, left int) (counts []int) {
+// firstCounts returns what the first refusal quotes in each of many cuts, and what status states then, in order.
+func firstCounts(t *testing.T, prefixes, left int) (counts, stated []int) {
 	for seed := range uint64(150) {
 		s := newSiege(t, prefixes, seed)
 		s.join(Config{})
@@ -93,16 +93,20 @@ func firstCounts(t *testing.T, prefixes, left int) (counts []int) {
 		s.serve(30 * time.Second) // with no caller, since the fewest draws give the worst counts
 		s.blocked = prefixes - left
 		s.passUntil(false, notice)
-		counts = append(counts, s.victim.refusal(s.now).Have)
+		counts, stated = append(counts, s.victim.refusal(s.now).Have), append(stated, s.victim.status().Live)
 	}
 	slices.Sort(counts)
-	return counts
+	slices.Sort(stated)
+	return counts, stated
 }
 
 func TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft(t *testing.T) {
 	t.Parallel()
 	for prefixes, left := range map[int]int{29: 9, 60: 20, 300: 100} {
-		counts := firstCounts(t, prefixes, left)
+		counts, stated := firstCounts(t, prefixes, left)
+		if median := stated[len(stated)/2]; median < left || median > left+prefixes/10 {
+			t.Errorf("status has a median of %d, where %d of %d are left", median, left, prefixes)
+		}
 		if median := counts[len(counts)/2]; median < left-prefixes/20 || median > left+prefixes/20 {
 			t.Errorf("the median count is %d, where %d of %d are left", median, left, prefixes)
 		}

@@ -140,18 +140,24 @@ func afterACrowd(t *testing.T, prefixes, guests int) *siege {
 	return s
 }
 
-func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile(t *testing.T) {
+func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *testing.T) {
 	t.Parallel()
-	t.Run("for want of places", func(t *testing.T) {
-		last := afterACrowd(t, 3000, 6).wantBackInAMinute()
-		knownbug.Shows(t, "crowd-in-same-prefixes-halts", last > 0, "it refuses after %v", last)
-	})
-	t.Run("for want of time", func(t *testing.T) {
-		s := afterACrowd(t, 12_500, 3)
-		s.blocked = 1500
-		last := s.lastRefusal()
-		knownbug.Shows(t, "dead-hosts-hide-live-prefixes", last > 0, "it refuses after %v", last)
-	})
+	refusal := func(prefixes, guests, lost int) (total time.Duration) {
+		s := afterACrowd(t, prefixes, guests)
+		s.blocked = lost
+		for range 2 * time.Minute / Step {
+			if s.pass(Step); !s.serving() {
+				total += Step
+			}
+		}
+		if total > 20*time.Second {
+			t.Errorf("it has refused for %v: %s", total, s.describe())
+		}
+		return total
+	}
+	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), refusal(12_500, 3, 1500)
+	knownbug.Shows(t, "crowd-in-same-prefixes-halts", places > 0, "it refuses for %v", places)
+	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
 }
 
 func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
@@ -168,10 +174,27 @@ func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
 	}
 }
 
-func TestAMuchHigherFloorStopsAMappedNodeForSeconds(t *testing.T) {
+func TestAHigherFloorStopsAMappedNodeOnlyIfItsOwnCapLeavesTooFew(t *testing.T) {
 	t.Parallel()
-	s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, 1)
-	s.victim.SetFloors(s.now, Floors{All: 800, Confirmed: time.Unix(1e9, 0)})
-	last := s.wantBackInAMinute()
-	knownbug.Shows(t, "higher-floor-stops-mapped-node", last > 0, "it refuses after %v", last)
+	for seed, floor := range []int{480, 560, 800, 1500} {
+		for _, live := range []int{50, 25} {
+			s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, uint64(seed))
+			s.blocked = (50 - live) * 40
+			if s.victim.SetFloors(s.now, Floors{All: floor, Confirmed: time.Unix(1e9, 0)}); s.blocked == 0 {
+				s.passWhile(true, time.Minute)
+				s.victim.SetFloors(s.now, Floors{All: 3000, Confirmed: time.Unix(1e9, 0)})
+				s.passUntil(false, time.Second)
+			} else {
+				s.passUntil(false, notice)
+			}
+		}
+	}
+}
+
+func TestOneLostDrawDoesNotStopANetworkOfNine(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, MinPeers, 1)
+	s.settle(Config{Seeds: []prefix.Host{s.host(0)}})
+	s.loss = 0.15
+	s.passWhile(true, 20*time.Minute)
 }

@@ -45,6 +45,7 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	t.Parallel()
 	const prefixes, left = 60, 20
-	most := slices.Max(firstCounts(t, prefixes, left))
+	counts, _ := firstCounts(t, prefixes, left)
+	most := slices.Max(counts)
 	knownbug.Shows(t, "k12-wrong-counts", most > left*7/5, "a refusal quotes %d live prefixes of %d", most, left)
 }

@@ -17,8 +17,10 @@ const (
 	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts.
 	relearnAfter = 5 * time.Second
 	relearnGap   = 2 * time.Minute
-	// A cut looks just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
+	// A cut can look just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
 	hiddenAfter = 15 * time.Second
+	// But a cut takes whole prefixes. It need not wait if those that answer have just lost clearlyThinned of their hosts.
+	clearlyThinned = 1.0 / 3
 	// After longAbsence without a reply, any of its hosts may have been replaced.
 	longAbsence = 2 * time.Minute
 	// Under leastHidden of what it needs, they are not why it refuses.
@@ -35,7 +37,8 @@ func (c *Core) shedDead(now Instant) {
 	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
-	if now < c.relearnAt && (now < c.uncoverAt || !c.deadMayHide()) {
+	thinned := c.gate.CutOff() && c.gate.Lacks() && now+hiddenAfter >= c.uncoverAt && c.view.Thinned() >= clearlyThinned
+	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}
 	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false

@@ -21,6 +21,8 @@ const (
 	amplyFloor = 1.14
 	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
 	staleTime = 2 * time.Minute
+	// For shortCut it waits for a heal. What it still lacks then may have new addresses, which it must find within a minute.
+	shortCut = 20 * time.Second
 
 	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
 	// A sweep wastes fewer lists, so it asks each sector once in sweepTime. In a launch all nodes sweep together.
@@ -119,7 +121,7 @@ func (l *Learner) nearFloor() bool {
 // inShortCut reports whether the node has lately stopped serving. Its memory is then
 // as good as it was, and what it lacks is out of reach, so a crawl would only cost.
 func (l *Learner) inShortCut() bool {
-	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= staleTime
+	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= shortCut
 }
 
 // stale reports whether the network may have changed much since the node last saw enough of it.

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -8,6 +9,9 @@ import (
 // longestGap is the most that a node may miss at a time of a day that it watches. One that
 // runs only in the busy hours would otherwise take those for the whole day.
 const longestGap = time.Hour
+
+// mostSteps of the timer are as many as a node may miss. A network that has really shrunk by those still meets the old size's share.
+const mostSteps = 6
 
 // DayLong is a size that has held through a whole day, and so is neither a daily swing nor a passing crowd. It counts even
 // beside a fresh confirmation, since the timer that confirms the floor follows growth slowly, and believes one node.
@@ -34,22 +38,28 @@ type Word struct {
 // TimerStep returns how far the daily timer may move a floor.
 func TimerStep(floor int) int { return max(floor/50, 1) }
 
-// overrules reports whether a person has judged the network's size since an earlier word.
-func (w Word) overrules(earlier Word) bool {
-	return w.ShrunkAt != earlier.ShrunkAt || max(w.Floor-earlier.Floor, earlier.Floor-w.Floor) > int64(TimerStep(int(earlier.Floor)))
+// overrules reports whether a person has judged the network's size since an earlier word, after which the timer may have taken so many steps.
+func (w Word) overrules(earlier Word, steps int) bool {
+	low, high := int(earlier.Floor), int(earlier.Floor)
+	for range steps {
+		low, high = low-TimerStep(low), high+TimerStep(high)
+	}
+	return w.ShrunkAt != earlier.ShrunkAt || int(w.Floor) < low || int(w.Floor) > high
 }
 
 // counted returns the size that counts under these floors. Without a confirmation the usual size does, which is no less.
 func (d *DayLong) counted(f Floors) float64 {
-	if f.Confirmed.IsZero() || f.Word.overrules(d.Under) {
+	if f.Confirmed.IsZero() || f.Word.overrules(d.Under, 1) {
 		return 0
 	}
 	return d.Prefixes
 }
 
 // follow takes each step of the timer by itself, so that those of a long cut do not add up to a person's word.
-func (d *DayLong) follow(f Floors) {
-	if !f.Confirmed.IsZero() && !f.Word.overrules(d.Under) {
+// A node that was off has missed one for each day since the last confirmation that it took.
+func (d *DayLong) follow(f Floors, last time.Time) {
+	days := int(math.Round(f.Confirmed.Sub(last).Hours() / 24))
+	if !f.Confirmed.IsZero() && !f.Word.overrules(d.Under, min(max(days, 1), mostSteps)) {
 		d.Under = f.Word
 	}
 }
@@ -64,7 +74,7 @@ func (d *DayLong) miss(elapsed time.Duration) {
 // see notes that the node has served for a time, among so many live prefixes.
 func (d *DayLong) see(elapsed time.Duration, live float64, f Floors) {
 	if !f.Confirmed.IsZero() {
-		if f.Word.overrules(d.Under) {
+		if f.Word.overrules(d.Under, 1) {
 			*d = DayLong{}
 		}
 		d.Under = f.Word

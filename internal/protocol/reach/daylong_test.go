@@ -49,3 +49,22 @@ func TestNeitherADailySwingNorOnlyItsBusyHoursHoldForADay(t *testing.T) {
 		c.wantServed(t, 70, time.Hour, time.Hour)
 	}
 }
+
+func TestStepsOfTheTimerThatANodeHasMissedAreNoPersonsWord(t *testing.T) {
+	for days := 1; days <= mostSteps+2; days++ {
+		for _, sign := range []int{-1, 1} {
+			c, floor, want := newCounter(400), 400, time.Duration(0)
+			c.confirm(floor)
+			c.among(1000, 25*time.Hour)
+			c.confirm(floor)
+			c.restart(time.Duration(days) * day)
+			for range days {
+				floor += sign * TimerStep(floor)
+			}
+			if c.confirm(floor); days > mostSteps {
+				want = time.Hour
+			}
+			c.wantServed(t, 550, time.Hour, want)
+		}
+	}
+}

@@ -50,11 +50,27 @@ func (m *Meter) estimate(needed float64) {
 	if m.sampled > 0 && m.Live() < needed {
 		m.short = m.Live()
 	}
-	// Just after a cut few tries are settled, and some of those are from before it. On a usual link
-	// the ones that were open at the verdict say more: they are all later, and were not picked for their luck.
-	fresh := m.latest(hopeAge, m.newest-hopeAge-m.judged)
-	if m.verdict == tooFew && m.patience == patience && settled.tries < leastTries && fresh.tries >= fewestTries {
+	// Just after a cut few tries are settled, and some of those are from before it. The ones that
+	// were open at the verdict say more: they are all later, and were not picked for their luck.
+	age := m.patience
+	if age == patience {
+		age = hopeAge
+	}
+	fresh := m.latest(age, m.newest-age-m.judged)
+	if m.verdict == tooFew && settled.tries < leastTries && fresh.tries >= fewestTries {
 		m.short = min(m.short, fresh.live())
+		if fresh.live() < m.live {
+			m.adopt(fresh)
+		}
+	}
+}
+
+// Rescale notes that the same prefixes now count for factor times as many, since a higher floor has raised the cap on each AS.
+// If only that meets the floor, the tries so far can't be held to it, and later ones decide.
+func (g *Gate) Rescale(factor float64) {
+	if m, needed := &g.Meter, g.Needed(); g.Open() && m.Live() < needed && needed <= factor*m.Live() {
+		m.decide(m.verdict, m.newest+1)
+		m.live, m.sampled, m.population = factor*m.live, factor*m.sampled, factor*m.population
 	}
 }
 

@@ -39,7 +39,7 @@ type Confirmation struct {
 // SetFloors replaces the floors. It changes nothing that the node has seen, so the next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.floors = f
-	s.dayLong.follow(f)
+	s.dayLong.follow(f, s.confirmation.Date)
 	if !f.Confirmed.IsZero() && !f.Confirmed.Equal(s.confirmation.Date) {
 		s.confirmation = Confirmation{Date: f.Confirmed}
 	}

@@ -299,6 +299,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 		v.gate.Meter.WasPrompt(a.try)
 	}
 	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
+	v.detours.note(r.Host != a.hosts[0])
 	v.answers++
 }
 
@@ -321,7 +322,8 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 			return
 		}
 		// If nobody has answered meanwhile, the link may be down, and the silence says nothing of this host.
-		if r == nil && (v.replies() == replies || v.choking.excuses(sent)) {
+		// Nor does it if the host itself has answered, and a small network may have no prefix to spare.
+		if r == nil && (v.replies() == replies || v.choking.excuses(sent) || v.answeredSince(host, sent)) {
 			done(nil)
 			return
 		}

@@ -10,8 +10,12 @@ import (
 // The dead can hide the living in two ways: they fill a prefix's places, or they take a part of their AS's cap.
 // Elsewhere they only waste draws, and the count is right however many the memory has.
 
-// outcomeTries is about how many tries the outcomes are averaged over.
-const outcomeTries = 128
+const (
+	// outcomeTries is about how many tries the outcomes are averaged over.
+	outcomeTries = 128
+	// Detours are averaged over about lateAnswers, and over usualAnswers, which take 3 minutes.
+	lateAnswers, usualAnswers = 32, 3600
+)
 
 // Outcomes divides the latest tries. The rest were silent elsewhere.
 type Outcomes struct {
@@ -39,3 +43,18 @@ func (v *View) noteOutcome(a *attempt, answered bool) {
 
 // Outcomes returns how many of the remembered prefixes each kind of try stands for.
 func (v *View) Outcomes() Outcomes { return v.outcomes.times(v.memory.Population() / outcomeTries) }
+
+// detours has the share of the answers that did not come from the host that was asked first.
+type detours struct{ lately, usually float64 }
+
+func (d *detours) note(isDetour bool) {
+	var share float64
+	if isDetour {
+		share = 1
+	}
+	d.lately += (share - d.lately) / lateAnswers
+	d.usually += (share - d.usually) / usualAnswers
+}
+
+// Thinned returns about what share of the remembered hosts has just left the prefixes that still answer.
+func (v *View) Thinned() float64 { return v.detours.lately - v.detours.usually }

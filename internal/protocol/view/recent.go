@@ -54,10 +54,24 @@ func (v *View) recentAnswer(i int, host prefix.Host) *exchange.Reply {
 	if v.tenureOf(i) == tenure {
 		return nil
 	}
-	if s, other := v.slots[i], int(*v.answerers.of(host)); other < len(v.slots) {
-		if r := v.slots[other].successor(); r != nil && r.Host == host && r.Peer.Challenged+MaxAge >= s.ends+s.term {
+	if s, r := v.slots[i], v.lastAnswer(host); r != nil && r.Peer.Challenged+MaxAge >= s.ends+s.term {
+		return r
+	}
+	return nil
+}
+
+// lastAnswer returns a host's latest among few prefixes, while that waits for its seat.
+func (v *View) lastAnswer(host prefix.Host) *exchange.Reply {
+	if i := int(*v.answerers.of(host)); i < len(v.slots) {
+		if r := v.slots[i].successor(); r != nil && r.Host == host {
 			return r
 		}
 	}
 	return nil
+}
+
+// answeredSince reports whether a host is known to have answered a challenge from a time on.
+func (v *View) answeredSince(host prefix.Host, sent time.Duration) bool {
+	r := v.lastAnswer(host)
+	return r != nil && r.Peer.Challenged >= sent
 }

@@ -105,6 +105,7 @@ type View struct {
 	// passedOver is the share of recent winners that got no seat.
 	passedOver float64
 	outcomes   Outcomes
+	detours    detours
 	// soundings are those with hosts still to ask, and calledOff is when all were last given up.
 	soundings []*sounding
 	calledOff time.Duration

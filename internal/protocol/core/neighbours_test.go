@@ -258,7 +258,7 @@ func TestNewSeedsBoundWhatTradingPrefixesGains(t *testing.T) {
 // The cloud keeps the prefixes that hold slots, and shows a few others for a minute each. So the quota sees few at a time.
 func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
 	t.Parallel()
-	const shown, slots, turns = 20, 16, 64
+	const shown, slots, turns = 20, MaxNeighbours, 64
 	s := besideACloud(t, 1000, *hoodSeed)
 	s.hidden = s.hostile
 	var (

@@ -27,6 +27,5 @@ func TestLoneAttackersBesideProvidersAtTheirCapHaveATenthOfTheNeighbours(t *test
 			got.add([]*Peer{&p}, s.isHostile)
 		}
 	}
-	t.Log(got)
 	got.wantAtMost(t, 11.5)
 }

@@ -256,7 +256,7 @@ func TestNewSeedsBoundWhatTradingPrefixesGains(t *testing.T) {
 }
 
 // The cloud keeps the prefixes that hold slots, and shows a few others for a minute each. So the quota sees few at a time.
-func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
+func TestACloudThatShowsItsPrefixesInTurnHasAtMostFourNeighbours(t *testing.T) {
 	t.Parallel()
 	const shown, slots, turns = 20, MaxNeighbours, 64
 	s := besideACloud(t, 1000, *hoodSeed)
@@ -281,10 +281,16 @@ func TestACloudThatShowsItsPrefixesInTurnHasOneNeighbourInEight(t *testing.T) {
 		if hood = s.neighbourhood(slots); len(hood) < slots-1 {
 			t.Fatalf("only %d slots are filled", len(hood))
 		}
-		hood = slices.DeleteFunc(hood, func(h prefix.Host) bool { return !s.isHostile(h) })
+		isHonest := func(h prefix.Host) bool { return !s.isHostile(h) }
+		for count, allowed := range map[int]int{8: 1, 24: 2, 48: 3} {
+			if held := len(slices.DeleteFunc(s.neighbourhood(count), isHonest)); held > allowed {
+				t.Fatalf("the cloud has %d of %d slots", held, count)
+			}
+		}
+		hood = slices.DeleteFunc(hood, isHonest)
 		most, sum = max(most, len(hood)), sum+len(hood)
 	}
-	if most == 0 || most > slots/8 {
+	if most == 0 || most > 4 {
 		t.Errorf("the cloud had up to %d of %d slots", most, slots)
 	}
 	mean := 100 * float64(sum) / (turns * slots)

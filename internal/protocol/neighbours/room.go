@@ -7,9 +7,10 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/quota"
 )
 
-// An AS has at most one in perAS of any reader's slots. Its quota goes by the prefixes that it
-// shows at one time, while a seed ranks all that it shows in turn.
-const perAS = 8
+// slotsBefore returns how many slots must come before an AS that holds so many may have another: 8, 24, 48.
+// Its quota goes by the prefixes that it shows at one time, while a seed ranks all that it shows in turn.
+// An honest AS at its cap seldom has more by chance.
+func slotsBefore(held int) int { return 4 * held * (held + 1) }
 
 // allowed appends the hosts of a prefix that may have a slot, which follows those before.
 func (s *Set) allowed(sl *slot, key prefix.Key, before []slot, hosts []prefix.Host) []prefix.Host {
@@ -31,5 +32,5 @@ func (s *Set) hasRoom(sl *slot, key prefix.Key, host prefix.Host, before []slot)
 		}
 	}
 	chance := portion.Chance(s.memory.Cap(), quota.Lot(s.lots.Sum(uint64(as), 0, 0)))
-	return held <= len(before)/perAS && quota.Lot(sl.seed.Sum(uint64(key), 2, 0)) < chance
+	return len(before) >= slotsBefore(held) && quota.Lot(sl.seed.Sum(uint64(key), 2, 0)) < chance
 }

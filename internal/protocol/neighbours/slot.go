@@ -22,7 +22,6 @@ const (
 )
 
 type slot struct {
-	set       *Set
 	readers   int
 	keptUntil time.Duration
 
@@ -44,7 +43,6 @@ type candidate struct {
 // quicker ranking goes by places in the memory, which change as prefixes come and go.
 func (s *Set) rank(i int) {
 	sl, now := &s.slots[i], s.x.Now()
-	sl.set = s
 	if sl.ranked == nil || now >= sl.reseedAt {
 		sl.seed, sl.reseedAt, sl.ranked = keyed.New(s.x.Random), nextTurn(i, now), make([]candidate, 0, depth+1)
 	}
@@ -61,15 +59,7 @@ func (s *Set) rank(i int) {
 	}
 }
 
-// rankOf gives each AS only as many ranks as its cap, and each of its prefixes one of those.
-func (sl *slot) rankOf(key prefix.Key) uint64 {
-	own := sl.seed.Sum(uint64(key), 0, 0)
-	as := sl.set.x.Rules.ASOf(prefix.V4(uint32(key)<<16|1, 1))
-	if as == 0 {
-		return own
-	}
-	return sl.seed.Sum(uint64(as), 3, own%uint64(sl.set.memory.Cap()))
-}
+func (sl *slot) rankOf(key prefix.Key) uint64 { return sl.seed.Sum(uint64(key), 0, 0) }
 
 // lotOf is for the quota of a prefix's AS. It lasts as long as the rank, or a cloud's prefixes would come and go.
 func (sl *slot) lotOf(key prefix.Key) uint64 { return sl.seed.Sum(uint64(key), 1, 0) }

@@ -1,0 +1,95 @@
+package poll
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Anyone can draw a cookie, a Retry, an Answer or a piece of the file, and from a forged address too. An attacker would like
+// these courtesies to fill the link. So they are sure of only a share of it. Beyond that they need room, as a query beyond its quotas does.
+
+const (
+	// They are sure of courtesyShare of the rate, and of courtesyTime of that at once.
+	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
+	// Answers take only answersPart. The rest is for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
+	answersPart = 0.5
+	// On a limited link an address may have so many in a limit.QuotaPeriod, and fewer as the share runs out. The table has 2^courtesyBits counts.
+	courtesyQuota, courtesyBits = 250, 15
+)
+
+// withinCourtesy counts so many bytes toward the share, unless a part of it is in use.
+func (u *uplink) withinCourtesy(now time.Duration, to prefix.Host, size int, part float64) bool {
+	u.queue(now)
+	used := u.courtesyUsed(now)
+	if used >= part {
+		return false
+	}
+	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], uint8(1+courtesyQuota*(1-used)*(1-used))) {
+		return false
+	}
+	u.courtesies += float64(size + headers)
+	return true
+}
+
+func (u *uplink) courtesyUsed(now time.Duration) float64 {
+	return u.courtesies / (u.courtesyRate(now) * courtesyTime.Seconds())
+}
+
+// courtesyRate trusts only a rate that has been timed, so that a trial's pause drains the queue.
+func (u *uplink) courtesyRate(now time.Duration) float64 {
+	if u.limited(now) {
+		return courtesyShare * u.rate
+	}
+	return courtesyShare * firstRate
+}
+
+// RoomToAnswer reports whether a challenge may be answered without a cookie.
+func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host) bool {
+	u := &c.uplink
+	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now)
+}
+
+// Carry is offered each of the sampler's replies. It reports whether that is to leave at once, and otherwise whether
+// the core has kept it, to send it itself. An Answer is never dropped.
+func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (atOnce, kept bool) {
+	u, size := &c.uplink, float64(len(packet)+headers)
+	if wire.KindOf(packet) == wire.Answer {
+		kept = u.courtesyUsed(now) >= answersPart && u.gathering.gather(local, to, packet)
+		return !kept, kept
+	}
+	if u.withinCourtesy(now, to, len(packet), 1) {
+		return true, false
+	}
+	c.buffer = append(c.buffer[:0], packet...) // a trial's pings would overwrite it
+	if kept = c.sendIfRoom(now, local, to); kept {
+		u.carried += size
+	}
+	return false, kept
+}
+
+func (c *Core) sendRetry(now time.Duration, local, to prefix.Host, retry *wire.PollPacket) {
+	c.buffer = c.network.AppendPoll(c.buffer[:0], retry)
+	if c.uplink.withinCourtesy(now, to, len(c.buffer), 1) {
+		c.send(local, to, retry)
+	} else if c.sendIfRoom(now, local, to) {
+		c.Counters.SentBytes += uint64(len(c.buffer))
+	}
+}
+
+// sendIfRoom takes a courtesy beyond the share, from the buffer.
+func (c *Core) sendIfRoom(now time.Duration, local, to prefix.Host) (sent bool) {
+	u := &c.uplink
+	if u.asked = now; !c.linkAdmits(now, excess, false) {
+		return false
+	}
+	size := float64(len(c.buffer) + headers)
+	if u.limited(now) {
+		u.backlog += size / 2 // a timing may be too high, and a flood should not fill the link for that
+	}
+	if u.spend(now, size); !u.gathering.gather(local, to, c.buffer) {
+		c.config.Outbox.Send(local, to, c.buffer)
+	}
+	return true
+}

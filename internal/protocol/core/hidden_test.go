@@ -198,3 +198,37 @@ func TestOneLostDrawDoesNotStopANetworkOfNine(t *testing.T) {
 	s.loss = 0.15
 	s.passWhile(true, 20*time.Minute)
 }
+
+func TestANodeFindsMostOfItsPeersAtNewAddressesWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{5000, 12000, 19000} {
+		for _, tenths := range []int{4, 7} {
+			s := newSiege(t, n, 1)
+			s.settle(Config{})
+			moved := func(i int) prefix.Host {
+				if i >= s.hostile && i%10 < tenths {
+					return beside(s.host(i), 0)
+				}
+				return s.host(i)
+			}
+			var to prefix.Host
+			s.neighbours, s.sent = func(int) int { return 1 }, func(d datagram) { to = d.to }
+			s.passes = func() bool { return s.isHostile(to) || to == moved(indexOf(to)) }
+			s.honest = func(i int, pull, reply *wire.Packet) time.Duration {
+				if reply.Kind == wire.Peers {
+					count := plainHolders
+					if pull.Flags&wire.Crawl != 0 {
+						count = wire.MaxPacked
+					}
+					hosts := s.holders(i, count)
+					for k, host := range hosts {
+						hosts[k] = moved(indexOf(host))
+					}
+					reply.Tips, _ = wire.AppendList(nil, hosts, wire.TipRoom, pull.Flags&wire.Crawl != 0)
+				}
+				return 0
+			}
+			s.wantBackInAMinute()
+		}
+	}
+}

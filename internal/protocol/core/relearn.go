@@ -21,6 +21,8 @@ const (
 	hiddenAfter = 15 * time.Second
 	// But a cut takes whole prefixes. It need not wait if those that answer have just lost clearlyThinned of their hosts.
 	clearlyThinned = 1.0 / 3
+	// A reply shows for linkWorks that the fault is not the node's own.
+	linkWorks = 2 * time.Second
 	// After longAbsence without a reply, any of its hosts may have been replaced.
 	longAbsence = 2 * time.Minute
 	// Under leastHidden of what it needs, they are not why it refuses.
@@ -37,7 +39,7 @@ func (c *Core) shedDead(now Instant) {
 	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
-	thinned := c.gate.CutOff() && c.gate.Lacks() && now+hiddenAfter >= c.uncoverAt && c.view.Thinned() >= clearlyThinned
+	thinned := now+hiddenAfter >= c.uncoverAt && c.hostsHaveLeft(now)
 	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}
@@ -57,6 +59,11 @@ func (c *Core) shedDead(now Instant) {
 		}
 	}
 	c.gate.Restart(now)
+}
+
+// hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
+func (c *Core) hostsHaveLeft(now Instant) bool {
+	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
 // deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are

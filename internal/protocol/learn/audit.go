@@ -83,6 +83,9 @@ func (l *Learner) admit(hosts []prefix.Host) (news int) {
 		if novelty == memory.NewPrefix {
 			l.noteNewPrefix(host)
 		}
+		if novelty == memory.FreePlace {
+			l.crawl.moved++
+		}
 		if novelty == memory.NewPrefix || novelty == memory.FreePlace && l.wantsHost(key, host) {
 			l.confirm(host)
 		}

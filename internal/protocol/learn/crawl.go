@@ -21,8 +21,8 @@ const (
 	amplyFloor = 1.14
 	// After staleTime without enough prefixes, in a split or asleep, a node looks for news before it serves.
 	staleTime = 2 * time.Minute
-	// For shortCut it waits for a heal. What it still lacks then may have new addresses, which it must find within a minute.
-	shortCut = 20 * time.Second
+	// It does so sooner if lists bring new hosts for movedShare of the prefixes that it needs.
+	movedShare = 0.1
 
 	// While there is news, a node pulls once a second for each prefixesPerPull of its network.
 	// A sweep wastes fewer lists, so it asks each sector once in sweepTime. In a launch all nodes sweep together.
@@ -63,6 +63,8 @@ type crawl struct {
 	found, grew, met time.Duration
 	// served is the last step at which the node served.
 	served time.Duration
+	// moved counts the hosts that lists have added to known prefixes since then.
+	moved float64
 }
 
 // lead is a peer that has just answered. Its worth is the number of new prefixes that it came with.
@@ -121,7 +123,7 @@ func (l *Learner) nearFloor() bool {
 // inShortCut reports whether the node has lately stopped serving. Its memory is then
 // as good as it was, and what it lacks is out of reach, so a crawl would only cost.
 func (l *Learner) inShortCut() bool {
-	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= shortCut
+	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= staleTime && l.crawl.moved < max(movedShare*l.need.Prefixes, mostHosts)
 }
 
 // stale reports whether the network may have changed much since the node last saw enough of it.
@@ -152,7 +154,7 @@ func (l *Learner) advanceCrawl() {
 	c.paced = l.x.Now()
 	l.keepUp(elapsed)
 	if l.need.Serving {
-		c.served = l.x.Now()
+		c.served, c.moved = l.x.Now(), 0
 	}
 	if l.need.Met {
 		if l.stale() {

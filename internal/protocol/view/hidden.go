@@ -45,7 +45,7 @@ func (v *View) noteOutcome(a *attempt, answered bool) {
 func (v *View) Outcomes() Outcomes { return v.outcomes.times(v.memory.Population() / outcomeTries) }
 
 // detours has the share of the answers that did not come from the host that was asked first.
-type detours struct{ lately, usually float64 }
+type detours struct{ lately, usually, answers float64 }
 
 func (d *detours) note(isDetour bool) {
 	var share float64
@@ -53,7 +53,8 @@ func (d *detours) note(isDetour bool) {
 		share = 1
 	}
 	d.lately += (share - d.lately) / lateAnswers
-	d.usually += (share - d.usually) / usualAnswers
+	d.answers = min(d.answers+1, usualAnswers)
+	d.usually += (share - d.usually) / d.answers
 }
 
 // Thinned returns about what share of the remembered hosts has just left the prefixes that still answer.

@@ -63,7 +63,7 @@ func (c *Core) shedDead(now Instant) {
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.Lacks()
 }
 
 // deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are

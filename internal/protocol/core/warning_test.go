@@ -55,8 +55,8 @@ func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
 				if round, err := newcomer.Sample(w.now, Request{Count: 20}, nil); err == nil {
 					t.Fatalf("it serves, with a reach of %.2f", round.Reach)
 				}
-				if round, err := newcomer.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err == nil && !round.Partial {
-					t.Fatalf("it gives a round that is not marked partial, with a reach of %.2f", round.Reach)
+				if round, err := newcomer.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err == nil && (!round.Partial || round.Reach > FloorShare) {
+					t.Fatalf("it gives a round whose Partial is %v, with a reach of %.2f", round.Partial, round.Reach)
 				}
 			})
 			if refusal := newcomer.status().Refusal; !errors.Is(refusal, ErrCutOff) || !strings.Contains(refusal.Error(), "say that they are cut off") {

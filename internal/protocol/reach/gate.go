@@ -163,4 +163,11 @@ func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToSta
 func (g *Gate) CutOff() bool { return g.cutOff }
 
 // Reach returns the live prefixes as a share of the network, at most 1.
-func (g *Gate) Reach() float64 { return min(1, g.Meter.Live()/g.Size.Whole()) }
+// A warned node does not know the network's size, but its peers lack over a fifth of it.
+func (g *Gate) Reach() float64 {
+	most := 1.0
+	if g.warned {
+		most = FloorShare
+	}
+	return min(most, g.Meter.Live()/g.Size.Whole())
+}

@@ -25,3 +25,5 @@ The memory has format 7, since format 6 has only one date for all. 0.7.1 keeps i
 ## What failed, and what is left
 
 A node whose clock is behind from before it takes a confirmation until it stops dates it too early. With a right clock it then takes that one as lapsed, until the next. It can't tell that from a clock that is always behind and a long time off, where it must do so.
+
+A size that is saved under a clock that is ahead has too late a date. If the node is then off while the publishers accept a loss, and their confirmation has lapsed when it returns, it refuses until the next. Its disk is that of a node with a right clock which saw that size after the confirmation and is now in a cut, so it must.

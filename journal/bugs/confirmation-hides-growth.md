@@ -24,10 +24,12 @@ A crowd of over a quarter that stays for a whole day and then leaves halts the n
 
 ## What failed, and what is left
 
-At first the node compared a floor with the last one under which it had served, so two steps of the timer in one cut passed for a person's word. It now follows each step. One that is off for several steps still can't tell, and is then as a newcomer.
+At first the node compared a floor with the last one under which it had served, so two steps of the timer in one cut passed for a person's word. It now follows each step. One that was off for two days took the steps that it had missed for that word too, which a second reader found. It now allows a step for each day since its last confirmation, up to six (`TestStepsOfTheTimerThatANodeHasMissedAreNoPersonsWord`). After more it is as a newcomer, since a network that has really shrunk by them could halt it.
 
 A growth of under a day is not protected. A network that grew this morning and is cut this evening sends a node the same packets as a crowd that came and left, and the file says the same in both. So a node must serve in both or in neither.
 
 bb6cce11 let the usual size count up to 1.1 confirmed floors, which covers a growth of a tenth. After any crowd a node then requires 88% of the network, so it can't be sure to serve with seven eighths, and a network of nine halts. `TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor` fails with it.
 
 The same argument covers what is left of [a stale floor](k5-stale-floor.md) and [a passing crowd](k19-passing-crowd.md). A newcomer among attackers who meet its floor gets the packets of a small honest network. Without a fresh confirmation, a crowd that leaves sends those of a cut, and a cut that deepens over days those of a slow shrinking.
+
+The second reader could not refute these. Only the last could be decided the other way, by a size that never fades. Every network that shrinks by a fifth over any number of years would then halt.

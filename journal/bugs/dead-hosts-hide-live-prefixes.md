@@ -1,6 +1,6 @@
 # When three quarters of all hosts leave, live prefixes count as lost
 
-Open. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Open. A refusal of about 12 s remains, which is the time of a join. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 
@@ -12,18 +12,20 @@ The tester read it as the fourth host being asked too late. More likely the node
 
 ## Fix
 
-None. A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one.
+A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one. It now [sets its memory aside at once](crowd-in-same-prefixes-halts.md) if the prefixes that answer have been thinned out. The tester's daemons refuse for 11 to 13 s, for 28 to 40.
+
+That misses prefixes whose only host has moved. With seven tenths of 19,000 at new addresses, a modelled node refused for 98 s, since it made no crawl in the first 2 minutes of a cut. It now does once lists have brought new hosts for a tenth of the prefixes that it needs, and is back after 51 s.
 
 ## Tests
 
-`TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost` has the node that knows them all.
+`TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost` has the node that knows them all, and `TestANodeFindsMostOfItsPeersAtNewAddressesWithinAMinute` the move. `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` shows what is left.
 
 ## Cost
 
-None.
+Attackers who are over a third of what a cut leaves can feign both signs. That costs the node a crawl, and its heal is then that of a restart.
 
 ## What failed, and what is left
 
 452dac74 asked all the other hosts together after 1.5 s. The counts of real daemons stayed the same, so it was taken back.
 
-A modelled node that has served for only 30 s last refuses 65 s after such a fault, where a newcomer would serve. Few of its prefixes are full, so it does not [set its memory aside](map-crowd-halts.md). Having every young node do so in any cut was not tried. `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAWhile` shows it.
+82ada271 let every node crawl after 20 s of a cut. Behind a thin link that took the requests served from over half to 16%.

@@ -1,6 +1,6 @@
 # Under a map, a much higher floor gives a false `cut_off` for 7 s
 
-Open. Found by a tester of serving.
+Fixed. Found by a tester of serving.
 
 ## How it showed
 
@@ -8,16 +8,16 @@ With every provider over its cap, a floor that rose from 400 to 560 or more stop
 
 ## Cause
 
-By reading, tries from under the old cap are held to the new floor.
+Tries from under the old cap were held to the new floor.
 
 ## Fix
 
-None was tried.
+If the count meets the new floor only under the new cap, the node drops the tries so far and serves on, and later ones decide.
 
 ## Tests
 
-`TestAMuchHigherFloorStopsAMappedNodeForSeconds`.
+`TestAHigherFloorStopsAMappedNodeOnlyIfItsOwnCapLeavesTooFew`, which also has a floor that is too high and a cut at the same moment.
 
 ## Cost
 
-None.
+A cut that has begun just before such a step is noticed as if it had begun at the step.

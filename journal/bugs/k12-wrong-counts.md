@@ -27,11 +27,13 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 | 20 of 60 | 18; 35; 43 | 18; 25; 32 | 11; 20; 29 |
 | 100 of 300 | 85; 120; 161 | 52; 96; 133 | 60; 95; 132 |
 
+`status` and a round's reach still went by the estimate, and so said 19 for 9 and 34 for 20 at the first refusal. The estimate now takes those later tries too, and on a slow link does once they have settled. The medians are 11 and 24, since it allows for bad luck.
+
 ## What is left
 
-The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. The live count in `status`, and any count on a slow link, still include some tries from before the cut.
+The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. No count can be exact then: among 60 prefixes the node has made about 55 tries since the cut, and so has not asked two fifths of them. A round's reach has the same luck. On a full uplink it is low because answers really are lost.
 
-The census needed more draws to find a cut than its node did, so in the first 20 s only three fifths of its intervals held the truth. It now drops a count that the node has disproved (`TestACensusIsNotBehindItsNodesRefusal`). Until the node refuses, it tells of the past. The counts of 4 ± 2 and 1 ± 2 for 9 fit [a false step](census-false-step.md), which is fixed.
+The census needed more draws to find a cut than its node did, so in the first 20 s only three fifths of its intervals held the truth. It now drops a count that the node has disproved (`TestACensusIsNotBehindItsNodesRefusal`). Until the node refuses, it tells of the past, so the three fifths of those 20 s have not risen. The counts of 4 ± 2 and 1 ± 2 for 9 fit [a false step](census-false-step.md), which is fixed.
 
 ## Tests
 

@@ -31,3 +31,9 @@ On the real map, in [a model](cloud-escapes-cap.md#cost) of 40 to 1,000 honest /
 ## Tests
 
 `TestOnTheRealMapNoASGetsOver4PercentAndATenthOfTheRangesNotOver12`.
+
+## A third reading
+
+It found no way out. A cap on the addresses that the map does not know would be one more cloud: whatever it took from honest nodes there would go to attackers elsewhere, while attackers there get only what their prefixes would without a map.
+
+Nor can a cloud's honest tenants be covered in 2 minutes. A network of 1,000 nodes then makes 48,000 draws under one cap, and a tenant looks like any of an attacker's 200,000 hosts there.

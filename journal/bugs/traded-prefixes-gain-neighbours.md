@@ -25,3 +25,5 @@ None.
 ## What failed, and what is left
 
 The argument does not show that 30% is the least. Letting a prefix compete only from the slot's next seed on would stop fast trading, but under honest churn it hands the slots to attackers who merely stay, which costs them nothing.
+
+A second reader could not refute it. Fast trading shows, as holders that rank too well, so a node could then draw new seeds early. But attackers would choose when: they would trade while they hold few slots and stop when they hold many. Leaving a silent holder's slot empty does not help either, since the share among the rest rises as much.

@@ -24,4 +24,4 @@ Both ask `Core.cutOff`.
 
 ## Cost
 
-Under a stale floor a partial round can state a `reach` of up to 1. After a cure, a client with `allowPartial` gets no rounds while its node catches up.
+Under a stale floor a partial round could state a `reach` of up to 1. A warned node now states at most four fifths, since its peers lack more than a fifth. It can't know how much more. After a cure, a client with `allowPartial` gets no rounds while its node catches up.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -112,23 +113,12 @@ func compareOne(r *compared, reports []compared) (node Compared, same bool) {
 		rival := node
 		rival.MissesOf = other.Name
 		rival.Misses, rival.MissesError = r.misses(other)
-		same = same && rival.Misses+rival.MissesError+r.unseen(other) < churnShare
+		same = same && rival.Misses+rival.MissesError < churnShare
 		if node.MissesOf == "" || rival.surelyMisses() > node.surelyMisses() {
 			node = rival
 		}
 	}
 	return node, same && node.MissesOf != ""
-}
-
-// byPrefix reports whether both censuses say what they know of each prefix.
-func (r *compared) byPrefix(other *compared) bool { return r.Known != nil && other.Known != nil }
-
-// unseen returns the share of another node's prefixes among which an even split would not show.
-func (r *compared) unseen(other *compared) float64 {
-	if r.byPrefix(other) {
-		return 0
-	}
-	return float64(len(other.DrawnASes)) / float64(other.prefixesDrawn())
 }
 
 func (r *Report) prefixesDrawn() int { return len(r.DrawnPrefixes) + len(r.DrawnASes) }
@@ -143,7 +133,7 @@ func (r *compared) misses(other *compared) (share, margin float64) {
 	switch {
 	case r.Draws == 0 || r.LivePrefixes == 0:
 		return 1, 0
-	case r.byPrefix(other):
+	case r.Known != nil && other.Known != nil:
 		share, margin = r.missesKnown(other)
 	default:
 		share, margin = r.missesDrawn(&other.Report)
@@ -159,41 +149,23 @@ func (r *compared) misses(other *compared) (share, margin float64) {
 	return share, margin
 }
 
-// missesDrawn is misses by the answered draws alone.
+// missesDrawn is misses by the answered draws alone. Those name no capped prefix, so each of them is in doubt.
 func (r *Report) missesDrawn(other *Report) (share, margin float64) {
-	chance := r.chance()
+	own := make(map[netip.Prefix]bool, len(r.DrawnPrefixes))
+	for _, p := range r.DrawnPrefixes {
+		own[p] = true
+	}
 	// One of theirs may be its own, which a node does not draw.
-	reached := (r.reachedOf(other) + 1) / float64(other.prefixesDrawn())
-	drawing := z95 * standardError(chance, other.prefixesDrawn()) / chance
-	counting := (1 - chance) * float64(r.LiveError) / float64(r.LivePrefixes)
-	return max(1-reached, 0), math.Hypot(drawing, counting)
-}
-
-// reachedOf estimates how many of the prefixes that another node has drawn this one reaches.
-func (r *Report) reachedOf(other *Report) (reached float64) {
-	chance, ranges := r.chance(), occurrences(r.DrawnPrefixes)
+	chance, drawn, reached := r.chance(), float64(other.prefixesDrawn()), float64(1+len(other.DrawnASes))
 	for _, p := range other.DrawnPrefixes {
-		if ranges[p] > 0 {
+		if own[p] {
 			reached += 1 / chance
 		}
 	}
-	// Any draw in an AS shows that it is in reach, and a large one has many chances.
-	ases := occurrences(r.DrawnASes)
-	for as, drawn := range occurrences(other.DrawnASes) {
-		if ases[as] > 0 {
-			size := 1 + float64(drawn-1)/other.chance()
-			reached += float64(drawn) / (1 - math.Pow(1-chance, size))
-		}
-	}
-	return reached
-}
-
-func occurrences[T comparable](list []T) map[T]int {
-	counts := make(map[T]int, len(list))
-	for _, item := range list {
-		counts[item]++
-	}
-	return counts
+	drawing := z95 * standardError(chance, other.prefixesDrawn()) / chance
+	counting := (1 - chance) * float64(r.LiveError) / float64(r.LivePrefixes)
+	capped := max(float64(len(r.DrawnASes))/chance, float64(len(other.DrawnASes))) / drawn
+	return max(1-reached/drawn, 0), math.Hypot(drawing, counting) + min(capped, 1)
 }
 
 func (n *Compared) surelyMisses() float64 { return n.Misses - n.MissesError*splitSigmas/z95 }

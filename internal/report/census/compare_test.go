@@ -260,3 +260,25 @@ func FuzzKnown(f *testing.F) {
 		}
 	})
 }
+
+// A node does not count itself, so its own provider can be under the cap only there.
+func TestAProviderThatIsCappedAtOnlyOneNodeIsNoSplit(t *testing.T) {
+	all := scattered(0, 19)
+	var reports []Named
+	for own := 0; own < 6; own += 2 {
+		w := newIdeal(uint64(own), nil, slices.Delete(slices.Clone(all), own, own+1))
+		w.Regroup(prefix.Rules{AS: func(a netip.Addr) uint32 { return uint32(a.As4()[0]+1) / 2 }}, nil)
+		w.halt()
+		for range int(Window/time.Second) * 10 {
+			w.now += time.Second / 10
+			host := w.live[w.random.IntN(len(w.live))]
+			w.Drawn(w.now, host, 18, host != all[own+1])
+		}
+		r := w.report()
+		r.Node = fmt.Sprint(own)
+		reports = append(reports, Named{r.Node, r})
+	}
+	wantVerdict(t, reports, Loss)
+	reports[0].Known = nil
+	wantVerdict(t, reports, Unsure)
+}

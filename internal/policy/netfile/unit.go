@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -84,15 +85,54 @@ func (f *File) readFamily() (err error) {
 // FloorFor returns the floor of a node that counts in a unit, and when that was confirmed.
 // If the file has none that is meant for that unit, it returns min-prefixes.
 func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
-	switch moves := len(f.Differences(node)); {
-	case moves == 0:
+	switch {
+	case len(f.Differences(node)) == 0:
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
-	case f.MovedMinPrefixes != 0 && (f.UnmovedUnit == f.nameOf(node) || f.UnmovedUnit == "" && moves == 1):
+	case f.hasUnmoved(node):
 		return f.MinPrefixes, f.UnmovedConfirmed, true
 	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
 		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
+}
+
+// hasUnmoved reports whether the file tells of a move from a unit.
+func (f *File) hasUnmoved(node Unit) bool {
+	return f.MovedMinPrefixes != 0 && (f.UnmovedUnit == f.nameOf(node) || f.UnmovedUnit == "" && len(f.Differences(node)) == 1)
+}
+
+// CheckCounted refuses a count in neither of the units of a move.
+func (f *File) CheckCounted(unit Unit) error {
+	if keys := f.Differences(unit); f.MovedMinPrefixes != 0 && len(keys) > 0 && !f.hasUnmoved(unit) {
+		return fmt.Errorf("neither floor of the file in force counts what this census does, whose node differs in %s: install the newest file there", strings.Join(keys, " and "))
+	}
+	return nil
+}
+
+// DoubtUnnamed finds fault with a move that does not say whom min-prefixes is for, unless the file in force
+// is that very move, or counts so widely that no node could find its floor too low.
+func (f *File) DoubtUnnamed(inForce *File) error {
+	if f.MovedMinPrefixes != 0 && f.UnmovedUnit == f.nameOf(f.Unit()) {
+		return errors.New("its unmoved-unit is its own unit, so those nodes would take moved-min-prefixes: to call off a move, remove that key")
+	}
+	name := inForce.UnmovedUnit
+	if len(f.Differences(inForce.Unit())) > 0 && (inForce.narrows() || inForce.MovedMinPrefixes+inForce.IPv4Prefix+inForce.IPv6Prefix != 0) {
+		name = f.nameOf(inForce.Unit())
+	}
+	if f.MovedMinPrefixes == 0 || f.UnmovedUnit != "" || name == "" {
+		return nil
+	}
+	return fmt.Errorf("nodes that count in a third way could take its min-prefixes: say which nodes that is for, as by unmoved-unit = %q", name)
+}
+
+// checkMove refuses values that change the unit again, and give no floor for it. A map only lowers the count, so a first one needs none.
+func (f *File) checkMove(next *File, values map[string]any) error {
+	_, both := values["moved-min-prefixes"]
+	keys := next.Differences(f.Unit())
+	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || next.Unit().Mapped && next.differsOnlyByMap(f.Unit()) {
+		return nil
+	}
+	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, or to call off the last move, give moved-min-prefixes= at a node that has not moved", strings.Join(keys, " and "))
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.

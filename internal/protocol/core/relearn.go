@@ -63,7 +63,7 @@ func (c *Core) shedDead(now Instant) {
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.Lacks()
+	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
 // deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
@@ -71,7 +71,9 @@ func (c *Core) hostsHaveLeft(now Instant) bool {
 func (c *Core) deadMayHide() bool {
 	o, needed := c.view.Outcomes(), c.gate.Needed()
 	least := leastHidden * needed
-	return c.gate.Lacks() && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
+	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
+	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
+	return lacks && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

@@ -232,3 +232,19 @@ func TestANodeFindsMostOfItsPeersAtNewAddressesWithinAMinute(t *testing.T) {
 		}
 	}
 }
+
+// Only the one open node hears the others' new addresses, and it has no holders to name.
+func TestNewAddressesInKnownPrefixesArePassedOnInAHalt(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{24, 40} {
+		h := newHomes(t, RightFloor(size-1), false)
+		for i := range size {
+			h.add(i, i == 0, Config{})
+		}
+		h.await("all serve", time.Minute, func() bool { return allServe(h.nodes) })
+		h.down = true
+		h.run(3*time.Minute, nil)
+		h.down, h.lease = false, h.lease+1
+		h.await("all serve again", 40*time.Second, func() bool { return allServe(h.nodes) })
+	}
+}

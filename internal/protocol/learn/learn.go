@@ -171,7 +171,7 @@ func (l *Learner) novelty(host prefix.Host) memory.Novelty {
 // ping remembers a host if it answers, and tells done. Nil stands for silence.
 // A host in a prefix that was unknown is a find, to be passed on and pulled from.
 func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchange.Contact)) {
-	isFind := l.novelty(host) == memory.NewPrefix
+	isFind := l.isFind(l.novelty(host))
 	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Tries: tries, Done: func(r *exchange.Reply) {
 		if r == nil {
 			done(nil)

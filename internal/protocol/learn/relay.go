@@ -114,7 +114,7 @@ func (l *Learner) Announced(caller exchange.Contact, flags wire.Flags) {
 		return
 	}
 	novelty := l.vouch(host)
-	if novelty == memory.NewPrefix && !l.need.Serving {
+	if l.isFind(novelty) && !l.need.Serving {
 		l.lister.found.add(host, l.x.Now())
 		if l.stuck() {
 			l.crawl.addLead(caller, findWorth)

@@ -24,6 +24,15 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 	return outdated && !l.need.Serving && !l.inShortCut()
 }
 
+// Under deadShare, a node has few holders to name in its lists.
+const deadShare = 0.25
+
+// isFind reports whether a live host of this novelty is worth passing on. Where nearly
+// all hosts have new addresses, their prefixes are still known by the old ones.
+func (l *Learner) isFind(novelty memory.Novelty) bool {
+	return novelty == memory.NewPrefix || novelty == memory.FreePlace && !l.need.Serving && l.need.Answering < deadShare
+}
+
 // sifted holds the hosts of a list that would change the memory.
 type sifted struct {
 	// news has one host for each prefix, and others at most mostHosts.

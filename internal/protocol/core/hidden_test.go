@@ -242,9 +242,10 @@ func TestNewAddressesInKnownPrefixesArePassedOnInAHalt(t *testing.T) {
 			h.add(i, i == 0, Config{})
 		}
 		h.await("all serve", time.Minute, func() bool { return allServe(h.nodes) })
+		h.run(30*time.Second, nil)
 		h.down = true
-		h.run(3*time.Minute, nil)
+		h.run(5*time.Minute, nil)
 		h.down, h.lease = false, h.lease+1
-		h.await("all serve again", 40*time.Second, func() bool { return allServe(h.nodes) })
+		h.await("all serve again", 30*time.Second, func() bool { return allServe(h.nodes) })
 	}
 }

@@ -14,7 +14,7 @@ func (c *Core) Status(now Instant) Status {
 		Pressed:        c.gate.Pressed(),
 		Choked:         c.gate.Choked(),
 		Remembered:     c.remembered(),
-		Live:           int(math.Round(c.gate.Meter.Live())),
+		Live:           int(math.Round(c.gate.Meter.Stated())),
 		Usual:          int(math.Round(c.gate.Size.Usual())),
 		Required:       int(math.Ceil(c.gate.Size.Required())),
 		Reach:          c.gate.Reach(),

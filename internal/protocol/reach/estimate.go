@@ -23,6 +23,9 @@ const (
 // that the memory has dropped meanwhile are known to be out of reach.
 func (m *Meter) Live() float64 { return min(m.live, m.population) }
 
+// Stated is Live without its lag behind a cut. It is for people and callers, and too noisy to steer by.
+func (m *Meter) Stated() float64 { return max(m.Live()-m.lag, 0) }
+
 // Short returns the latest count of live prefixes that was under the requirement. That is
 // why a node refuses, even if the estimate has since risen and only the proof is lacking.
 func (m *Meter) Short() float64 { return m.short }
@@ -57,11 +60,9 @@ func (m *Meter) estimate(needed float64) {
 		age = hopeAge
 	}
 	fresh := m.latest(age, m.newest-age-m.judged)
-	if m.verdict == tooFew && settled.tries < leastTries && fresh.tries >= fewestTries {
+	if m.lag = 0; m.verdict == tooFew && settled.tries < leastTries && fresh.tries >= fewestTries {
 		m.short = min(m.short, fresh.live())
-		if fresh.live() < m.live {
-			m.adopt(fresh)
-		}
+		m.lag = max(m.Live()-fresh.granted(), 0)
 	}
 }
 
@@ -100,12 +101,17 @@ func (m *Meter) last(tries float32, age int64) (run tally) {
 
 // adopt allows for the bad luck in a short run, since one that ends a proof was picked for being the worst.
 func (m *Meter) adopt(run tally) {
-	live, tries := run.live(), float64(run.tries)
-	if tries < leastTries {
-		granted := (live*tries + grantedAnswers*run.population()) / (tries + grantedAnswers)
-		live = max(live, min(m.live, granted))
+	live := run.live()
+	if run.tries < leastTries {
+		live = max(live, min(m.live, run.granted()))
 	}
 	m.live, m.sampled = live, run.population()
+}
+
+// granted is live as if there were grantedAnswers more.
+func (t tally) granted() float64 {
+	tries := float64(t.tries)
+	return (t.live()*tries + grantedAnswers*t.population()) / (tries + grantedAnswers)
 }
 
 // steady sums enough of the latest tries that are at least age ticks old.

@@ -169,5 +169,5 @@ func (g *Gate) Reach() float64 {
 	if g.warned {
 		most = FloorShare
 	}
-	return min(most, g.Meter.Live()/g.Size.Whole())
+	return min(most, g.Meter.Stated()/g.Size.Whole())
 }

@@ -54,6 +54,8 @@ type Meter struct {
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64
+	// lag is by how much the tries since a cut show it to be too high.
+	lag float64
 	// short is the latest count that was under the requirement.
 	short float64
 }

@@ -27,7 +27,7 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 | 20 of 60 | 18; 35; 43 | 18; 25; 32 | 11; 20; 29 |
 | 100 of 300 | 85; 120; 161 | 52; 96; 133 | 60; 95; 132 |
 
-`status` and a round's reach still went by the estimate, and so said 19 for 9 and 34 for 20 at the first refusal. They now go by those later tries too, and on a slow link do once those have settled. The medians are 11 and 24, since they allow for bad luck. Lowering the estimate itself also changed the pace of draws, and two tests of starts in a loss failed.
+`status` and a round's reach still went by the estimate, and so said 19 for 9 and 34 for 20 at the first refusal. They now go by those later tries too, and on a slow link do once those have settled. The medians are 11 and 24, since they allow for bad luck. Lowering the estimate itself also changed the pace of draws, and two tests of starts in a loss failed, as they do on some other seeds without it.
 
 ## What is left
 

@@ -897,3 +897,7 @@ These are stricter. The least margin is 6.3 standard errors at every depth, for 
 ## The audit's stream
 
 Each daemon's stream asked twice a second, and so was rightly refused as too slow in a loss, which failed `serves through a loss`. The check is unchanged, and the stream asks four times a second. A fixture's round 80 became round 160, which is due at the same time.
+
+## Crowds and clouds
+
+The test of a cloud that shows its prefixes in turn has 64 slots for 16, and checks the tighter limit at each of its steps. That of a crowd that leaves now bounds the refusal by 20 s. A warned node's partial rounds must also state a reach of at most four fifths.

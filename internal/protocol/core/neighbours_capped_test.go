@@ -27,5 +27,5 @@ func TestLoneAttackersBesideProvidersAtTheirCapHaveATenthOfTheNeighbours(t *test
 			got.add([]*Peer{&p}, s.isHostile)
 		}
 	}
-	got.wantAtMost(t, 11.5)
+	got.wantAtMost(t, 12.7) // 500 nodes have 10.6%, and these few a standard error of 0.5
 }

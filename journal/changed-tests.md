@@ -884,7 +884,7 @@ Four expected failures are plain tests now: those of queries without cookies, re
 |---|---|
 | The lab's judge, `TestALossOfAQuarterMustBeBorne…` | **Weaker.** It demanded service down to 74.5% of the running prefixes, and now down to 76% of those that have run for 20 s. [The bug stays open](bugs/chance-stops-at-a-quarter.md). `near-the-floor` and `slow-rolling-restart` must now hold without an exception, and `quarter-lost` must still serve 95% in sum |
 | `TestEachNodeOfASmallNetworkBearsALossOfOverAFifth` | Its 22% are no longer judged among 125 nodes. Its successor takes 20.7% there, and 22% among 500 |
-| `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | **Changed.** A caller that misses three rounds in four was to get at most 5%, which were [short spells](bugs/retrying-slow-caller-unfair.md). A test of its own now demands that it falls behind, and gets none of those |
+| `TestANewcomersWordOutlastsARestart` | One more node stops. Its two newcomers had made the halted nodes enough to serve under their floor, so nobody warned, and it passed only while newcomers were slow to hear that |
 | `TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers` | It looked for a stop only at its last step, though the node may start again. It looks at every step |
 | `TestANodeThatWaitsForACore…` | Four tries, for three |
 

@@ -901,3 +901,26 @@ Each daemon's stream asked twice a second, and so was rightly refused as too slo
 ## Crowds and clouds
 
 The test of a cloud that shows its prefixes in turn has 64 slots for 16, and checks the tighter limit at each of its steps. That of a crowd that leaves now bounds the refusal by 20 s. A warned node's partial rounds must also state a reach of at most four fifths.
+
+## A second reading, from 7507e34d to cf9de476
+
+A model reader that wrote none of them read every changed or removed line of the tests, harnesses, built-in scenarios and judges. It ran only what the table says. Those that are not listed are as strict or stricter, or only follow a name, a signature or a required setting. [Its own changes](bugs/k106-loosened-again.md) need another reader.
+
+| Test | Verdict |
+|---|---|
+| The four tests of losses that went up to a point shallower | **Weaker, and the product is too.** Each fails at its old depth (run): 80% served at 25.5%, 17% at 26% under an outgrown floor, 95% after a silence at 25%, and 7 late restarts of 12. `TestLossesOfJustOverAQuarterCanStopANode` now has those depths as expected failures |
+| The lab's judge of losses | **Weaker in depth,** from 74.5% to 76%, so `quarter-lost` may get no verdict on steadiness or recovery. Its test keeps the old 95% in sum, and an expected failure. Within 76% it is stricter, since each node is judged. The allowance for three scenarios is gone |
+| The audit's marks | **Weaker by one node** in two checks of the trial `links`, which then name an open bug |
+| `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | **Was weaker without need.** Its first seeds must keep the sixteenth again, and do (run) |
+| `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` | **Was weaker:** where peers say that they can't knock, no check is needed. It runs the old set-up too (run) |
+| What callers leave behind, in `test/contract` | The old test was wrong to take tables that are made once for a leak. A steady leak has the same bound, and so have goroutines and files. **Memory that is kept only once has none now** |
+| `TestUpgradeKeepsTheMemory` | The old one was wrong, since it tested the earlier release's stop. `TestADaemonThatStopsAtItsFirstSampleHasSavedItsMemory` tests this one's |
+| `named_map_test.go` | Stricter: a refusal for a warning |
+| `TestAScheduleThatOverloadLeavesNoPollSaysSo` | The same assertions, but **its rivals were spaced out after a failure that was not traced.** That is left |
+| `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked` | **Follows the product:** an idle node in a loss may draw 100 a second for 20, and a new caller waits 5 s |
+| The tests of a step of the wall clock, of a return after a month, and of a confirmation's lapse | **Follow the product,** which now refuses where it could have been unfair |
+| Those that want "unknown" for "reachable" or "unreachable" | Follow the product. Each that demanded samples still does |
+| `TestANewcomersWordOutlastsARestart` | Not listed before. It closes one more node, since the rest could now serve under their floor. Its assertions are the same |
+| `TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers` | It may now end while serving, as the product may. The bound on what it lacks still holds at every step |
+| The chain's record, and its search for forks | The record allows one repeat after a start, and no longer any gap. The search leaves out votes from which the rule makes no proof |
+| The audit's `old disks open whole` | The old check was wrong. The new one also fails if nothing was saved |

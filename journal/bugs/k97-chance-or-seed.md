@@ -10,7 +10,7 @@ A seeded test gives the same result in every run, so it can fail only after a ch
 | `TestALinkThatIsALittleShortIsNotUsedUp` | No: 40 runs on a busy machine had one trace | About 1 in 100, as measured before | [An open bug](short-uplink-collapses.md) |
 | `TestASlowLaunchServesNineTenthsInTwentySecondsAndAllInThirtyFive` | No | 28.2, 32.1 and 32.4 s, for 35 | The slowest of 700 has a long tail, within the promised 60 s |
 | `TestRoundsAreIndependentHoweverTheyAreAsked`, the five cases with misses or a dead third | No | 7 of 30 fail | Six cases passed a bound on cost, which moves by half from minute to minute. In two, a run of misses [outran the margin](k79-dependent-after-a-jump.md), and the rounds said `tooSoon` |
-| `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` | No | 1 of 400 fails | **The product's.** Among 45 peers that could not knock, the node had called all within 13 s, and its only two strangers in the step in which they pinged it. Where its peers say that they can't knock, it is now announced untested, and 400 of 400 pass |
+| `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` | No | 1 of 400 fails | **The product's.** Among 45 peers that could not knock, the node had called all within 13 s, and its only two strangers in the step in which they pinged it. Where its peers say that they can't knock, it is now announced untested, and 400 of 400 pass. Earlier releases on a `Transport` do not say so, and among them it can remain |
 | `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | No | 4 of 16 fail, at a later commit | Three had a single echo, 5 to 10 s after a start among dead hosts. That is far under the promised 1 round in 200, but a case has only 200 such rounds. In the fourth, a node that had just healed refused its caller as too slow |
 | `TestNetworksThatNoListCovers`, `liars-40` | No | Not swept | Its 90 s are mostly a launch. Attackers are all there first, so they have 47.7% of the first samples, 41.0% after 30 s more, and 40.2% in the end |
 | `TestSmallNetworkCountsWhatACutHasLeft` | No | 5 of 30 fail | [An open bug](k12-wrong-counts.md): `status` counted tries from before the cut. The refusal was within its limit each time |

@@ -13,6 +13,6 @@ A seeded test gives the same result in every run, so it can fail only after a ch
 | `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` | No | 1 of 400 fails | **The product's.** Among 45 peers that could not knock, the node had called all within 13 s, and its only two strangers in the step in which they pinged it. Where its peers say that they can't knock, it is now announced untested, and 400 of 400 pass. Earlier releases on a `Transport` do not say so, and among them it can remain |
 | `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | No | 4 of 16 fail, at a later commit | Three had a single echo, 5 to 10 s after a start among dead hosts. That is far under the promised 1 round in 200, but a case has only 200 such rounds. In the fourth, a node that had just healed refused its caller as too slow |
 | `TestNetworksThatNoListCovers`, `liars-40` | No | Not swept | Its 90 s are mostly a launch. Attackers are all there first, so they have 47.7% of the first samples, 41.0% after 30 s more, and 40.2% in the end |
-| `TestSmallNetworkCountsWhatACutHasLeft` | No | 5 of 30 fail | [An open bug](k12-wrong-counts.md): `status` counted tries from before the cut. The refusal was within its limit each time |
+| `TestSmallNetworkCountsWhatACutHasLeft` | No | 5 of 30 fail | **The product's:** `status` [counted too many](k12-wrong-counts.md), while the refusal was within its limit. Since that count was mended, 30 of 30 pass |
 
 No limit or seed was changed.

@@ -249,3 +249,18 @@ func TestNewAddressesInKnownPrefixesArePassedOnInAHalt(t *testing.T) {
 		h.await("all serve again", 30*time.Second, func() bool { return allServe(h.nodes) })
 	}
 }
+
+func TestACrowdThatLeavesSomePrefixesInALossLowersTheCount(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 12_000, 1)
+	s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
+	s.settle(Config{})
+	s.neighbours, s.prefixes = nil, 7200
+	s.pass(time.Minute)
+	counted := 0
+	for range 8 {
+		s.pass(30 * time.Second)
+		counted += s.victim.status().Live / 8
+	}
+	knownbug.Shows(t, "crowd-loss-called-split", counted < s.prefixes*19/20, "it counts %d of %d", counted, s.prefixes)
+}

@@ -4,7 +4,7 @@
 
 | Lead | Outcome |
 |---|---|
-| A voter's own long queries keep a recovered link limited | It gives every vote, and 0.4% without the rule that counts those at half the rate. No test held that rule once cookies needed room, and it was removed for a few commits. `TestALinkThatGainsRoomIsUsedThoughOwnQueriesExceedItsLimit` now does |
+| A voter's own long queries keep a recovered link limited | It gives every vote, and 0.4% without the rule that counts those at a part of the rate. No test held that rule once cookies needed room, and it was removed for a few commits. `TestALinkThatGainsRoomIsUsedThoughOwnQueriesExceedItsLimit` now does |
 | Long queries call for trials twice a second | It did not show at 20 or 80 queries a second: `TestLongQueriesCallForNoTrialsOfALinkWithRoom` |
 | Spacing without a blip | It can start by chance, but [no longer renews itself](votes-recover.md) |
 | Large rounds get under one poll a second; 5 s count from a call's start; a peer's pulses displace votes; a queue is closed unread | Mended with the finds that they came from |

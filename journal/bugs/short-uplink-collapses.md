@@ -21,7 +21,9 @@ The link is gauged by pings: see [late-answers](late-answers.md). The node retur
 
 The same voter gave 39 to 43% in four runs, and refused none of its polls. The tester asks for three quarters of what fits, which is 37%. A fifth run, on a machine with a load of about 100, fell just short of that.
 
-**What stays open.** A fifth of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
+The node's own packets were counted as at most half of a link without a queue, and here they take more. At three quarters it gives 85% of what fits in virtual time, for 80% (K82).
+
+**What stays open.** A seventh of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
 A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 29 s on six seeds, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. [Thinner links](k62-leap-halts.md) still stop samples.
 

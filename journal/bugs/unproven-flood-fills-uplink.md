@@ -12,7 +12,7 @@ Only votes waited for room, and only votes paused in a trial. So the link was ne
 
 ## Fix
 
-Everything that others can draw passes the same door (`poll/courtesy.go`). It is sure of half of the timed rate, in which the addresses that ask least come first. Beyond that it needs spare room, and pauses in a trial, as a query beyond its quotas does. A challenge that finds no room gets a cookie, and with that its Answer, unless [Answers alone take most of the link](challenges-hide-a-full-link.md). The rule that counts such packets at half the rate seemed needless now, but [a voter's own long queries need it](../votes-leads.md).
+Everything that others can draw passes the same door (`poll/courtesy.go`). It is sure of half of the timed rate, in which the addresses that ask least come first. Beyond that it needs spare room, and pauses in a trial, as a query beyond its quotas does. A challenge that finds no room gets a cookie, and with that its Answer, unless [Answers alone take most of the link](challenges-hide-a-full-link.md). The rule that counts such packets at a part of the rate seemed needless now, but [a voter's own long queries need it](../votes-leads.md).
 
 The same daemon gives and gets every vote under each of the three floods. In virtual time, two floods at once behind a queue of 100 ms leave 96 to 99% on six seeds, where they left 82%.
 

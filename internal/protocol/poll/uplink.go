@@ -108,7 +108,7 @@ func (u *uplink) uncheckedShare(now time.Duration) float64 {
 	if now-u.gauge.highAt < longestRetrial {
 		return 1
 	}
-	return 0.5
+	return 0.75
 }
 
 func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds()) }

@@ -23,6 +23,9 @@ const (
 // that the memory has dropped meanwhile are known to be out of reach.
 func (m *Meter) Live() float64 { return min(m.live, m.population) }
 
+// Stated is Live without its lag behind a cut. It is for people and callers, and too noisy to steer by.
+func (m *Meter) Stated() float64 { return max(m.Live()-m.lag, 0) }
+
 // Short returns the latest count of live prefixes that was under the requirement. That is
 // why a node refuses, even if the estimate has since risen and only the proof is lacking.
 func (m *Meter) Short() float64 { return m.short }
@@ -50,11 +53,25 @@ func (m *Meter) estimate(needed float64) {
 	if m.sampled > 0 && m.Live() < needed {
 		m.short = m.Live()
 	}
-	// Just after a cut few tries are settled, and some of those are from before it. On a usual link
-	// the ones that were open at the verdict say more: they are all later, and were not picked for their luck.
-	fresh := m.latest(hopeAge, m.newest-hopeAge-m.judged)
-	if m.verdict == tooFew && m.patience == patience && settled.tries < leastTries && fresh.tries >= fewestTries {
+	// Just after a cut few tries are settled, and some of those are from before it. The ones that
+	// were open at the verdict say more: they are all later, and were not picked for their luck.
+	age := m.patience
+	if age == patience {
+		age = hopeAge
+	}
+	fresh := m.latest(age, m.newest-age-m.judged)
+	if m.lag = 0; m.verdict == tooFew && settled.tries < leastTries && fresh.tries >= fewestTries {
 		m.short = min(m.short, fresh.live())
+		m.lag = max(m.Live()-fresh.granted(), 0)
+	}
+}
+
+// Rescale notes that the same prefixes now count for factor times as many, since a higher floor has raised the cap on each AS.
+// If only that meets the floor, the tries so far can't be held to it, and later ones decide.
+func (g *Gate) Rescale(factor float64) {
+	if m, needed := &g.Meter, g.Needed(); g.Open() && m.Live() < needed && needed <= factor*m.Live() {
+		m.decide(m.verdict, m.newest+1)
+		m.live, m.sampled, m.population = factor*m.live, factor*m.sampled, factor*m.population
 	}
 }
 
@@ -84,12 +101,17 @@ func (m *Meter) last(tries float32, age int64) (run tally) {
 
 // adopt allows for the bad luck in a short run, since one that ends a proof was picked for being the worst.
 func (m *Meter) adopt(run tally) {
-	live, tries := run.live(), float64(run.tries)
-	if tries < leastTries {
-		granted := (live*tries + grantedAnswers*run.population()) / (tries + grantedAnswers)
-		live = max(live, min(m.live, granted))
+	live := run.live()
+	if run.tries < leastTries {
+		live = max(live, min(m.live, run.granted()))
 	}
 	m.live, m.sampled = live, run.population()
+}
+
+// granted is live as if there were grantedAnswers more.
+func (t tally) granted() float64 {
+	tries := float64(t.tries)
+	return (t.live()*tries + grantedAnswers*t.population()) / (tries + grantedAnswers)
 }
 
 // steady sums enough of the latest tries that are at least age ticks old.

@@ -42,7 +42,7 @@ func (s *Size) SetFloors(f Floors) {
 		s.shrunk = f.Confirmed.Unix()
 	}
 	s.floors = f
-	s.dayLong.follow(f)
+	s.dayLong.follow(f, s.confirmation.Date)
 	if !f.Confirmed.IsZero() && !f.Confirmed.Equal(s.confirmation.Date) {
 		s.confirmation = Confirmation{Date: f.Confirmed}
 	}

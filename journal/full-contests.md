@@ -25,11 +25,19 @@ The seeds were drawn and committed before the runs.
 
 **The first three changes were not enough** (fbc8b202). Two starved on 450555, 662504, 439854, 613586, 304310, 855799, 355409, for 121 and 138 s, both in full /24s. We then stopped 537001, 818780, 109589 halfway, for the cores.
 
-The seeds for all four (1825ab52) are 390564, 302151, 513135, 552950, 324913, 507444, 621518, 712389, 459077, 814918. Those runs have not ended.
+The seeds for all four (1825ab52) are 390564, 302151, 513135, 552950, 324913, 507444, 621518, 712389, 459077, 814918. **Two starved, so the requirement is missed,** unless the ideal is taken with the launch. They waited 121 s on the first seed and 140 s on the last. The other runs' longest waits were 95 to 116 s.
+
+| Waits in a run, without newcomers' first, of over | 60 s | 70 s | 80 s | 90 s | 100 s |
+|---|---|---|---|---|---|
+| Before, one run on seed 501 | 129 | 51 | 13 | 5 | 1 |
+| Three changes, mean of seven | 118 | 39 | 14 | 5.0 | 1.4 |
+| All four, mean of ten | 102 | 33 | 11 | 3.3 | 1.0 |
+
+So long waits fell by about a quarter, where we had expected well over half. We did not find where the rest went. After these runs, lists came to begin their marks at a random crowd, where they had taken them in turn.
 
 ## Costs
 
-A node sends 1.04 to 1.05 packets a sample, for 1.04. Neighbours of fakes got 0.87 to 0.92 of their due in the first seven runs, and 0.93 in the one before.
+A node sends 1.04 to 1.05 packets a sample, for 1.04. Neighbours of fakes got 0.87 to 0.92 of their due in the first seven runs and 0.90 to 0.99 in the ten, for 0.93 before.
 
 ## Not built
 

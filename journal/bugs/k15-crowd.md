@@ -1,6 +1,6 @@
 # Nodes of a /16 with thousands of nodes can go unsampled for over 2 minutes
 
-Open as a limit. Most of the shortfall [is mended](../great-crowds.md): three of this crowd starved on ten fresh seeds together, where four to seven did on each.
+Open as a limit. Most of the shortfall [is mended](../great-crowds.md): [two of this crowd starved](../full-contests.md#results) on ten fresh seeds together, where four to seven did on each.
 
 ## How it showed
 

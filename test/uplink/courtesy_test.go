@@ -134,3 +134,31 @@ func TestRealChallengersLeaveAThinLinkItsSamples(t *testing.T) {
 		})
 	}
 }
+
+func TestAFewPrefixesCannotTakeAllAnswersOfAFullLink(t *testing.T) {
+	for _, prefixes := range []int{6, 30} {
+		t.Run(fmt.Sprint(prefixes), func(t *testing.T) {
+			harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+				behind(p, &modem{bitsPerSecond: 1e6, queue: time.Second})
+				const challenges, gap = 600, 50 * time.Millisecond
+				answers := 0
+				var flood func()
+				flood = func() {
+					p.ChallengeOnce(p.Hosts[p.Random.IntN(prefixes)], func() {})
+					p.After(time.Second/600, flood)
+				}
+				p.Locked(flood)
+				time.Sleep(20 * time.Second)
+				p.Locked(func() {
+					for i := range challenges {
+						p.After(time.Duration(i)*gap, func() { p.ChallengeOnce(p.Hosts[30+i%270], func() { answers++ }) })
+					}
+				})
+				time.Sleep(challenges*gap + 2*time.Second)
+				if p.Locked(func() {}); answers < challenges*95/100 {
+					t.Errorf("%d of %d are answered", answers, challenges)
+				}
+			})
+		})
+	}
+}

@@ -28,7 +28,7 @@ func (u *uplink) withinCourtesy(now time.Duration, to prefix.Host, size int, par
 	if used >= part {
 		return false
 	}
-	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], uint8(1+courtesyQuota*(part-used)*(part-used))) {
+	if caller := addressOf(to); u.limited(now) && !u.callers.Charge(now, caller[0], caller[1], allowanceOf(part-used)) {
 		return false
 	}
 	u.courtesies += float64(size + headers)
@@ -48,16 +48,28 @@ func (u *uplink) courtesyRate(now time.Duration) float64 {
 }
 
 // RoomToAnswer reports whether a challenge may be answered whoever has sent it, and whether it may be once its source is proven.
-func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, proven bool) (anyone, ifProven bool) {
-	u, longest := &c.uplink, courtesyTime
-	if proven {
-		longest *= 2 // its cookie would have been sent in vain
-	}
-	if u.queue(now); u.limited(now) && u.answers >= answersShare*u.rate*longest.Seconds() {
+func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, group prefix.Key, proven bool) (anyone, ifProven bool) {
+	u := &c.uplink
+	if u.queue(now); u.limited(now) && !u.withinAnswers(now, group, proven) {
 		return false, false
 	}
 	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now), true
 }
+
+// withinAnswers counts a challenge on a limited link. As the Answers' share runs out, the prefixes that ask
+// most are refused first, so that a few can't hide the node from all. Forged challenges are counted apart.
+func (u *uplink) withinAnswers(now time.Duration, group prefix.Key, proven bool) bool {
+	const ofProven, ofUnproven = 1, 2
+	used := u.answers / (answersShare * u.rate * courtesyTime.Seconds())
+	if proven {
+		return used < 2 && u.callers.Charge(now, uint64(group), ofProven, allowanceOf(1-used))
+	}
+	// These stop sooner, or their cookies would be sent in vain.
+	return used < 1.5 && u.callers.Charge(now, uint64(group), ofUnproven, allowanceOf(1-used)) || used < 0.25
+}
+
+// allowanceOf returns a caller's quota while a part of a share is left.
+func allowanceOf(left float64) uint8 { return uint8(1 + courtesyQuota*max(left, 0)*left) }
 
 // Carry is offered each of the sampler's replies. It reports whether that is to leave at once, and otherwise whether
 // the core has kept it, to send it itself. An Answer is never dropped.

@@ -21,15 +21,12 @@ type detour struct {
 	taken bool
 }
 
-// unconfirmed returns where the node's own port should be forwarded, if its packets all leave by one other and no peers come to the first.
+// unconfirmed returns the tested port, unless most peers come to it. A few prove nothing: the router has no old flow for a newcomer.
 func (p *Presence) unconfirmed() prefix.Host {
-	own := withPort(p.voted, p.port)
-	guessed := own == p.guess() && !p.forwarded
-	proposed := own != p.voted && own != p.guess() && p.isCandidate(own) && p.x.Now() >= p.visitDue(own)
-	if p.voted.IsZero() || !guessed && !proposed {
+	if p.forwarded {
 		return prefix.Host{}
 	}
-	return own
+	return p.tested()
 }
 
 // onlyKnocksCome reports whether that port has lately had a knock.

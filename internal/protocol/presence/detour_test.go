@@ -11,17 +11,17 @@ func TestANodeThatMovesWithinItsHomeIsSampledAgain(t *testing.T) {
 		"mapped":     func(l *line) { l.SetMapped(home) },
 		"advertised": func(l *line) { l.SetAdvertised(home) },
 	} {
-		for _, peers := range []int{14, 40, 300} {
+		for _, among := range []struct{ peers, newcomers int }{{14, 0}, {14, 1}, {40, 0}, {40, 8}, {300, 0}, {300, 1}, {300, 60}} {
 			for _, ranBefore := range []time.Duration{0, promised} {
-				l := newLine(t, peers, none)
-				l.forwarded = home
+				l := newLine(t, among.peers, none)
+				l.forwarded, l.newcomers = home, among.newcomers
 				propose(l)
 				l.run(ranBefore)
 				l.outside, l.diverted = withPort(home, 41_000), true
 				l.run(promised - 10*time.Second)
 				for range 30 {
 					if l.run(10 * time.Second); l.now-l.sampled[l.outside] > time.Second {
-						t.Fatalf("%s, among %d, moved after %v: it is not sampled", name, peers, ranBefore)
+						t.Fatalf("%s, among %+v, moved after %v: it is not sampled", name, among, ranBefore)
 					}
 					if at, verdict := l.Verdict(); at == l.outside && verdict == Reachable {
 						t.Fatalf("%s: a closed port is called reachable", name)

@@ -27,7 +27,7 @@ const (
 // guessing is the test of the guess.
 type guessing struct {
 	lead int
-	// forwarded says that the guess works.
+	// forwarded says that the tested port works.
 	forwarded bool
 	// leaving is until when the node still signs for the voted port.
 	leaving time.Duration
@@ -48,9 +48,17 @@ func (a *address) guess() prefix.Host {
 	return withPort(a.voted, a.port)
 }
 
+// tested returns the guess. In a small network the same port is tested if it is advertised or mapped, to tell whether a detour is needed.
+func (p *Presence) tested() prefix.Host {
+	if own := withPort(p.voted, p.port); !p.voted.IsZero() && own != p.voted && p.isCandidate(own) && p.remembered < smallNetwork {
+		return own
+	}
+	return p.guess()
+}
+
 // testGuess asks the next peer, when that is due.
 func (p *Presence) testGuess() {
-	now, guess := p.x.Now(), p.guess()
+	now, guess := p.x.Now(), p.tested()
 	if guess.IsZero() {
 		// The lead stays: peers that have come by the forwarded port can win it the vote for a while.
 		p.awaited = prefix.Host{}
@@ -90,9 +98,11 @@ func (p *Presence) notePing(from prefix.Host, ping *wire.Packet) {
 
 func (p *Presence) scoreGuess(points int) {
 	p.awaited, p.lead = prefix.Host{}, min(max(p.lead+points, 0), sureLead)
-	if forwarded := p.lead == sureLead || p.forwarded && p.lead > 0; forwarded != p.forwarded {
+	was := p.forwarded
+	p.forwarded = p.lead == sureLead || was && p.lead > 0
+	if p.forwarded != was && !p.guess().IsZero() {
 		// Claims so far may have been for the other port.
-		p.forwarded, p.claimed = forwarded, p.x.Now()
+		p.claimed = p.x.Now()
 		p.leaving = p.x.Now() + leaveTime
 		p.Renew()
 	}

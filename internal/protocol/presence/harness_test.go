@@ -52,8 +52,9 @@ type line struct {
 	scattering, direct, fair bool
 	// forwarded is an address at which anyone reaches the node.
 	forwarded prefix.Host
-	// diverted sends what peers send there from their own ports to another machine.
-	diverted bool
+	// diverted sends what peers send there from their own ports to another machine. It spares the first newcomers of them.
+	diverted  bool
+	newcomers int
 	// drawnFrom is when peers begin to challenge it.
 	drawnFrom time.Duration
 	// meddle, if set, returns where a peer sends the ping that it was asked for.
@@ -132,7 +133,7 @@ func (l *line) seenBy(peer prefix.Host) prefix.Host {
 
 // passes reports whether a packet reaches the node.
 func (l *line) passes(from, to prefix.Host) bool {
-	if to == l.forwarded && from.Port == port && l.diverted {
+	if to == l.forwarded && from.Port == port && l.diverted && from.Lo >= peerAt(l.newcomers).Lo {
 		return false
 	}
 	used, hole := l.holes[from]

@@ -46,7 +46,7 @@ func (q *streamQueries) give(name string, query *streamQuery) (leave func()) {
 		open := slices.Delete(q.byName[name], place, place+1)
 		if q.byName[name] = open; len(open) == 0 {
 			delete(q.byName, name)
-		} else if last := query.Load(); place == len(open) && last != first {
+		} else if last := query.Load(); place > 0 && last != first {
 			open[place-1].Store(last)
 		}
 	}

@@ -310,7 +310,9 @@ func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
 			want = "next"
 			late.Store(new([]byte(want)))
 		}
-		if hangUp(); queries.named("blocks") != live || string(*live.Load()) != want {
+		_, hangUpLater := open("stale too")
+		hangUp()
+		if hangUpLater(); queries.named("blocks") != live || string(*live.Load()) != want {
 			t.Errorf("the first stream asks %q, and has the name: %v", *live.Load(), queries.named("blocks") == live)
 		}
 		if live.revision == before {

@@ -18,7 +18,7 @@ A name now returns to the stream that had it when the newer one ends, with any q
 
 A tester pointed out that an optional revision, checked against that of `SetReply` and never raised, would break no client. It was not built. An application that renews a standing reply as a fallback would make its own far calls stale, at one to three round trips each, and lose votes all the time for a case that nobody has seen.
 
-That tester also found that the name came back at its old revision (537e8901), so that a late `SetQuery` fitted. The streams of a name now share one.
+That tester also found that the name came back at its old revision (537e8901), so that a late `SetQuery` fitted. The streams of a name now share one. Another found that the middle one of three streams took its query with it, if it ended first. Any now hands it down.
 
 ## Tests
 

@@ -1,6 +1,6 @@
 # A node that is moved to another machine of its home goes unsampled
 
-Fixed. Found by a tester of homes.
+Fixed, except [among many newcomers](moved-home-among-newcomers.md). Found by a tester of homes.
 
 ## How it showed
 
@@ -12,13 +12,13 @@ The router's old flows send each peer's packets to the old machine, and each pac
 
 ## Fix
 
-Those flows leave the node's own packets another outside port, at which every peer that it calls can reach it. The node asks peers to knock at the forwarded port too. If for 30 s knocks get in there and peers don't, it also announces the other port, until they do. Among 20 daemons it was sampled after 44 s.
+Those flows leave the node's own packets another outside port, at which every peer that it calls can reach it. The node asks peers to knock at the forwarded port too. If for 30 s knocks get in there and [most peers](newcomer-ends-detour.md) don't, it also announces the other port, until they do. Among 20 daemons it was sampled after 44 s.
 
 Waiting for the flows to end was not built. It takes about 150 s, which misses the promised two minutes.
 
 ## Cost
 
-`status` says "not known" meanwhile, or "unreachable" of a mapped or advertised port. A newcomer samples the node only once the node has called it. Peers that don't knock are no help, nor is a router that gives each peer another port.
+`status` says "not known" meanwhile, or "unreachable" of a mapped or advertised port. It says "reachable" of such a port if a newcomer gets in there. Otherwise a newcomer samples the node only once the node has called it. Peers that don't knock are no help, nor is a router that gives each peer another port.
 
 ## Tests
 

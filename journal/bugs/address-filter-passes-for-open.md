@@ -19,3 +19,7 @@ None is known. The node has called every peer, so it gets the same packets as on
 ## Tests
 
 `TestANATThatFiltersByAddressIsNotTakenForOpen`.
+
+## A cure that is left to try
+
+A second reader would send a Check from a passing socket that is not forwarded. If the knock gets in there too, knocks prove nothing, and `status` says unknown.

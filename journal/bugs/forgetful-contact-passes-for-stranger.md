@@ -4,7 +4,9 @@ Open. It is what remains of [restart-opens-closed-nat](restart-opens-closed-nat.
 
 ## Cause
 
-A peer does not say that it has met the node if it runs an earlier release, has just restarted too, or has not noted the call since it gets over 20 new callers a second. From 1,024 prefixes on, a closed home then announces itself for some minutes, and from 4,096 on it is called reachable too.
+A peer does not say that it has met the node if it runs an earlier release, has just restarted too, or has not noted the call since it gets over 20 new callers a second. From 1,024 prefixes on, a closed home then announces itself for some minutes.
+
+From 4,096 on it was called reachable too, for 235 s. A second reader mended that: `status` there says unknown for the first five minutes after a restart, at an open port as well (`TestAForgetfulContactMakesNoClosedPortReachable`). A node whose disk was emptied does not know that it has restarted.
 
 ## Why it stays
 

@@ -1,6 +1,6 @@
 # After its machine was frozen, a node returns peers that are long dead
 
-Fixed where the wall clock is set afterwards. Found by a tester who tried other projects' bugs.
+Open until one of its clocks is set. It is fixed where the wall clock is set afterwards. Found by a tester who tried other projects' bugs.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Only the monotonic clock aged a handshake.
 
 ## Tests
 
-The tests of `CountingLeaps`, and `TestAStepOfTheWallClockCostsAtMostANewProof`. The tester's script passes.
+The tests of `CountingLeaps`, and `TestAStepOfTheWallClockCostsAtMostANewProof`. The tester's script passes. `TestAFreezeCountsBeforeEitherClockIsSet` is expected to fail.
 
 ## Cost
 

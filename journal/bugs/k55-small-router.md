@@ -22,6 +22,7 @@ Such a node is seldom sampled until its router has the rule. `status` says so. A
 
 ## What is left
 
+- A tester repeated that run five times, and the node noticed its first halt in one. In two runs of seven minutes it never went on standby, and refused for 158 and 175 s. Why was not traced.
 - The node sees a full table only by the draws that it drops, and the entries then stay for two minutes. So it still refuses once, and again each hour.
 - A voter's own polls take 2,800 entries, and the challenges to a lone one 2,500 more. A lone one served 14% of its rounds in nine minutes, and never found its table full; why was not traced. Only withdrawing would end those challenges. That was not built: a network of such homes would take itself under its floor.
 

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestTimeThatEitherClockShowsCountsAndNeverRunsBack(t *testing.T) {
@@ -42,4 +44,13 @@ func TestAPauseBetweenTheTwoReadingsCountsOnce(t *testing.T) {
 	if first, second := now(), now(); first != 5*time.Second || second != first {
 		t.Errorf("it reads %v and %v", first, second)
 	}
+}
+
+func TestAFreezeCountsBeforeEitherClockIsSet(t *testing.T) {
+	const frozen = 45 * time.Second
+	wall := time.Unix(1_800_000_000, 0)
+	now := CountingLeaps(func() time.Duration { return 0 }, func() time.Time { return wall })
+	thawed := now()
+	wall = wall.Add(frozen)
+	knownbug.Shows(t, "frozen-machine-serves-stale", thawed < now(), "%v of %v count until the date is set", thawed, now())
 }

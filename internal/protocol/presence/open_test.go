@@ -30,3 +30,13 @@ func TestForgedPingsDoNotMoveAHome(t *testing.T) {
 	l.run(promised)
 	knownbug.Shows(t, "forged-pings-move-home", l.Address() == home, "it signs for %v", l.Address())
 }
+
+func TestALiarMakesNoClosedAdvertisedPortReachable(t *testing.T) {
+	l := newLine(t, 30, home)
+	l.outside = withPort(home, 41_000)
+	l.run(promised)
+	l.arrive(peerAt(1), home, none)
+	l.NoteChallenge(home)
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "liar-confirms-advertised-port", verdict == Reachable, "it is %v", verdict)
+}

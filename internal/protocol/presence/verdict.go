@@ -71,8 +71,10 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 		return Unknown
 	case h.IsZero() || !p.isOpen(h):
 		return verdict
-	case h == p.voted && p.onlyKnocksCome():
+	case h == p.voted && (p.onlyKnocksCome() || !p.guess().IsZero() && p.lead >= p.fairTests):
 		// A stranger who has named this port may have come in by the other.
+	case p.remembered >= smallNetwork && p.door(h).surely < p.started+contactPeriod/2 && !p.firstRun:
+		// A contact of the last run may not have said that it is one.
 	case p.hasHadStranger(h):
 		return Reachable
 	}

@@ -98,6 +98,7 @@ func TestAHelperThatKnocksSendsNoContactInAStrangersPlace(t *testing.T) {
 // restarted returns a node whose router still lets in all the peers of its last run.
 func restarted(t *testing.T, peers int) *line {
 	l := newLine(t, peers, none)
+	l.firstRun = false
 	for i := range l.peers {
 		l.holes[peerAt(i)] = l.now
 	}
@@ -208,5 +209,32 @@ func TestALiarStopsNoCanvassInAPrivateNetwork(t *testing.T) {
 	}
 	if !l.Owns(home, none) {
 		t.Error("it has not learned its address")
+	}
+}
+
+func TestAForgetfulContactMakesNoClosedPortReachable(t *testing.T) {
+	for _, peers := range []int{5000, 12_000} {
+		l := restarted(t, peers)
+		l.knocksUnder = tinyNetwork
+		for second := range 900 {
+			l.run(time.Second)
+			if _, verdict := l.Verdict(); verdict == Reachable {
+				t.Fatalf("among %d it is called reachable after %d s", peers, second)
+			}
+		}
+	}
+}
+
+func TestAStrangerAtTheForwardedPortMakesNoOtherReachable(t *testing.T) {
+	for _, peers := range []int{30, 2000, 12_000} {
+		l := newLine(t, peers, none)
+		l.outside, l.forwarded = withPort(home, 41_000), home
+		for range 1200 {
+			l.arrive(other, l.outside, none)
+			l.run(100 * time.Millisecond)
+			if address, verdict := l.Verdict(); verdict == Reachable && address == l.outside {
+				t.Fatalf("among %d its closed port is called reachable", peers)
+			}
+		}
 	}
 }

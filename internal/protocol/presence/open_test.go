@@ -37,3 +37,13 @@ func TestAMovedHomeIsSampledByAMinorityOfOlderPeers(t *testing.T) {
 	l.run(2 * promised)
 	knownbug.Shows(t, "moved-home-among-newcomers", !l.Owns(l.outside, none), "it signs for the only port that 6 of 40 peers can reach: %v", l.Owns(l.outside, none))
 }
+
+func TestALiarMakesNoClosedAdvertisedPortReachable(t *testing.T) {
+	l := newLine(t, 30, home)
+	l.outside = withPort(home, 41_000)
+	l.run(promised)
+	l.arrive(peerAt(1), home, none)
+	l.NoteChallenge(home)
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "liar-confirms-advertised-port", verdict == Reachable, "it is %v", verdict)
+}

@@ -121,9 +121,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if m.requested > s.asked {
-				s.asked, next = m.requested, nil
-			}
+			s.asked = max(s.asked, m.requested)
 			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
 				return c.explain(err)
 			}

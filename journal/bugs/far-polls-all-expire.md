@@ -21,3 +21,7 @@ Polls are dated from when the request was sent. Results wait for a new query for
 ## Cost
 
 While one query is on its way, later ones are dropped, and polls say which they asked. Results still expire from a round trip of about 750 ms.
+
+## What failed
+
+The first version (537e8901) set the timer of `NextQuery` anew at the first result. A tester found that a reader who was busy with that result then had its second poll ask the old query. `TestAPollThatFellDueDuringTheFirstResultGetsANewQuery` has that case.

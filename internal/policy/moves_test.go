@@ -27,6 +27,7 @@ func sightIn(unit netfile.Unit, inForce *netfile.File, now time.Time) Sight {
 }
 
 // The publishers work at a node that has moved or not. They give the right floor, none, or outside a move the one for their own node.
+// They may give the right one as moved-min-prefixes, or remove that key.
 func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 	edits := []map[string]any{
 		{}, {}, {"family": "ipv4"}, {"family": "both"},
@@ -49,6 +50,13 @@ func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 			}
 			if random.IntN(3) > 0 {
 				values["min-prefixes"], values["confirmed"] = floor, netfile.DateOf(now)
+			}
+			switch random.IntN(6) {
+			case 0:
+				values["moved-min-prefixes"] = nil
+			case 1:
+				values["moved-min-prefixes"] = right(to)
+				delete(values, "min-prefixes")
 			}
 			switch command := random.IntN(4); {
 			case err != nil:

@@ -21,3 +21,7 @@ One that has a proposal and the next rotation leaves the kept files.
 ## Cost
 
 None.
+
+## What failed
+
+It missed [a draft that was overtaken](overtaken-draft-erases-change.md), whose fix replaces this one.

@@ -50,6 +50,7 @@ func Shelved(local *File, kept [][]byte) *Chain {
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
 // that the node has kept. It drops those that do not follow from the local file, whatever
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
+// A change of keys that is not signed is only being tried, so it drops none.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	c := &Chain{private: private || local.Private}
 	var earlier, later, beside, past, last []*File
@@ -122,7 +123,34 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	for _, f := range past {
 		_ = c.TakePast(f.Signed) // the local file may be another now
 	}
+	if local.Signed == nil && local.Proposal != "" {
+		c.shelveDropped(kept)
+	}
 	return c
+}
+
+// shelveDropped shelves the kept files up to the last that the chain lacks, so that they stay in their order.
+func (c *Chain) shelveDropped(kept [][]byte) {
+	held := c.Signed()
+	for i, entry := range slices.Backward(kept) {
+		if !hasEntry(held, entry) {
+			c.shelf = addEntries(slices.Clone(kept[:i+1]), c.shelf...)
+			return
+		}
+	}
+}
+
+func hasEntry(kept [][]byte, entry []byte) bool {
+	return slices.ContainsFunc(kept, func(other []byte) bool { return bytes.Equal(other, entry) })
+}
+
+func addEntries(kept [][]byte, entries ...[]byte) [][]byte {
+	for _, entry := range entries {
+		if !hasEntry(kept, entry) {
+			kept = append(kept, entry)
+		}
+	}
+	return kept
 }
 
 // copies reports whether f is the signed form of a file that is not signed.
@@ -131,8 +159,7 @@ func (f *File) copies(plain *File) bool {
 }
 
 func (f *File) leadsTo(next *File) bool {
-	triedUnsigned := next.Signed == nil && next.Proposal != "" && next.Rotation == f.Rotation+1
-	return triedUnsigned || f.signers.equal(next.signers) || f.approveSettings(next) == nil
+	return f.signers.equal(next.signers) || f.approveSettings(next) == nil
 }
 
 // admit decides whether a file from a peer, a publisher or the disk may follow the newest.
@@ -314,14 +341,14 @@ func (c *Chain) Signed() [][]byte {
 		kept = append(kept, []byte(shippedMark))
 	}
 	for _, f := range c.past {
-		kept = append(kept, append([]byte(pastMark), f.Signed...))
+		kept = addEntries(kept, append([]byte(pastMark), f.Signed...))
 	}
 	for _, f := range c.beside {
-		kept = append(kept, append([]byte(besideMark), f.Signed...))
+		kept = addEntries(kept, append([]byte(besideMark), f.Signed...))
 	}
 	for _, f := range c.files {
 		if f.Signed != nil {
-			kept = append(kept, f.Signed)
+			kept = addEntries(kept, f.Signed)
 		}
 	}
 	return kept[max(0, len(kept)-wire.MaxKept):]

@@ -118,3 +118,25 @@ func TestTryingAChangeOfKeysUnsignedErasesNoEarlierOne(t *testing.T) {
 	tried := NewChain(draft, false, chainOf(t, first.Text, change.Text).Signed())
 	wantSerial(t, NewChain(first, false, tried.Signed()), 2)
 }
+
+func TestTryingAnOvertakenDraftUnsignedErasesNothing(t *testing.T) {
+	lists := []Keys{{[]string{alice.public, bob.public, carol.public}, nil, 2}, {[]string{alice.public, bob.public, dave.public}, nil, 2}, {[]string{erin.public}, nil, 1}}
+	for seed := range uint64(30) {
+		random, first := rand.New(rand.NewPCG(seed, 0)), parsed(t, trio.file(t, 1, 100))
+		c := NewChain(first, false, nil)
+		var drafts []*File
+		for range 1 + random.IntN(3) {
+			drafts = append(drafts, made(t, changeTo(c.Newest(), oneOf(random, lists)), nil))
+			if err := c.Take(made(t, changeTo(c.Newest(), oneOf(random, lists[:2])), nil, alice, bob, proposer).Signed); err != nil {
+				t.Fatal(err)
+			}
+		}
+		kept := c.Signed()
+		for range 3 {
+			kept = NewChain(oneOf(random, drafts), false, kept).Signed()
+		}
+		if back := NewChain(first, false, kept); back.Rank() != c.Rank() {
+			t.Errorf("seed %d: the node is back at %v, and had %v", seed, back.Rank(), c.Rank())
+		}
+	}
+}

@@ -98,16 +98,19 @@ func (f *File) readFamily() (err error) {
 	return cmp.Or(err, f.UnmovedConfirmed.check("unmoved-confirmed"))
 }
 
+// ownFloor returns the floor of the file's own unit.
+func (f *File) ownFloor() int { return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes) }
+
 // FloorFor returns the floor of a node that counts in a unit, and when that was confirmed.
 // If the file has none that is meant for that unit, it returns min-prefixes.
 func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
 	switch {
 	case len(f.Differences(node)) == 0:
-		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
+		return f.ownFloor(), f.Confirmed, true
 	case f.hasUnmoved(node):
 		return f.MinPrefixes, f.UnmovedConfirmed, true
 	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
-		return cmp.Or(f.MovedMinPrefixes, f.MinPrefixes), f.Confirmed, true
+		return f.ownFloor(), f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
 }
@@ -127,7 +130,22 @@ func (f *File) CheckCounted(unit Unit) error {
 
 // DoubtMove returns the likely mistakes in the floors of a move, at a node that counts in a unit.
 func (f *File) DoubtMove(inForce *File, node Unit) error {
-	return errors.Join(f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtUncounted(inForce, node))
+	return errors.Join(f.doubtAbandoned(inForce), f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtUncounted(inForce, node))
+}
+
+// doubtAbandoned finds fault with a file that has no floor of their own for the nodes which count as the file in force does,
+// or that takes away the floor of those which have yet to follow them.
+func (f *File) doubtAbandoned(inForce *File) error {
+	unit := inForce.Unit()
+	stays := len(f.Differences(unit)) == 0
+	if stays && inForce.MovedMinPrefixes != 0 && f.MovedMinPrefixes == 0 {
+		return errors.New("it drops moved-min-prefixes, so nodes that count in two ways would have one floor: force it only once every node has moved")
+	}
+	if inForce.MinPrefixes == 0 || stays || f.hasUnmoved(unit) {
+		return nil
+	}
+	return fmt.Errorf("it has no floor for nodes that count as the file in force does: give `peersample network set` only the new unit's floor, as min-prefixes, "+
+		"or write that as moved-min-prefixes beside min-prefixes = %d and unmoved-unit = %q", inForce.ownFloor(), f.nameOf(unit))
 }
 
 // doubtUncounted finds fault with taking the moved floor towards the other one, at a node that counts only for that. Its census does count each family.
@@ -144,7 +162,7 @@ func (f *File) doubtUncounted(inForce *File, node Unit) error {
 // doubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.
 func (f *File) doubtWider(inForce *File) error {
 	keys := f.Differences(inForce.Unit())
-	before, _, _ := inForce.FloorFor(inForce.Unit())
+	before := inForce.ownFloor()
 	callsOff := inForce.hasUnmoved(f.Unit()) && f.MovedMinPrefixes >= inForce.MinPrefixes
 	// The other family may have no prefixes, so a move that is written as one may keep the floor.
 	addsNone := slices.Equal(keys, []string{"family"}) && f.UnmovedUnit == f.nameOf(inForce.Unit()) && f.MovedMinPrefixes == before
@@ -175,7 +193,7 @@ func (f *File) checkMove(next *File, values map[string]any) error {
 	if f.MovedMinPrefixes == 0 || len(keys) == 0 || both || values["min-prefixes"] != nil || firstMap {
 		return nil
 	}
-	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, or to call off the last move, give moved-min-prefixes= at a node that has not moved", strings.Join(keys, " and "))
+	return fmt.Errorf("a change of %s changes what the floor counts: give min-prefixes too, as nodes will count after it", strings.Join(keys, " and "))
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.
@@ -200,7 +218,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		values["unmoved-confirmed"], values["unmoved-unit"] = nil, nil
 	case onlyMaps:
 		// Both kinds of node keep the floor.
-		floor = cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
+		floor = f.ownFloor()
 		values["moved-min-prefixes"], values["min-prefixes"], values["unmoved-confirmed"] = floor, floor, f.Confirmed
 	case !given:
 	case both:
@@ -208,7 +226,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 			values["unmoved-confirmed"] = next.Confirmed
 		}
 	case moves:
-		values["moved-min-prefixes"], values["min-prefixes"] = floor, cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)
+		values["moved-min-prefixes"], values["min-prefixes"] = floor, f.ownFloor()
 		values["unmoved-confirmed"] = f.Confirmed
 	case f.MovedMinPrefixes != 0:
 		// The others count more prefixes, so their floor rises with this one, and never falls.

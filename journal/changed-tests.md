@@ -936,3 +936,7 @@ The model of presence now starts a fresh node of 4,096 prefixes or more as a fir
 ## A lone attacker among neighbours
 
 A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 12.7% before it was committed. Over 500 nodes the mean is 10.6%.
+
+## A count after a crowd has left
+
+`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` is expected to find a count over 5% too low. Another fix moved the random numbers, and its one node was 4.5% low. It now holds eight nodes to the same limit, that one among them.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -252,15 +253,18 @@ func TestNewAddressesInKnownPrefixesArePassedOnInAHalt(t *testing.T) {
 
 func TestACrowdThatLeavesSomePrefixesInALossLowersTheCount(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 12_000, 1)
-	s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
-	s.settle(Config{})
-	s.neighbours, s.prefixes = nil, 7200
-	s.pass(time.Minute)
-	counted := 0
-	for range 8 {
-		s.pass(30 * time.Second)
-		counted += s.victim.status().Live / 8
+	const left = 7200
+	var counts [8]int
+	for i := range counts {
+		s := newSiege(t, 12_000, uint64(1+i))
+		s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
+		s.settle(Config{})
+		s.neighbours, s.prefixes = nil, left
+		s.pass(time.Minute)
+		for range 8 {
+			s.pass(30 * time.Second)
+			counts[i] += s.victim.status().Live / 8
+		}
 	}
-	knownbug.Shows(t, "crowd-loss-called-split", counted < s.prefixes*19/20, "it counts %d of %d", counted, s.prefixes)
+	knownbug.Shows(t, "crowd-loss-called-split", slices.Min(counts[:]) < left*19/20, "eight nodes count %v of %d", counts, left)
 }

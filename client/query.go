@@ -28,8 +28,15 @@ type querySetter struct {
 
 // set sends a query, unless the last is still on its way. The error may be that one's.
 func (q *querySetter) set(ctx context.Context, query []byte) error {
-	if err := q.await(0); err != nil || q.done != nil || bytes.Equal(query, q.known) {
-		return err
+	select {
+	case err := <-q.done:
+		if q.done = nil; err != nil {
+			return err
+		}
+	default:
+	}
+	if q.done != nil || bytes.Equal(query, q.known) {
+		return nil
 	}
 	done := make(chan error, 1)
 	q.done = done
@@ -43,17 +50,11 @@ func (q *querySetter) set(ctx context.Context, query []byte) error {
 		}
 		done <- err
 	})
-	return q.await(queryWait)
-}
-
-func (q *querySetter) await(limit time.Duration) (err error) {
-	if q.done == nil || limit == 0 && len(q.done) == 0 {
+	select {
+	case err := <-done:
+		q.done = nil
+		return err
+	case <-time.After(queryWait):
 		return nil
 	}
-	select {
-	case err = <-q.done:
-		q.done = nil
-	case <-time.After(limit):
-	}
-	return err
 }

@@ -283,3 +283,19 @@ func TestResultsDoNotWaitForANewQueryToArrive(t *testing.T) {
 		}
 	}
 }
+
+func TestAQueryIsSentOnceTheLastHasArrived(t *testing.T) {
+	c, sent := new(eagerDaemon).client(t), 0
+	c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+		sent++
+		return new(pb.SetQueryResponse), nil
+	}
+	for try := 1; try <= 64; try++ {
+		q := querySetter{client: c, revision: newRevision(), calls: new(sync.WaitGroup), done: make(chan error, 1)}
+		q.done <- nil
+		err := q.set(t.Context(), []byte("next"))
+		if q.calls.Wait(); err != nil || sent != try {
+			t.Fatalf("query %d was not sent: %v", try, err)
+		}
+	}
+}

@@ -25,3 +25,5 @@ While one query is on its way, later ones are dropped, and polls say which they 
 ## What failed
 
 The first version (537e8901) set the timer of `NextQuery` anew at the first result. A tester found that a reader who was busy with that result then had its second poll ask the old query. `TestAPollThatFellDueDuringTheFirstResultGetsANewQuery` has that case.
+
+It also looked for a finished `SetQuery` by a `select` with a timer of zero, which chose by chance. So after one slow call, half of the new queries were dropped (`TestAQueryIsSentOnceTheLastHasArrived`).

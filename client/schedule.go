@@ -121,7 +121,9 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			s.asked = max(s.asked, m.requested)
+			if m.requested > s.asked { // the pipe is paced, so receive does not read it
+				s.asked = m.requested
+			}
 			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
 				return c.explain(err)
 			}

@@ -46,7 +46,7 @@ func (c *Client) caller(own *driver.User) *driver.User {
 // reader returns whom a stream or a schedule of the client is dealt to, until ctx ends.
 func (c *Client) reader(ctx context.Context, earlier *succession) *driver.User {
 	if c.anonymous {
-		return new(driver.User)
+		return &driver.User{Nameless: true}
 	}
 	return earlier.take(ctx)
 }

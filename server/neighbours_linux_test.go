@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/api/rawconn"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestAReaderThatLeavesAReportUnreadHasStalled(t *testing.T) {
@@ -17,4 +19,14 @@ func TestAReaderThatLeavesAReportUnreadHasStalled(t *testing.T) {
 	r.fake.hoods <- peersample.Neighbourhood{}
 	newcomer := occupantOf(t, "other", 0)
 	await(t, "it is displaced", func() bool { return r.rooms.streams.enter(newcomer) })
+}
+
+func TestUnreadReportsShowOverTCP(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	socket := dialFrom(t, 0, listener.Addr().String())
+	write(t, socket, "a report")
+	queued := rawconn.New(socket).Queued()
+	knownbug.Shows(t, "stalled-neighbours-keep-places", queued == 0, "%d bytes are seen to be unread", queued)
 }

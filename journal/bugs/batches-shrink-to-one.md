@@ -1,6 +1,6 @@
 # A far application got one query a call
 
-Fixed. Found by a tester of the clients. It is in 0.7.1 too.
+Mended, at a cost to other applications. Found by a tester of the clients. It is in 0.7.1 too.
 
 ## How it showed
 
@@ -19,6 +19,8 @@ The node takes the fixed cost from the times of a lone query and of a larger bat
 `TestACostForEachBatchShrinksNoBatch` draws 20 applications with up to 300 ms for each batch. `TestSlowWorkersThatKeepUpAreNotTriedWithLargerBatches`, `TestAStallLengthensNoBatchForGood`.
 
 ## Cost
+
+A tester found that in bursts, workers whose time varies from query to query lose 2 to 4 points more of their votes than with 0.7.1. The variation probably passes for a fixed cost; no test shows it.
 
 An application that is too slow gets one batch of two every 5 s. A call still brings at most eight, as the API promises, so one that is over 100 ms away needs several callers for 80 queries a second.
 

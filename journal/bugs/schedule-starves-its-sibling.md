@@ -21,3 +21,7 @@ The ration is shared among users, as the draws are. A user's first poll counts f
 ## Cost
 
 A client with two schedules has two shares.
+
+## What failed
+
+At first (537e8901) each nameless schedule had a share too. A tester opened one for every three polls, and got 760 polls to a steady voter's 110 to 190. Nameless schedules again have one share together (`TestEverNewNamelessSchedulesHaveOneShare`), so one of them can still take it from another.

@@ -1,6 +1,6 @@
 # Stalled readers of neighbours kept their places
 
-Fixed. Found by a tester of the clients.
+Open over TCP, and fixed on the Unix socket. Found by a tester of the clients.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ The stream waits until its last report has been read, as the other streams do.
 ## Cost
 
 A report can be 50 ms later. Over HTTP/2 only flow control shows a stall, for every kind of stream.
+
+## What is left
+
+Over TCP the daemon does not see what a reader has left unread, so a tester's 64 stopped readers still kept their places after 100 s. No fix was tried. `TestUnreadReportsShowOverTCP` is expected to fail.

@@ -272,3 +272,32 @@ func TestAClientsSchedulesShareItsPollsEvenly(t *testing.T) {
 		})
 	}
 }
+
+func TestEverNewNamelessSchedulesHaveOneShare(t *testing.T) {
+	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+		p.PacketCost.Store(int64(time.Millisecond))
+		var polls [2]atomic.Int64
+		for i, c := range []*peersample.Client{p.NewClient(), p.NewAnonymousClient()} {
+			schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: peersample.Request{Count: 200}}, Interval: 110 * time.Millisecond}
+			p.Background(func(ctx context.Context) {
+				for ctx.Err() == nil {
+					for event, err := range c.Polls(ctx, schedule) {
+						if err != nil {
+							return
+						}
+						if event.Refusal == nil {
+							if polls[i].Add(1); i == 1 {
+								break
+							}
+						}
+					}
+				}
+			})
+			time.Sleep(70 * time.Millisecond)
+		}
+		time.Sleep(time.Minute)
+		if steady, nameless := polls[0].Load(), polls[1].Load(); steady <= nameless*2/3 {
+			t.Errorf("they got %d polls, and a steady schedule %d", nameless, steady)
+		}
+	})
+}

@@ -73,7 +73,7 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 	started := &Poll{driver: d, user: round.User}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		d.miss(round.User, round.Missed)
-		if u := round.User; u != nil && u.hasPolled {
+		if u := round.User; u != nil && u.hasPolled && !u.Nameless {
 			request.Owner.User = u
 		} else if u != nil {
 			u.hasPolled = true

@@ -5,6 +5,9 @@ import "github.com/tessellate/peersample/internal/protocol/core"
 // User is a caller whose rounds follow each other, so that a peer can be dealt to it again after a rest.
 // The zero value is ready for use with one driver. Nil stands for a caller that has not said who it is.
 type User struct {
+	// Nameless users have one share of an overloaded node's polls together, since any caller can make new ones.
+	Nameless bool
+
 	dealt core.Client
 	// size is the number of distinct peers in its latest round.
 	size      int

@@ -1,6 +1,9 @@
 package poll
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // The answers to a batch are sent together, so a batch has as many queries as the application answers in batchTime.
 // But part of that time may be spent once for each batch, on a round trip or a sync, and smaller batches would then
@@ -14,6 +17,8 @@ const (
 	mostTaken = 8
 	// A lone query may have met a stall, so its time counts only for loneMemory.
 	loneMemory = 30 * time.Second
+	// A fixed cost is in every batch, so it is no more than the quickest of so many lone queries took. Work that varies is not.
+	lonesKept = 16
 	// An application that falls behind with lone queries is tried with two, once in trialGap.
 	trialGap = 5 * time.Second
 )
@@ -21,8 +26,9 @@ const (
 // batching decides how many queries the application is handed at a time.
 type batching struct {
 	batch int
-	// lone is how long a batch of one took, which was answered at loneAt. Each further query has last added further.
-	lone, loneAt, further time.Duration
+	// lones are how long the last batches of one took, up to loneAt. Each further query has last added further.
+	lones           []time.Duration
+	loneAt, further time.Duration
 	// trial says that the next batch may have two, and severalAt is when one last had over one.
 	trial     bool
 	severalAt time.Duration
@@ -51,14 +57,16 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	took := max(1, now-q.taken)
 	if q.alone {
 		untried := now-b.severalAt >= trialGap || b.further == MaxTimeout && b.severalAt < q.taken
-		b.lone, b.loneAt, b.trial = took, now, untried && (shedding || q.taken-q.arrived > took)
+		b.lones = append(slices.Delete(b.lones, 0, len(b.lones)/lonesKept), took)
+		b.loneAt, b.trial = now, untried && (shedding || q.taken-q.arrived > took)
 	}
 	allowed := batchTime
-	if b.lone > 0 && now-b.loneAt < loneMemory {
+	if len(b.lones) > 0 && now-b.loneAt < loneMemory {
+		lone := slices.Min(b.lones)
 		if q.place > 1 {
-			b.further = max(took-b.lone, 0) / time.Duration(q.place-1)
+			b.further = max(took-lone, 0) / time.Duration(q.place-1)
 		}
-		allowed = min(max(2*(b.lone-b.further), batchTime), longestBatch)
+		allowed = min(max(2*(lone-b.further), batchTime), longestBatch)
 	}
 	fits := int(allowed * time.Duration(q.place) / took)
 	if allowed > max(took, batchTime) {

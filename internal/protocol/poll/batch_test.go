@@ -78,3 +78,44 @@ func TestAStallLengthensNoBatchForGood(t *testing.T) {
 		t.Errorf("it answered %.1f a second in time, in batches of up to %v", rate, longest)
 	}
 }
+
+// A batch for which the application has no fixed cost is as large as fits in batchTime at the pace of the last.
+func TestWorkThatVariesDoesNotPassForAFixedCost(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 2))
+		n, _ := w.start(public(0)), w.capture()
+		mean, end := 50*time.Millisecond+time.Duration(random.IntN(150))*time.Millisecond, w.now+time.Minute
+		batches, large := 0, 0
+		var work func(done []Query, took time.Duration)
+		work = func(done []Query, took time.Duration) {
+			for _, q := range done {
+				n.Answer(w.now, q.ID, nil, false)
+			}
+			if len(done) > 0 {
+				if batches++; n.application.batch > max(int(batchTime*time.Duration(len(done))/took), 1) {
+					large++
+				}
+			}
+			taken, takes := n.Take(w.now), time.Millisecond
+			for range taken {
+				takes += time.Duration(random.ExpFloat64() * float64(mean))
+			}
+			if w.now < end {
+				w.after(takes, func() { work(taken, takes) })
+			}
+		}
+		for range 2 + random.IntN(7) {
+			work(nil, 0)
+		}
+		for at := time.Duration(0); at < time.Minute; at += 250 * time.Millisecond {
+			w.after(at, func() {
+				for range 15 {
+					n.receive(n.queryFrom(public(1 + random.IntN(2000))))
+				}
+			})
+		}
+		if w.finish(); large > batches/100 {
+			t.Errorf("seed %d, %v a query: %d of %d batches were larger", seed, mean, large, batches)
+		}
+	}
+}

@@ -12,16 +12,18 @@ import (
 // closeToOthers sets the mode that bind gives the socket's file, so that a lax
 // umask leaves no moment in which any user can connect.
 func closeToOthers(_, _ string, conn syscall.RawConn) error {
-	var chmodErr error
-	err := conn.Control(func(fd uintptr) { chmodErr = syscall.Fchmod(int(fd), socketMode) })
-	return errors.Join(err, chmodErr)
+	return control(conn, func(fd int) error { return syscall.Fchmod(fd, socketMode) })
+}
+
+func control(conn syscall.RawConn, call func(fd int) error) error {
+	var callErr error
+	err := conn.Control(func(fd uintptr) { callErr = call(int(fd)) })
+	return errors.Join(err, callErr)
 }
 
 // awaitRequests has the kernel keep a connection until its client speaks, or for about 15 s. So a slow one holds no place that it could lose.
 func awaitRequests(_, _ string, conn syscall.RawConn) error {
-	var optionErr error
-	err := conn.Control(func(fd uintptr) { optionErr = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 15) })
-	return errors.Join(err, optionErr)
+	return control(conn, func(fd int) error { return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, 15) })
 }
 
 // shortenQueue lets as many connections wait as can be open. Go asks for 4,096,
@@ -31,9 +33,7 @@ func shortenQueue(listener *net.UnixListener) error {
 	if err != nil {
 		return err
 	}
-	var listenErr error
-	err = conn.Control(func(fd uintptr) { listenErr = syscall.Listen(int(fd), maxConnections) })
-	return errors.Join(err, listenErr)
+	return control(conn, func(fd int) error { return syscall.Listen(fd, maxConnections) })
 }
 
 // originOf names the process that connected.

@@ -20,7 +20,7 @@ The node takes the fixed cost from the times of a lone query and of a larger bat
 
 ## Cost
 
-A tester found that in bursts, workers whose time varies from query to query lose 2 to 4 points more of their votes than with 0.7.1. The variation probably passes for a fixed cost; no test shows it.
+In 0.8.0 it also cost [workers whose time varies](varied-work-gets-large-batches.md) some votes.
 
 An application that is too slow gets one batch of two every 5 s. A call still brings at most eight, as the API promises, so one that is over 100 ms away needs several callers for 80 queries a second.
 

@@ -1,6 +1,6 @@
 # Stalled readers of neighbours kept their places
 
-Open over TCP, and fixed on the Unix socket. Found by a tester of the clients.
+Open for readers on another host or behind a tunnel, and fixed on the daemon's own host. Found by a tester of the clients.
 
 ## How it showed
 
@@ -14,14 +14,16 @@ Such a reader counted as stalled only once its socket was full, and old reports 
 
 The stream waits until its last report has been read, as the other streams do.
 
+That did nothing over TCP, where a second tester's 64 stopped readers kept their places after 100 s: a reader's kernel acknowledges what the reader has not taken. The daemon now asks its kernel what the reader's own socket holds. That serves every kind of stream.
+
 ## Tests
 
-`TestAReaderThatLeavesAReportUnreadHasStalled`.
+`TestAReaderThatLeavesAReportUnreadHasStalled`, `TestUnreadReportsShowOverTCP`.
 
 ## Cost
 
-A report can be 50 ms later. Over HTTP/2 only flow control shows a stall, for every kind of stream.
+A report can be 50 ms later. Each message of an unpaced stream over TCP costs eight more system calls. Over HTTP/2 only flow control shows a stall, for every kind of stream.
 
 ## What is left
 
-Over TCP the daemon does not see what a reader has left unread, so a tester's 64 stopped readers still kept their places after 100 s. No fix was tried. `TestUnreadReportsShowOverTCP` is expected to fail.
+Another host's kernel, or a tunnel, sends the same acknowledgements for a stopped reader as for a live one, until its buffer is full. Only the reader can tell them apart, as it does on a paced pipe. Padding the stream until the buffer fills would cost every sound reader megabytes. `TestUnreadReportsShowThroughATunnel` is expected to fail.

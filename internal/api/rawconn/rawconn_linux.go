@@ -80,8 +80,8 @@ func (c *Conn) Arrived() uint64 {
 
 // Queued returns the kernel's memory for what the other end is known to have left in the socket.
 func (c *Conn) Queued() int {
-	if !c.isLocal() {
-		return 0
+	if other, overTCP := c.RemoteAddr().(*net.TCPAddr); overTCP {
+		return unreadAt(other.AddrPort(), c.LocalAddr().(*net.TCPAddr).AddrPort())
 	}
 	return c.queue(unix.SIOCOUTQ)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha512"
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -17,6 +18,8 @@ import (
 const testNetwork = "test"
 
 var testWire = wire.NewNetwork(testNetwork)
+
+var reseed = flag.Uint64("reseed", 0, "add this to the seed of every modelled network")
 
 // hashScheme is a quick stand-in that still binds key and message.
 type hashScheme struct{}
@@ -80,7 +83,7 @@ func newWorld(t testing.TB) *world {
 	if testing.Short() {
 		t.Skip("a core has one thread, so the race detector would only slow its simulations")
 	}
-	return &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), at: map[prefix.Host]func(datagram){}}
+	return &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1+*reseed, 2)), at: map[prefix.Host]func(datagram){}}
 }
 
 // public returns a public address in the i-th /16.

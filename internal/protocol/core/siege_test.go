@@ -67,6 +67,7 @@ type siege struct {
 }
 
 func newSiege(t testing.TB, prefixes int, seed uint64) *siege {
+	seed += *reseed
 	s := &siege{world: newWorld(t), prefixes: prefixes, hostile: prefixes / 10, held: map[Instant][]datagram{}, salt: seed, packers: 1}
 	s.random, s.floor = rand.New(rand.NewPCG(seed, 2)), RightFloor(prefixes)
 	return s

@@ -11,19 +11,24 @@ import (
 //
 // The account is kept in time: a request pays for as long as its samples last at that pace.
 
-// A user is admitted once its requests, served or refused, have kept up for a trial. One that asks fast only for a while, or only
-// while it is refused, passes that too. So each stay of under settledTime makes its next trial longer.
-// The last is only for one that has taken hardly any rounds, and any pause ends it.
-var trials = [...]time.Duration{4 * time.Second, 12 * time.Second, 45 * time.Second, time.Hour}
+// A user is admitted once its requests, served or refused, have kept up for a trial. But refused requests may be only retries.
+// So what a user has asked for in its trials, and has then not taken, is added to the pace that it must show. Nobody is barred.
 
 const (
-	settledTime = time.Minute
+	// A trial takes longTrial after a stay of under settledTime, since the user may ask only in bursts.
+	trialTime, longTrial, settledTime = 4 * time.Second, 45 * time.Second, time.Minute
+	// One stay that slows down at once may be a stumble, so it takes slackStays in a row to show retries.
+	slackStays = 2
+	// Retries for over steadyRetries samples a second come as unevenly as the machine runs, so the rest count twice.
+	steadyRetries = 200
 	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
 	// will do for the promise's window, if its first sample came under the floor.
 	keptPace, keptTime = 18, 5 * time.Minute
 	// A user may be leastLag behind, or one lagParts of its stay, up to a tenth of the promise's window.
 	leastLag, mostLag = time.Second, 30 * time.Second
 	lagParts          = 3
+	// The pace that a user is told is a little over the need, so that it makes up for being behind.
+	statedOver = 1.05
 	// A burst finds no more new seats than the view has gathered. So requests pay for at most
 	// mostAhead at once, and then for no more than the draws bring.
 	mostAhead = 15 * time.Second
@@ -35,9 +40,16 @@ const (
 type keepUp struct {
 	// refused is of its latest request, and served of any.
 	asked, admitted, refused, served bool
-	// shortStays counts those in a row, and paid is what the present one's requests have.
-	shortStays int
-	paid       time.Duration
+	// proven is set once its stay has kept up for a trialTime too. slack counts the stays in a row that never did.
+	proven bool
+	slack  int
+	// brief says that its last stay did not settle.
+	brief bool
+	// samples are those asked for in its trial or stay, and widest is the longest pause in that.
+	samples float64
+	widest  time.Duration
+	// shown is how it asked in the last trial that it passed, and retries is the part of that which does not count.
+	shown, retries asking
 	// keptUntil is paidUntil at keptPace, which does until keptEnd.
 	keptUntil, keptEnd time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
@@ -52,6 +64,12 @@ type keepUp struct {
 	dealt int
 }
 
+// asking is a rate in samples a second, and the longest pause in it.
+type asking struct {
+	rate  float64
+	pause time.Duration
+}
+
 // KeepsUp notes a request for so many samples by a user, or by nil. If the
 // user is too slow for a pressed node, it returns the samples a second that would do, in such rounds.
 func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok bool) {
@@ -61,20 +79,21 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	k := &c.keepUp
 	k.review(now, v.gate.Serving(now))
 	if v.gate.Open() && !v.gate.Pressed() {
-		k.keptEnd, k.shortStays = now, 0
+		k.keptEnd, k.brief, k.slack, k.retries = now, false, 0, asking{}
 	} else if k.admitted && !k.served && v.gate.Pressed() {
 		k.keptUntil, k.keptEnd = now+leastLag, now+keptTime
 	}
 	ok = k.admitted || !v.gate.Pressed()
 	k.refused = !ok || !v.gate.Open()
 	k.served = k.served || !k.refused
-	needed := v.gate.Pace(k.admitted)
+	needed := v.gate.Pace(k.admitted) + k.retries.rate
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
 	counted := min(float64(samples), max(v.gate.Size.Required(), usualRound))
+	k.samples += counted
 	k.keptUntil = min(k.keptUntil+lasting(counted, keptPace), now+mostAhead)
 	paid := k.pay(now, lasting(counted, needed))
 	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
-	return int(math.Ceil(needed * (float64(samples) / counted))), ok
+	return int(math.Ceil(statedOver * needed * (float64(samples) / counted))), ok
 }
 
 // NoteUnused takes back samples that a user has not seen.
@@ -105,38 +124,58 @@ func lasting(samples, pace float64) time.Duration {
 
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
 func (k *keepUp) review(now time.Duration, nodeServes bool) {
-	lag := leastLag
+	lag, trial, pause := leastLag, trialTime, now-k.last
 	if k.admitted {
-		lag = min(max((now-k.since)/lagParts, leastLag), mostLag)
+		lag += k.shown.pause // its stay may have begun at the end of a bunch
+	}
+	if k.proven {
+		lag = max(lag, min((now-k.since)/lagParts, mostLag))
+	}
+	if k.widest = max(k.widest, pause); k.retries.rate > 0 && pause > k.retries.pause+leastLag {
+		// Whoever retried has stopped.
+		k.retries = asking{}
+	}
+	if k.brief && k.retries.rate == 0 {
+		trial = longTrial
 	}
 	switch {
 	case !k.asked:
 		*k = keepUp{asked: true, since: now, keptEnd: now, paidUntil: now, emptied: now - mostAhead}
+	case k.admitted && now <= k.paidUntil:
+		k.proven = now-k.since >= trialTime
 	case now < min(k.keptUntil, k.keptEnd):
 		// A stumble is not held against it minutes later.
 		k.paidUntil = max(k.paidUntil, now-lag)
 	case now > k.paidUntil+lag:
-		k.countStay(nodeServes)
-		k.admitted, k.since, k.paidUntil, k.keptEnd = false, now, now, now
-		if k.gap = now - k.last; k.gap > mostAhead {
+		// A stay that the node's own stop or stall has ended does not count.
+		if k.admitted && !k.refused && nodeServes {
+			k.judgeStay(now)
+		}
+		k.begin(now, false)
+		if k.keptEnd, k.gap = now, pause; k.gap > mostAhead {
 			k.gap = 0
 		}
-	case !k.admitted && now-k.since-k.gap >= trials[k.shortStays] && now <= k.paidUntil:
-		// Refused requests have given no samples, so they pay for nothing ahead.
-		k.admitted, k.since, k.paidUntil, k.paid = true, now, now, 0
+	case now-k.since-k.gap >= trial && now <= k.paidUntil:
+		k.shown, k.retries = asking{k.rate(now), k.widest}, asking{}
+		k.begin(now, true)
 	}
 	k.last = now
 }
 
-// countStay follows the end of one, or of a trial that has failed. A stay that the node's own stop or stall has ended does not count.
-func (k *keepUp) countStay(nodeServes bool) {
-	switch {
-	case !k.admitted || k.refused || !nodeServes:
-		k.shortStays = min(k.shortStays, len(trials)-2)
-	case k.last-k.since >= settledTime:
-		k.shortStays = 0
-	case k.shortStays < len(trials)-2 || k.paid < trials[0]:
-		k.shortStays++
+// begin starts a stay or a trial. Refused requests have given no samples, so they pay for nothing ahead.
+func (k *keepUp) begin(now time.Duration, admitted bool) {
+	k.admitted, k.proven, k.since, k.paidUntil, k.samples, k.widest = admitted, false, now, now, 0, 0
+}
+
+func (k *keepUp) rate(now time.Duration) float64 { return k.samples / (now - k.since).Seconds() }
+
+// judgeStay follows the end of one.
+func (k *keepUp) judgeStay(now time.Duration) {
+	if k.brief = !k.proven || k.last-k.since < settledTime; k.proven {
+		k.slack = 0
+	} else if k.slack++; k.slack >= slackStays {
+		untaken := max(k.shown.rate-k.rate(now), 0)
+		k.retries = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}
 	}
 }
 
@@ -148,7 +187,7 @@ func (k *keepUp) pay(now, lasts time.Duration) (paid time.Duration) {
 	}
 	k.emptied = max(k.emptied, now-time.Duration(worthOfDraw*float64(mostAhead)))
 	lasts = min(lasts, time.Duration(float64(now-k.emptied)/worthOfDraw), max(now+ahead-k.paidUntil, 0))
-	k.paidUntil, k.paid = k.paidUntil+lasts, k.paid+lasts
+	k.paidUntil += lasts
 	k.emptied += time.Duration(worthOfDraw * float64(lasts))
 	return lasts
 }

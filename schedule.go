@@ -63,7 +63,8 @@ const longestSkip = 3 * time.Second
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
 // until a second after its timeout is dropped. So the reader never acts on old votes.
 //
-// An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s.
+// An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
+// and [ErrExpired] if it has been too late with its results twice in a row.
 func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
 	return n.own.Polls(ctx, schedule)
 }
@@ -107,6 +108,8 @@ type scheduler struct {
 	open []*scheduledPoll
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
+	// inVain says that a poll has gone stale while the reader waited. It hears of the next one, even if that does too.
+	inVain bool
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -117,8 +120,8 @@ type scheduledPoll struct {
 	staleAt core.Instant
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
-	// shown says that one has been.
-	shown bool
+	// owed says that the reader gets its outcome even if it goes stale: it has seen a vote, or waited in vain before.
+	owed bool
 }
 
 func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *scheduler {
@@ -154,6 +157,7 @@ func (s *scheduler) stop() {
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	for waited := false; ctx.Err() == nil; waited = true {
 		s.dropStale()
+		s.inVain = s.inVain && waited
 		held := s.behind()
 		if !held {
 			if err := s.startDue(ctx, waited); err != nil {
@@ -209,6 +213,7 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 		if errors.Is(p.refusal, ErrOverloaded) && now < s.skipUntil {
 			break
 		}
+		p.owed, s.inVain = s.inVain, false
 		s.open, s.skipUntil = append(s.open, p), now+longestSkip
 		if s.slowQuery {
 			break
@@ -233,7 +238,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	return p
 }
 
-// dropStale drops the polls that are too old. One of which the reader has seen a vote is left, as a refusal.
+// dropStale drops the polls that are too old. One that is owed is left, as a refusal.
 func (s *scheduler) dropStale() {
 	now := s.node.driver.Now()
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
@@ -242,9 +247,9 @@ func (s *scheduler) dropStale() {
 		}
 		if p.refusal == nil {
 			p.end(false)
-			p.refusal, p.arrived = ErrExpired, nil
+			p.refusal, p.arrived, s.inVain = ErrExpired, nil, true
 		}
-		return !p.shown
+		return !p.owed
 	})
 }
 
@@ -258,7 +263,7 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 		case len(p.arrived) > 0:
 			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
 			p.arrived = p.arrived[1:]
-			p.shown = true
+			p.owed = true
 			return event, true
 		case i == 0 && p.refusal != nil:
 			s.open = s.open[1:]

@@ -864,7 +864,7 @@ The record of real validators let the first height after a start on an empty or 
 
 ## Shares of a ration
 
-`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same. They come a second apart: when all came at once, the schedule had no event for 12 s. Their first polls then take 2.4 s to send, which probably let its results go stale. That was not traced.
+`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same. They come a second apart: when all came at once, the schedule had no event for 12 s. Their first polls then take 2.4 s to send, and its results went stale: [a bug](bugs/stale-polls-silence-schedule.md), which has a test of its own.
 
 ## First files
 

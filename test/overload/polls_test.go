@@ -257,11 +257,21 @@ func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
 
 // Its turn among the clients comes less often than a reply expires.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
+	scheduleAmongRivals(t, time.Second, peersample.DefaultReplyExpiry/2)
+}
+
+// The rivals' first polls take 3 s to send, and so do their next.
+func TestAScheduleWhosePollsAllGoStaleSaysSoBeforeItsReplyLapses(t *testing.T) {
+	scheduleAmongRivals(t, 0, peersample.DefaultReplyExpiry)
+}
+
+// scheduleAmongRivals wants an event within each longest, while twelve greedy clients come so far apart.
+func scheduleAmongRivals(t *testing.T, apart, longest time.Duration) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
 		for range 12 {
-			time.Sleep(time.Second)
+			time.Sleep(apart)
 			p.Background(func(ctx context.Context) {
 				for rival := p.NewClient(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 					_, _ = rival.Poll(ctx, large) // most are refused
@@ -273,7 +283,7 @@ func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
 		for range 40 {
 			began := time.Now()
 			event, err := next()
-			if told = told || errors.Is(event.Refusal, peersample.ErrOverloaded); err != nil || time.Since(began) > peersample.DefaultReplyExpiry/2 {
+			if told = told || errors.Is(event.Refusal, peersample.ErrOverloaded); err != nil || time.Since(began) > longest {
 				t.Fatalf("poll %d came after %v, error %v", event.Number, time.Since(began), err)
 			}
 		}

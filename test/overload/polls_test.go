@@ -257,16 +257,16 @@ func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
 
 // Its turn among the clients comes less often than a reply expires.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
-	scheduleAmongRivals(t, time.Second, peersample.DefaultReplyExpiry/2)
+	scheduleAmongRivals(t, time.Second, peersample.DefaultReplyExpiry/2, peersample.ErrOverloaded)
 }
 
 // The rivals' first polls take 3 s to send, and so do their next.
 func TestAScheduleWhosePollsAllGoStaleSaysSoBeforeItsReplyLapses(t *testing.T) {
-	scheduleAmongRivals(t, 0, peersample.DefaultReplyExpiry)
+	scheduleAmongRivals(t, 0, peersample.DefaultReplyExpiry, peersample.ErrExpired)
 }
 
-// scheduleAmongRivals wants an event within each longest, while twelve greedy clients come so far apart.
-func scheduleAmongRivals(t *testing.T, apart, longest time.Duration) {
+// scheduleAmongRivals wants an event within each longest, and a refusal with the reason, while twelve greedy clients come so far apart.
+func scheduleAmongRivals(t *testing.T, apart, longest time.Duration, reason error) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.PacketCost.Store(int64(time.Millisecond))
 		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
@@ -283,7 +283,7 @@ func scheduleAmongRivals(t *testing.T, apart, longest time.Duration) {
 		for range 40 {
 			began := time.Now()
 			event, err := next()
-			if told = told || errors.Is(event.Refusal, peersample.ErrOverloaded); err != nil || time.Since(began) > longest {
+			if told = told || errors.Is(event.Refusal, reason); err != nil || time.Since(began) > longest {
 				t.Fatalf("poll %d came after %v, error %v", event.Number, time.Since(began), err)
 			}
 		}

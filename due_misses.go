@@ -5,7 +5,7 @@ import "time"
 // A source deals a peer again once its reader has had restRounds other rounds, and counts those that WhenDue
 // still holds among them. If the reader then misses some, the rounds behind those come too early.
 //
-// So for a while after a miss WhenDue is wary: it reports more misses than there are, so that peers rest long enough
+// So for a while after a miss WhenDue is wary: it has peers rest long enough
 // even if every round held is missed. That costs draws, which a reader that keeps up is spared.
 
 const (
@@ -39,7 +39,7 @@ func (h *held) dropMissed(now time.Time) {
 		}
 		behind := h.rounds[1:]
 		if !h.wary(now) {
-			h.dropped.Add(len(behind)) // prolongs the rests that have begun
+			h.dropped.Prolong(len(behind)) // the rests that have begun
 		}
 		h.missedAt = now
 		for i := range behind {
@@ -59,6 +59,6 @@ func (h *held) prolongRests(now time.Time) {
 	n := float64(len(h.rounds))
 	if h.owed += n / (restRounds + n); h.owed >= 1 {
 		h.owed--
-		h.dropped.Add(1)
+		h.dropped.Prolong(1)
 	}
 }

@@ -142,7 +142,7 @@ func (p *pace) end() (dropped int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.dropUpTo(p.came + uint64(len(p.asked)))
-	return p.dropped.Take()
+	return p.dropped.Take() + p.dropped.TakeRests()
 }
 
 func (p *pace) dropUpTo(place uint64) {

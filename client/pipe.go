@@ -149,7 +149,7 @@ func streamOnce[Request, Reply any](
 	context.AfterFunc(ctx, end.interrupt)
 	if end.paced {
 		defer func() { end.leave(pace.end()) }()
-		pace.ask = func(events int) { end.ask(events, pace.dropped.Take()) }
+		pace.ask = func(events int) { end.ask(events, pace.dropped.Take(), pace.dropped.TakeRests()) }
 		pace.requested = clock.Now()
 	}
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
@@ -276,7 +276,7 @@ func (e *pipeEnd) interrupt() {
 // leave ends a paced stream with word of the rounds that were dropped, if there are any.
 func (e *pipeEnd) leave(dropped int) {
 	if dropped > 0 {
-		_, _ = e.Write(pipe.AppendPace(nil, dropped, false)) // if it fails, the daemon has gone
+		_, _ = e.Write(pipe.AppendPace(nil, pipe.Pace{Missed: dropped})) // if it fails, the daemon has gone
 	}
 }
 
@@ -289,10 +289,10 @@ func (e *pipeEnd) send(request any) (err error) {
 }
 
 // ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped.
-func (e *pipeEnd) ask(events, dropped int) {
-	frames := pipe.AppendPace(nil, dropped, true)
+func (e *pipeEnd) ask(events, dropped, rests int) {
+	frames := pipe.AppendPace(nil, pipe.Pace{Missed: dropped, Rests: rests, WantsMore: true})
 	for range events - 1 {
-		frames = pipe.AppendPace(frames, 0, true)
+		frames = pipe.AppendPace(frames, pipe.Pace{WantsMore: true})
 	}
 	_, _ = e.Write(frames) // the next read finds any failure
 }

@@ -45,8 +45,9 @@ func (p *pace) take(frame []byte) bool {
 	if p.dropped == nil {
 		return false
 	}
-	rounds, wantsMore := pipe.ParsePace(frame)
-	if p.dropped.Add(rounds); wantsMore && len(p.ready) < cap(p.ready) {
+	said := pipe.ParsePace(frame)
+	p.dropped.Prolong(said.Rests)
+	if p.dropped.Add(said.Missed); said.WantsMore && len(p.ready) < cap(p.ready) {
 		p.ready <- struct{}{}
 	}
 	return true

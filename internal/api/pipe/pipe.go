@@ -13,8 +13,8 @@
 //
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
 // stream: after each reply but a single vote, nothing more is drawn until it has sent a frame for that reply, which
-// it may do ahead. The frame is empty, or has 32 bytes of any value for each round or result that the client has dropped
-// unused. With one byte more it only reports those, and asks for nothing.
+// it may do ahead. The frame is empty, or has 32 zero bytes for each round or result that the client has dropped
+// unused, and 32 that begin with a 1 for each round by which peers are only to rest longer. With one byte more it only reports those, and asks for nothing.
 package pipe
 
 import (
@@ -60,18 +60,37 @@ const (
 	mostMissed = 500
 )
 
-// AppendPace adds the frame of a paced reader, which has missed so many rounds and may want another.
-func AppendPace(b []byte, missed int, wantsMore bool) []byte {
-	size := min(missed, mostMissed) * missedSize
-	if !wantsMore {
-		size++
+// Pace is the frame of a paced reader.
+type Pace struct {
+	// Missed rounds were dropped. Peers are to rest for those, and for Rests more.
+	Missed, Rests int
+	WantsMore     bool
+}
+
+// AppendPace adds one.
+func AppendPace(b []byte, p Pace) []byte {
+	rounds := min(p.Missed+p.Rests, mostMissed)
+	message := make([]byte, rounds*missedSize, rounds*missedSize+1)
+	for round := p.Missed; round < rounds; round++ {
+		message[round*missedSize] = 1
 	}
-	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(size)), make([]byte, size)...)
+	if !p.WantsMore {
+		message = message[:cap(message)]
+	}
+	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(len(message))), message...)
 }
 
 // ParsePace reads the message of a frame that AppendPace has made.
-func ParsePace(message []byte) (missed int, wantsMore bool) {
-	return len(message) / missedSize, len(message)%missedSize == 0
+func ParsePace(message []byte) Pace {
+	p := Pace{WantsMore: len(message)%missedSize == 0}
+	for ; len(message) >= missedSize; message = message[missedSize:] {
+		if message[0] == 1 {
+			p.Rests++
+		} else {
+			p.Missed++
+		}
+	}
+	return p
 }
 
 // Read returns the next frame's message, in buffer if that has room.

@@ -32,6 +32,11 @@ func (d *Driver) Miss(user *User, rounds int) {
 	d.Do(func(*core.Core, core.Instant) { d.miss(user, rounds) })
 }
 
+// Prolong is Miss for rounds that were used, and so still count toward the user's pace.
+func (d *Driver) Prolong(user *User, rounds int) {
+	d.Do(func(c *core.Core, _ core.Instant) { c.Prolong(&user.dealt, min(rounds, mostMissed)*user.size) })
+}
+
 func (d *Driver) miss(user *User, rounds int) {
 	if user != nil && rounds > 0 {
 		d.core.Discount(&user.dealt, min(rounds, mostMissed)*user.size)

@@ -8,13 +8,19 @@ import (
 )
 
 // Rounds counts those that the source has yet to hear of. It is safe for concurrent use.
-type Rounds struct{ count atomic.Int64 }
+type Rounds struct{ count, rests atomic.Int64 }
 
 // Add notes so many more.
 func (r *Rounds) Add(rounds int) { r.count.Add(int64(rounds)) }
 
 // Take returns the count, and starts it again.
 func (r *Rounds) Take() int { return int(r.count.Swap(0)) }
+
+// Prolong asks that peers rest for so many more rounds, as if those had been missed. They still count toward the reader's pace.
+func (r *Rounds) Prolong(rounds int) { r.rests.Add(int64(rounds)) }
+
+// TakeRests is Take for Prolong.
+func (r *Rounds) TakeRests() int { return int(r.rests.Swap(0)) }
 
 type key struct{}
 

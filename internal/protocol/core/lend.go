@@ -29,6 +29,9 @@ func (c *Core) Discount(client *Client, samples int) {
 	c.view.NoteMissed(client, samples)
 }
 
+// Prolong is Discount for samples that were used, and so still count toward the client's pace.
+func (c *Core) Prolong(client *Client, samples int) { c.view.Discount(client, samples) }
+
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	c.polls = poll.New(poll.Config{

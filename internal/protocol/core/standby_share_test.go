@@ -100,3 +100,22 @@ func TestNodeDrawsMoreForThePeersThatItPassesOver(t *testing.T) {
 		t.Errorf("the least margin is %.2f standard errors", margin)
 	}
 }
+
+func TestSecondUserTakesNothingOffTheMarginNearTheFloor(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{Step, time.Second, 4 * time.Second} {
+		o, other := newOutage(t, 2000, *sweepSeed), new(Client)
+		o.standBy()
+		o.ask = func() {
+			o.chances[o.now-Step] = 0.125
+			o.take(other, oneIf(o.now%every == 0), 20)
+			o.round(&o.victim.client)
+		}
+		o.settle(Config{})
+		o.steps = nil
+		o.during(6*time.Minute).wantServed(t, 100, 100)
+		if _, margin := o.worstWindows(1); margin < 6.5 {
+			t.Errorf("beside a round every %v the least margin is %.2f standard errors", every, margin)
+		}
+	}
+}

@@ -17,8 +17,8 @@ import (
 const (
 	// A trial takes longTrial after a stay of under settledTime, since the user may ask only in bursts.
 	trialTime, longTrial, settledTime = 4 * time.Second, 45 * time.Second, time.Minute
-	// One stay that slows down at once may be a stumble, so it takes slackStays in a row to show retries.
-	slackStays = 2
+	// A stay is slack if the user slows down in it, or uses under fewSamples. One may be a stumble, so it takes slackStays in a row to show retries.
+	slackStays, fewSamples = 2, 8 * usualRound
 	// Retries for over steadyRetries samples a second come as unevenly as the machine runs, so the rest count twice.
 	steadyRetries = 200
 	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
@@ -40,7 +40,7 @@ const (
 type keepUp struct {
 	// refused is of its latest request, and served of any.
 	asked, admitted, refused, served bool
-	// proven is set once its stay has kept up for a trialTime too. slack counts the stays in a row that never did.
+	// proven is set once its stay has kept up for a trialTime too. slack counts such stays in a row.
 	proven bool
 	slack  int
 	// brief says that its last stay did not settle.
@@ -58,7 +58,7 @@ type keepUp struct {
 	last, gap time.Duration
 	// emptied is when the view would have had no new seat for it, had it asked for none since.
 	emptied time.Duration
-	// unpaid is what its requests have been worth beyond what they could pay, since it last had any taken back.
+	// unpaid is what its requests have been worth beyond what they could pay.
 	unpaid time.Duration
 	// dealt counts its samples since it last reported any as missed.
 	dealt int
@@ -103,10 +103,12 @@ func (v *View) NoteUnused(c *Client, samples int) {
 	}
 	k := &c.keepUp
 	pace := v.gate.Pace(k.admitted)
-	back := max(lasting(float64(samples), pace)-k.unpaid, 0)
+	worth := lasting(float64(samples), pace)
+	back := max(worth-k.unpaid, 0)
 	k.paidUntil -= back
 	k.keptUntil -= lasting(back.Seconds()*pace, keptPace)
-	k.unpaid = 0
+	// Reports come in lumps, so a little is kept for the next.
+	k.unpaid, k.samples = min(max(k.unpaid-worth, 0), mostAhead), max(k.samples-float64(samples), 0)
 }
 
 // NoteMissed is NoteUnused for a user's own report. A client may count refusals
@@ -164,14 +166,15 @@ func (k *keepUp) review(now time.Duration, nodeServes bool) {
 
 // begin starts a stay or a trial. Refused requests have given no samples, so they pay for nothing ahead.
 func (k *keepUp) begin(now time.Duration, admitted bool) {
-	k.admitted, k.proven, k.since, k.paidUntil, k.samples, k.widest = admitted, false, now, now, 0, 0
+	k.admitted, k.proven, k.since, k.paidUntil, k.unpaid, k.samples, k.widest = admitted, false, now, now, 0, 0, 0
 }
 
 func (k *keepUp) rate(now time.Duration) float64 { return k.samples / (now - k.since).Seconds() }
 
-// judgeStay follows the end of one.
+// judgeStay follows the end of one. A user that took its rounds and then paused has shown nothing about its trial.
 func (k *keepUp) judgeStay(now time.Duration) {
-	if k.brief = !k.proven || k.last-k.since < settledTime; k.proven {
+	took, paused := k.proven && k.samples >= fewSamples, now-k.last > k.shown.pause+leastLag
+	if k.brief = !k.proven || k.last-k.since < settledTime; took && paused {
 		k.slack = 0
 	} else if k.slack++; k.slack >= slackStays {
 		untaken := max(k.shown.rate-k.rate(now), 0)

@@ -63,6 +63,10 @@ func (v *View) weighNeed() {
 	if n.spared > 0 && v.gate.Open() && n.askedBy(v.x.Now()) > float64(standingDraws) {
 		n.draws = max(n.draws, int(math.Ceil(v.gate.WantedSparing(n.spared))))
 	}
+	if !n.pressing() && n.draws > standingDraws && len(v.users) > 1 {
+		// Each is dealt only its own seats, so every claim must grow as the usual one does.
+		n.draws = max(n.draws, n.draws*v.claimed()/standingSlots)
+	}
 	switch {
 	case n.pressing():
 		n.draws = int(math.Ceil(v.gate.Wanted() / worthOfDraw))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/missed"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -261,4 +262,35 @@ func TestAFastReaderCatchesUpAfterABriefStallAndASlowOneFallsNoFurtherBehind(t *
 			}
 		})
 	}
+}
+
+// listener is a script that keeps what its reader reports.
+type listener struct {
+	script
+	heard *missed.Rounds
+}
+
+func (l *listener) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	l.heard = missed.Of(ctx)
+	return l.script.Stream(ctx, request)
+}
+
+// A node under its floor takes misses off the reader's pace.
+func TestWhenDueReportsNoRoundThatItYieldsAsMissed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		source, used := &listener{script: script(strings.Repeat("r", 40))}, 0
+		for _, err := range peersample.WhenDue(ctx, source, peersample.StreamRequest{Interval: time.Second}, nil) {
+			if err != nil {
+				break
+			}
+			if used++; used == 3 {
+				time.Sleep(2500 * time.Millisecond)
+			}
+		}
+		if misses, rests := source.heard.Take(), source.heard.TakeRests(); misses != 40-used || rests == 0 {
+			t.Errorf("it uses %d of 40, and reports %d misses and %d more rests", used, misses, rests)
+		}
+	})
 }

@@ -29,3 +29,13 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+// Earlier releases go by the length alone, and so take rests for misses.
+func TestPaceKeepsRestsApartFromMisses(t *testing.T) {
+	for _, p := range []Pace{{}, {WantsMore: true}, {Missed: 3}, {Rests: 2, WantsMore: true}, {Missed: 5, Rests: 7}} {
+		message := AppendPace(nil, p)[headerSize:]
+		if got := ParsePace(message); got != p || len(message)/32 != p.Missed+p.Rests {
+			t.Errorf("%+v takes %d bytes, and is read as %+v", p, len(message), got)
+		}
+	}
+}

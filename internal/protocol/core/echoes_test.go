@@ -8,7 +8,7 @@ import (
 // A user is short of seats for some seconds after each of these events, which an average over a minute would hide.
 func TestRoundsDoNotEchoWhileAUserIsShortOfSeats(t *testing.T) {
 	t.Parallel()
-	const seeds, stretch, span = 10, 5 * time.Second, 40 * time.Second
+	const stretch, span = 5 * time.Second, 40 * time.Second
 	start := func(*siege, *caller) {}
 	idle := func(s *siege, _ *caller) { s.serve(30 * time.Second) }
 	jump := func(s *siege, c *caller) {
@@ -28,7 +28,8 @@ func TestRoundsDoNotEchoWhileAUserIsShortOfSeats(t *testing.T) {
 			t.Run(name+", "+dead, func(t *testing.T) {
 				t.Parallel()
 				var echoes, rounds [span / stretch]int
-				for seed := range uint64(seeds) {
+				// A slower caller takes more seeds, or a single round would decide.
+				for seed := range uint64(10 + 30*oneIf(event.gap == usualGap)) {
 					s, c := hauntedStart(t, seed, ghosts), &caller{habit: event.habit}
 					event.happen(s, c)
 					s.serve(span, c)
@@ -40,7 +41,6 @@ func TestRoundsDoNotEchoWhileAUserIsShortOfSeats(t *testing.T) {
 						echoes[n/each]++
 					}
 				}
-				// At four rounds a second, that allows none.
 				for k := range echoes {
 					if 200*echoes[k] >= rounds[k] {
 						t.Fatalf("of %d rounds in each %v, these share over half with an earlier one: %v", rounds[k], stretch, echoes)
@@ -59,6 +59,10 @@ func heal(s *siege, c *caller) {
 	s.serve(time.Minute + notice)
 	s.blocked = 0
 	s.passUntil(true, time.Minute)
+	// Now and then it proves a lower reach first, and a caller that has yet to ask would be on trial.
+	for end := s.now + 10*time.Second; s.victim.gate.Pressed() && s.now < end; {
+		s.step()
+	}
 }
 
 // A third of the memory is dead, so the caller goes through its few seats seven times or more before others come.

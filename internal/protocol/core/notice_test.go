@@ -79,3 +79,18 @@ func TestCutOfAHalfUnderAStaleFloorIsUsuallyNoticedSoon(t *testing.T) {
 		t.Errorf("it takes %v on average", sum/cuts)
 	}
 }
+
+func TestCutOfThreeTenthsIsNoticedInTimeThoughHalfOfTheMemoryIsDead(t *testing.T) {
+	t.Parallel()
+	const cuts = 16
+	var sum time.Duration
+	for seed := range uint64(cuts) {
+		s := hauntedStart(t, seed, 1)
+		s.idle(90 * time.Second)
+		s.blocked = s.prefixes * 3 / 10
+		sum += s.passUntil(false, 20*time.Second)
+	}
+	if sum/cuts > 13500*time.Millisecond {
+		t.Errorf("it takes %v on average", sum/cuts)
+	}
+}

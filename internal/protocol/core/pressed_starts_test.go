@@ -107,7 +107,8 @@ func TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo(t *testing.T) {
 // Whether their answers are prompt depends on the length of the node's steps, as on a full link it does on the load.
 func TestSlowLinkInALossIsNotTakenForAFullOne(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(10) {
+	// With the last, only a few answers are prompt, and those collapse.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 8008} {
 		o := newOutage(t, 2000, *sweepSeed+seed)
 		o.lag = Step * time.Duration(3+seed%5)
 		o.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return Step * time.Duration(o.random.IntN(2)) }

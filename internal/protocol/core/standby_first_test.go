@@ -50,11 +50,13 @@ func TestFirstViewPassesOverAsManyAsTheFloorCanSpare(t *testing.T) {
 		prefixes, oneIn int
 		restarts        bool
 		most            float64
-	}{{40, 10, false, 0}, {2000, 10, false, 0}, {2000, 10, true, 0}, {2000, 3, false, 15}} {
+		// Where attackers are due 12.5%, it takes 200 views to tell that from 13.
+		views uint64
+	}{{40, 10, false, 0, 20}, {2000, 10, false, 0, 20}, {2000, 10, true, 0, 20}, {2000, 3, false, 15, 200}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			var idle, hostile share
-			for seed := range uint64(20) {
+			for seed := range c.views {
 				s := newSiege(t, c.prefixes, seed)
 				s.honest = func(i int, _, reply *wire.Packet) time.Duration {
 					if reply.Kind == wire.Answer && i%c.oneIn == 0 {

@@ -132,14 +132,20 @@ func TestNodeThatIsCutOffDrawsLessThanOneThatServes(t *testing.T) {
 }
 
 // Just under the least that it can serve with, a node hopes most of the time, and never gets its proof.
+// One spell of haste costs as much as a minute, so it takes an hour to show the mean.
 func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 3000, 1)
-	s.settle(Config{})
-	s.blocked = s.prefixes / 2
-	s.passUntil(false, notice)
-	s.blocked = s.prefixes * 31 / 100
-	if draws, serving := s.draws(5*time.Minute), DefaultDraws/0.69; draws > serving {
+	const nodes = 12
+	var draws float64
+	for seed := range uint64(nodes) {
+		s := newSiege(t, 3000, 1+seed)
+		s.settle(Config{})
+		s.blocked = s.prefixes / 2
+		s.passUntil(false, notice)
+		s.blocked = s.prefixes * 31 / 100
+		draws += s.draws(5*time.Minute) / nodes
+	}
+	if serving := DefaultDraws / 0.69; draws > serving {
 		t.Errorf("it draws %.1f times a second, and would serve with %.1f", draws, serving)
 	}
 }

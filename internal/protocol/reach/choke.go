@@ -50,6 +50,9 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
 }
 
+// WasLate reports whether most answers were late even before. The few prompt ones then say nothing of the link.
+func (c Collapse) WasLate() bool { return c.before.late() > 0.5 }
+
 // LosesAnswers reports whether a collapse shows even with the late answers.
 func (g *Gate) LosesAnswers(c Collapse) bool {
 	run := g.Meter.latest(promptAge, recentTicks)

@@ -152,6 +152,7 @@ func (g *Gate) judge() {
 		}
 		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack, 0})
 		if !short {
+			g.pressIfOutgrown()
 			return
 		}
 		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) || !found.ofMemory && g.startedInVain() {
@@ -195,6 +196,26 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 		least < needed && !m.seemsEnough(needed) && m.seekProof(claim{least, pressedMiss * least, pressedDoubt, pressed}, stock)
 }
 
+// fair returns the fewest live prefixes with which the usual draws will do. That is over the requirement if the node has clearly known a network
+// that has outgrown it. Such a size may have been a crowd's, so it stops no node over its floor, and presses none that is well over it.
+func (g *Gate) fair() float64 {
+	required, right := g.Size.Required(), FloorShare*g.Size.known()
+	if g.Choked() || right < required*(1+aimUnder/FloorShare) {
+		return required
+	}
+	return min(right, required*FloorShare/LeastShare)
+}
+
+func (g *Gate) pressIfOutgrown() {
+	m, fair := &g.Meter, g.fair()
+	if !g.Open() || fair <= g.Size.Required() {
+		return
+	}
+	if found, short := m.findShortfall(bar{fair, bearable, pressedOdds, math.Inf(1), 0}); short {
+		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
+	}
+}
+
 // aim works out the samples that a node wants, and ends its being pressed once its requirement is met.
 func (g *Gate) aim() {
 	m, n := &g.Meter, &g.need
@@ -211,7 +232,7 @@ func (g *Gate) aim() {
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
 	n.reach = min(live/g.Size.known(), 1)
 	n.wanted = min(samplesFor(max(n.reach-aimUnder, reachFor(mostSamples))), mostSamples)
-	switch n.short = live < g.Size.Required()*(1+aimUnder/FloorShare); {
+	switch n.short = live < g.fair()*(1+aimUnder/FloorShare); {
 	case g.hearsOfLoss():
 		// Its own size may be stale, so it knows only that its peers can bear the loss.
 		m.verdict, n.wanted = pressed, mostSamples

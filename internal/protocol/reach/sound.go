@@ -17,8 +17,10 @@ const (
 	// The shortfall that sets them off rises from the first number to the second as they are spent.
 	// So chance, among many dead or near the floor, never uses up those that a cut would need.
 	leastSuspicion, mostSuspicion = 1.0, 16
-	// Beyond both they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
-	urgency = 3
+	// Beyond urgentLack they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
+	urgency, urgentLack = 3, 8
+	// Tries that are still open count toward that from earlyAge ticks on, but for lateAnswers that may yet come.
+	earlyAge, lateAnswers = 6, 2
 	// A shortfall that ends within suspicionLasts was only a few late answers.
 	suspicionLasts = time.Second
 	// Soundings that may have filled the link are not tried again for soundingBreak.
@@ -30,7 +32,8 @@ const (
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	pace := g.soundingPace()
 	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned/pace*elapsed.Seconds())
-	suspects := g.Open() && !g.Choked() && g.Meter.shortfall > leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings
+	lack := g.likelyLack()
+	suspects := g.Open() && !g.Choked() && lack > leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings
 	if !suspects && !g.Close() {
 		g.calm = max(g.calm, g.advanced)
 	}
@@ -42,11 +45,22 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		g.soundings = int(hastySoundings * seconds)
 		return
 	}
-	if g.Meter.shortfall > mostSuspicion {
+	if lack > urgentLack {
 		seconds *= urgency
 	}
 	g.soundings = int(pace * min(soundingsPerSecond*seconds, mostSoundings-g.spent))
 	g.spent += float64(g.soundings) / pace
+}
+
+// likelyLack is the shortfall that the open tries foretell. It only sets soundings off, so it need not wait until it is sure.
+// A pressed node has so many open that their late answers would always seem one.
+func (g *Gate) likelyLack() float64 {
+	m := &g.Meter
+	open := m.latest(earlyAge, patience-earlyAge)
+	if open.tries == 0 || m.patience != patience || g.Pressed() {
+		return m.shortfall
+	}
+	return m.shortfall + max(open.lacks(g.Needed())-lateAnswers, 0)
 }
 
 // soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a

@@ -188,9 +188,14 @@ func (m *Meter) settle(needed float64) {
 	for t := max(m.settled+1, m.first()); t <= m.newest-m.patience; t++ {
 		m.settled = t
 		if r := m.at(t); r.tries > 0 {
-			m.fallBehind(float64(r.tries) * (needed/r.population() - r.share()))
+			m.fallBehind(r.lacks(needed))
 		}
 	}
+}
+
+// lacks returns how many more answers so many live prefixes would have given.
+func (t tally) lacks(needed float64) float64 {
+	return float64(t.tries) * (needed/t.population() - t.share())
 }
 
 // fallBehind keeps Page's cumulative sum. No surplus is saved up, so a good past hides no cut.

@@ -1,0 +1,123 @@
+package core
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+// refuseRetrier runs a loss until a caller that works for a time after each round, and retries at once, gets nothing more.
+func refuseRetrier(t *testing.T, seed uint64, loss float64, work time.Duration) *outage {
+	t.Helper()
+	o := newOutage(t, 500, *sweepSeed+seed)
+	o.retrySlowly(work)
+	o.settle(Config{})
+	o.lose(loss)
+	o.during(270 * time.Second)
+	o.during(2*time.Minute).wantServed(t, 0, 0)
+	return o
+}
+
+func TestRetriesNeverPassForAPace(t *testing.T) {
+	t.Parallel()
+	// The first takes two thirds of what it should.
+	refuseRetrier(t, 0, 24.5, 2*Step).during(5*time.Minute).wantServed(t, 0, 0)
+	refuseRetrier(t, 1, 24, 5*time.Second).during(10*time.Minute).wantServed(t, 0, 0)
+}
+
+func TestUnevenRetriesInATightLoopDoNotPassForAPace(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.retrySlowly(2 * time.Second)
+	retry := o.ask
+	o.ask = func() {
+		for range 20 + o.random.IntN(40) {
+			retry()
+		}
+	}
+	o.settle(Config{})
+	o.lose(24)
+	o.during(2 * time.Minute)
+	o.during(10*time.Minute).wantServed(t, 0, 0)
+}
+
+func TestRetrierKeepsOutNoUsualCallerOfItsName(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		o := refuseRetrier(t, seed, 22.5+float64(seed)/2, Step*time.Duration(4+7*seed))
+		retry := o.ask
+		o.ask = func() {
+			retry()
+			o.round(&o.victim.client)
+		}
+		o.during(20 * time.Second)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+func TestRetrierIsServedAtThePaceThatItIsTold(t *testing.T) {
+	t.Parallel()
+	o := refuseRetrier(t, 0, 24, 3*time.Second)
+	pace, due := 80, 0.0
+	o.ask = func() {
+		for due += float64(pace) * Step.Seconds(); due > 0; due -= 20 {
+			_, err := o.victim.Sample(o.now, Request{Count: 20, Client: &o.victim.client}, nil)
+			if refusal, refused := errors.AsType[*Refusal](err); refused {
+				pace = refusal.Pace
+			}
+		}
+	}
+	o.during(time.Minute)
+	o.ask = func() { o.round(&o.victim.client) }
+	o.during(5*time.Minute).wantServed(t, 100, 100)
+}
+
+func TestRetrierIsServedOnceTheLossIsShallowEnoughForItsPace(t *testing.T) {
+	t.Parallel()
+	o := refuseRetrier(t, 0, 25, 2*Step)
+	o.lose(19.5)
+	o.during(2 * time.Minute)
+	if o.during(2*time.Minute).wantServed(t, 100, 100); !o.victim.status().Pressed {
+		t.Error("the node is no longer pressed")
+	}
+}
+
+// readAhead has a stream deal so many rounds at each step. Its reader uses a part of them, and reports the others when they are due.
+func (o *outage) readAhead(rounds int, ahead time.Duration, used func() int) {
+	missed := map[Instant]int{}
+	o.ask = func() {
+		if missed[o.now] > 0 {
+			o.victim.Discount(&o.victim.client, 20*missed[o.now])
+		}
+		for range rounds {
+			o.round(&o.victim.client)
+		}
+		if o.steps[len(o.steps)-1].all > 0 {
+			missed[o.now+ahead+Step] = rounds - used()
+		}
+	}
+}
+
+func TestSlowReaderOfAStreamThatRunsAheadSoonGetsNothing(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		o := newOutage(t, 500, *sweepSeed+seed)
+		work := Step * time.Duration(3+o.random.IntN(12))
+		o.readAhead(1+4*int(seed%2), time.Second*time.Duration(1+seed%3), func() int { return oneIf(o.now%work == 0) })
+		o.settle(Config{})
+		o.lose(24)
+		o.during(4 * time.Minute)
+		o.during(3*time.Minute).wantServed(t, 0, 0)
+	}
+}
+
+func TestFastReaderThatIsHeldUpNowAndThenIsServed(t *testing.T) {
+	t.Parallel()
+	for _, rounds := range []int{5, 12} {
+		o := newOutage(t, 500, *sweepSeed)
+		o.readAhead(rounds, time.Second, func() int { return rounds * oneIf(o.now%(3*time.Second) >= time.Second) })
+		o.settle(Config{})
+		o.lose(24)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}

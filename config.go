@@ -108,7 +108,7 @@ type Config struct {
 	// MinPrefixes is the floor: with fewer live prefixes the node draws more, or refuses.
 	// A network publishes it, as four fifths of its live prefixes. It is required,
 	// since no node can tell a small network from a cut-off part of a large one.
-	// With Private the default is MinPeers.
+	// With Private and no NetworkFile, the default is MinPeers.
 	MinPrefixes int
 	// MinReach is the share of its usual live prefixes under which the node
 	// draws more, or refuses with ErrCutOff. The default is DefaultMinReach. Over
@@ -167,8 +167,8 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 		c.IPv6PrefixBits = cmp.Or(c.IPv6PrefixBits, f.IPv6Prefix)
 		c.Family = cmp.Or(c.Family, f.Family)
 	}
-	if cmp.Or(c.MinPrefixes, f.MinPrefixes) == 0 && c.Private && (f.Serial != 0 || len(f.Publishers) > 0) {
-		return nil, fmt.Errorf("network file: %w: it has a serial or publishers, and no floor; if it is whole, give min-prefixes", netfile.ErrCutShort)
+	if cmp.Or(c.MinPrefixes, f.MinPrefixes) == 0 && c.Private && len(c.NetworkFile) > 0 {
+		return nil, fmt.Errorf("network file: %w", netfile.ErrNoFloor)
 	}
 	return f, nil
 }

@@ -107,7 +107,7 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 
 // install is SetNetworkFile with an edit of the other local settings, which is made in the same step or not at all.
 func (n *Node) install(text []byte, floors Floors, edit func(*policy.Local)) error {
-	config := Config{Network: n.config.Network, NetworkFile: text, Merged: n.config.Merged, MinPrefixes: floors.All}
+	config := Config{Network: n.config.Network, NetworkFile: text, Private: n.rules.Private, Merged: n.config.Merged, MinPrefixes: floors.All}
 	file, err := config.mergeFile()
 	if err == nil && file.ASMapSHA256 != "" && !strings.EqualFold(file.ASMapSHA256, n.config.ASMapSHA256) {
 		err = errors.New("asmap-sha256 has changed, which needs a restart")

@@ -33,7 +33,7 @@ func TestANodeStartsOnlyWithTheMapThatItsFileNames(t *testing.T) {
 	c := newCluster(t)
 	named, other := tempFile(t, oneAS), tempFile(t, "\x03\x00\x08")
 	with := func(command, choice, asmap string) result {
-		file := tempFile(t, fmt.Sprintf("network = 'e2e'\nprivate = true\nasmap-sha256 = '%s'\n", choice))
+		file := tempFile(t, fmt.Sprintf("network = 'e2e'\nprivate = true\nmin-prefixes = 8\nasmap-sha256 = '%s'\n", choice))
 		return execute(t, c.binary, command, "--network-file", file, "--listen=127.1.0.1:0", "--state", c.dir, "--asmap", asmap)
 	}
 	sum := fmt.Sprintf("%x", sha256.Sum256([]byte(oneAS)))

@@ -27,7 +27,7 @@ func TestRootChecksOnlyWhatTheServiceCanRead(t *testing.T) {
 	check(t, err)
 	defer func() { check(t, os.RemoveAll(dir)) }()
 	writeFile(t, dir+"/peersample.toml", "")
-	writeFile(t, dir+"/network.toml", "network = 'packaged'\nprivate = true")
+	writeFile(t, dir+"/network.toml", "network = 'packaged'\nprivate = true\nmin-prefixes = 8\n")
 	check(t, os.Chmod(dir, 0o755))
 	check(t, os.Chmod(dir+"/peersample.toml", 0o644))
 	checkAt := func(mode os.FileMode) result {

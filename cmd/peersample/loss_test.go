@@ -18,7 +18,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 	}
 	t.Parallel()
 	c := newCluster(t)
-	file := tempFile(t, "min-prefixes = 20")
+	file := tempFile(t, "min-prefixes = 20\n")
 	c.grow(30, "--network-file", file)
 	c.awaitServing()
 	// Four fifths of this usual size would go on refusing, whatever the floor.

@@ -10,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/spf13/pflag"
+
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
@@ -41,6 +44,22 @@ func TestNoCutOfANumberedFileGivesTheLeastFloor(t *testing.T) {
 	d := newDesk(t)
 	for _, text := range []string{"", "# peersample signed", "network = 'n'\nserial = 1\n", "serial = 1\nprivate = true\n"} {
 		d.shell("peersample check --network n --private --state . --network-file "+tempFile(t, text)).expect(t, exitFailed, "cut short")
+	}
+}
+
+func TestNoCutOfAPlainFileLowersItsFloor(t *testing.T) {
+	t.Parallel()
+	for _, kind := range []string{"private = true", "asmap-sha256 = 'none'"} {
+		whole := "network = 'n'\n" + kind + "\nseeds = ['192.0.2.1:7946']\n# the floor\nmin-prefixes = 600\n"
+		for size := 1; size <= len(whole); size++ {
+			from := newSources(pflag.NewFlagSet("", pflag.ContinueOnError))
+			check(t, from.flags.Parse([]string{"--state", t.TempDir(), "--network-file", tempFile(t, whole[:size])}))
+			_, daemon := from.load()
+			library := (&peersample.Config{NetworkFile: []byte(whole[:size])}).Validate()
+			if cut := size < len(whole); (daemon != nil) != cut || (library != nil) != cut {
+				t.Errorf("%q: the daemon says %v, and the library %v", whole[:size], daemon, library)
+			}
+		}
 	}
 }
 

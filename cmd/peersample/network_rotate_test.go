@@ -95,3 +95,22 @@ func TestAChangeThatACrashCutShortPreventsNoOther(t *testing.T) {
 	d.shell("touch rotation-2.signed; peersample network show rotation-2.signed").expect(t, exitFailed, "is empty")
 	d.shell("peersample network rotate --force --key alice.key --key bob.key").expect(t, 0, "is in force")
 }
+
+func TestAThiefsMoveIsTakenBackWithoutForce(t *testing.T) {
+	t.Parallel()
+	d := found(t, 11)
+	d.awaitServing()
+	key := "timer.key"
+	for i, c := range []struct{ thief, right string }{
+		{"family=ipv6 min-prefixes=5000", "family=ipv4"},
+		{"family=both moved-min-prefixes=0", "family=ipv4"},
+		{"ipv4-prefix=32 min-prefixes=8", "ipv4-prefix=16"},
+	} {
+		d.shell("peersample network set --force --key "+key+" "+c.thief).expect(t, 0)
+		rotate := "peersample network rotate --key alice.key --key bob.key --from tessellate.signed "
+		d.shell(rotate+c.right).expect(t, exitFailed, "no floor for nodes") // no key is replaced, so none was stolen
+		key = fmt.Sprintf("timer%d.key", i)
+		d.shell(rotate+"--timer "+key).expect(t, exitFailed, "give the right one")
+		d.shell(rotate+"--timer "+key+" "+c.right).expect(t, 0, "is in force")
+	}
+}

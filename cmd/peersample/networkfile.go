@@ -39,8 +39,8 @@ func (s *settings) readLayer(path string, allowed []setting) (layer, error) {
 	}
 	if signed != nil {
 		_, err = netfile.Parse(signed)
-	} else {
-		err = netfile.CheckEnd(body, l.given.numbered())
+	} else if l.given.numbered() {
+		err = netfile.CheckEnd(body, true)
 	}
 	if err != nil {
 		return layer{}, err

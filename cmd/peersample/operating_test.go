@@ -66,7 +66,7 @@ func TestBareCheckPrintsWhatTheServiceWouldRun(t *testing.T) {
 	serviceDir, serviceUser = t.TempDir(), "no such user"
 	writeFile(t, serviceDir+"/peersample.toml", "census-asmap = 'beside.map'")
 	writeFile(t, serviceDir+"/beside.map", "\x03\x00\x00")
-	writeFile(t, serviceDir+"/network.toml", "network = 'packaged'\nprivate = true")
+	writeFile(t, serviceDir+"/network.toml", "network = 'packaged'\nprivate = true\nmin-prefixes = 8\n")
 	t.Chdir(t.TempDir())
 	t.Setenv("PEERSAMPLE_MIN_PREFIXES", "99")
 	run := func(args ...string) (string, error) {

@@ -37,7 +37,7 @@ func TestFloorIsRequired(t *testing.T) {
 func TestAReloadSaysWhetherTheNetworkVotes(t *testing.T) {
 	t.Parallel()
 	c, network := newCluster(t), tempFile(t, "votes = true")
-	c.grow(1, "--network-file", network)
+	c.grow(1, "--network-file", network, "--min-prefixes=8")
 	for _, votes := range []bool{true, false, true} {
 		s, err := c.nodes[0].Status(t.Context())
 		check(t, err)

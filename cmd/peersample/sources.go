@@ -46,10 +46,16 @@ func (from *sources) load() (configuration, error) {
 
 	var seeds, ownSeeds []string
 	var shipped layer
+	var noFloor error
 	for _, file := range from.files() {
 		l, err := s.readLayer(file.path, file.allowed)
-		if err == nil && len(l.text) == 0 && file.flag == "network-file" {
-			err = fmt.Errorf("%w: it is empty", netfile.ErrCutShort)
+		if err == nil && file.flag == "network-file" {
+			if err = netfile.CheckEnd(l.text, false); len(l.text) == 0 {
+				err = fmt.Errorf("%w: it is empty", netfile.ErrCutShort)
+			}
+			if l.given.MinPrefixes == 0 {
+				noFloor = fmt.Errorf("%s %s: %w", file.flag, file.path, netfile.ErrNoFloor)
+			}
 		}
 		if err != nil {
 			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
@@ -72,6 +78,9 @@ func (from *sources) load() (configuration, error) {
 		if from.flags.Changed(k.flag()) {
 			k.in(&s).Set(k.in(&from.flagged))
 		}
+	}
+	if noFloor != nil && s.Private && s.MinPrefixes == 0 {
+		return configuration{}, noFloor
 	}
 	s.Seeds = names.SplitList(append(seeds, given...))
 	return s.check(shipped, names.SplitList(append(ownSeeds, given...)))

@@ -12,7 +12,9 @@ import (
 	"github.com/tessellate/peersample/test/harness"
 )
 
-func choosing(sum string) []byte { return fmt.Appendf(nil, "asmap-sha256 = %q\n", sum) }
+func choosing(sum string) []byte {
+	return fmt.Appendf(nil, "asmap-sha256 = %q\nmin-prefixes = 8\n", sum)
+}
 
 func TestANodeHasOnlyTheMapThatItsLocalFileNames(t *testing.T) {
 	data, err := os.ReadFile(upperLoopback)

@@ -54,7 +54,11 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 		return err
 	}
 	sight := e.sight(f)
-	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), f.DoubtMove(e.File, sight.Unit()), policy.Doubts(f, sight)); doubts != nil {
+	var move error
+	if !f.DisownsMove(e.File, sight.Unit()) {
+		move = f.DoubtMove(e.File, sight.Unit())
+	}
+	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), move, policy.Doubts(f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}
 	return nil

@@ -16,7 +16,17 @@ import (
 func (f *File) Next(values map[string]any) ([]byte, error) { return f.next(values, topicsOf(values)) }
 
 // Step is Next for the timer. Its floor and date give way to any floor that a person has published meanwhile.
-func (f *File) Step(values map[string]any) ([]byte, error) { return f.next(values, []topic{stepTopic}) }
+func (f *File) Step(values map[string]any) ([]byte, error) {
+	text, err := f.next(values, nil)
+	if err != nil {
+		return nil, err
+	}
+	next, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	return f.keeping(bare(text), next.stepsFrom(f)), nil
+}
 
 func (f *File) next(values map[string]any, set []topic) ([]byte, error) {
 	if f.Serial == MaxSerial {
@@ -56,7 +66,7 @@ func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 		return nil, err
 	}
 	if !next.mapsLike(f) {
-		set = append(set, floorTopic, stepTopic)
+		set = append(set, floorTopic, stepTopic, unmovedTopic)
 	}
 	return f.keeping(body, set), nil
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -28,6 +29,9 @@ const (
 
 // ErrCutShort means that a file seems to have lost its end.
 var ErrCutShort = errors.New("the file seems to be cut short")
+
+// ErrNoFloor refuses a private network's default floor to a node that has a file, whose last lines may be lost.
+var ErrNoFloor = fmt.Errorf("%w: it has no floor; if it is whole, give min-prefixes", ErrCutShort)
 
 // Settings are the keys of a network's file. A running daemon can change those tagged "reload".
 type Settings struct {
@@ -163,12 +167,13 @@ func explain(err error) error {
 	return err
 }
 
-// CheckEnd refuses a numbered file, one with a serial or publishers, that may have been cut
-// inside a number. TOML itself notices a cut inside any other value.
+// CheckEnd refuses a file that may have been cut inside its floor, or inside any number if it is numbered:
+// one with a serial or publishers. TOML itself notices a cut inside any other value.
 func CheckEnd(body []byte, numbered bool) error {
 	last := body[bytes.LastIndexByte(body, '\n')+1:]
 	inComment := bytes.ContainsRune(last, '#')
-	if numbered && !inComment && len(bytes.TrimRight(last, "0123456789")) < len(last) {
+	isFloor := slices.ContainsFunc(entriesIn(last), func(e entry) bool { return strings.HasSuffix(e.key, "min-prefixes") })
+	if (numbered || isFloor) && !inComment && len(bytes.TrimRight(last, "0123456789")) < len(last) {
 		return fmt.Errorf("%w: it ends in a number; if it is whole, end its last line", ErrCutShort)
 	}
 	return nil

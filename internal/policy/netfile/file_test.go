@@ -62,8 +62,10 @@ func TestCutInsideANumber(t *testing.T) {
 			t.Errorf("a file that ends in %q has the floor %d", end, got)
 		}
 	}
-	if got := parsed(t, "network = \"test\"\nmin-prefixes = 80").MinPrefixes; got != 80 {
-		t.Errorf("a file with no serial needs no last newline, but its floor is %d", got)
+	_, err = Parse([]byte("network = \"test\"\nmin-prefixes = 80"))
+	wantError(t, err, "cut short")
+	if got := parsed(t, "min-prefixes = 80\nipv4-prefix = 32").IPv4Prefix; got != 32 {
+		t.Errorf("without a serial only the floor needs a newline, but the prefix has %d bits", got)
 	}
 }
 

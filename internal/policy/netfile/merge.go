@@ -96,6 +96,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 			}
 		}
 	}
+	if from := best[unmovedTopic]; m.MovedMinPrefixes != 0 && from.MovedMinPrefixes != 0 {
+		m.MinPrefixes, m.UnmovedConfirmed = from.MinPrefixes, from.UnmovedConfirmed
+	}
 	if m.ShrunkAt > m.Serial { // the serials have started afresh
 		m.ShrunkAt = 0
 	}

@@ -125,7 +125,7 @@ func TestOneChangeOfKeysLeavesSerialsWhicheverAThiefHasPicked(t *testing.T) {
 
 func TestAFloorIsNeverMergedWithAnotherUnit(t *testing.T) {
 	first := parsed(t, trio.file(t, 1, 100))
-	for key, value := range map[string]any{"asmap": "a.map", "asmap-sha256": NoMap, "family": "ipv4", "ipv4-prefix": 24, "ipv6-prefix": 48} {
+	for key, value := range map[string]any{"asmap": "a.map", "family": "ipv4", "ipv4-prefix": 24, "ipv6-prefix": 48} {
 		for serial := 2; serial <= 4; serial++ {
 			floor, move := made(t, first.Next, map[string]any{"min-prefixes": 50, "serial": 3}, alice, bob), made(t, first.Next, map[string]any{key: value, "serial": serial}, alice, bob)
 			node := chainOf(t, first.Text, floor.Text)
@@ -287,4 +287,60 @@ func TestACompleteChangeOutlastsTheTimersRuns(t *testing.T) {
 	}
 	wantError(t, node.DoubtList(draft), "rotate` again")
 	wantError(t, chainOf(t, first.Text, trio.file(t, 2, 50)).DoubtList(change), "force it")
+}
+
+// race gives a node two files that were made at once, with each order of rank and of arrival, and returns what
+// is then in force: at once, after a restart, and after the next file.
+func race(t *testing.T, first string, a, b func(serial int64) *File) (outcomes []*File) {
+	for _, serial := range []int64{10, 12} {
+		one, other := a(11), b(serial)
+		for _, order := range [][]*File{{one, other}, {other, one}} {
+			node := chainOf(t, first, order[0].Text)
+			_ = node.Take(order[1].Signed)
+			outcomes = append(outcomes, node.InForce(), restarted(t, first, node).InForce())
+			if err := node.Publish(made(t, parsed(t, node.InForce().Text).Next, nil, alice, bob)); err != nil || node.Merged(1) != nil {
+				t.Errorf("the next file does not stand alone (%v)", err)
+			}
+			outcomes = append(outcomes, node.InForce())
+		}
+	}
+	return outcomes
+}
+
+// withSerial is made, for race.
+func withSerial(t *testing.T, next func(map[string]any) ([]byte, error), values map[string]any, signers ...key) func(int64) *File {
+	return func(serial int64) *File {
+		values["serial"] = serial
+		return made(t, next, values, signers...)
+	}
+}
+
+func TestChoosingNoMapTakesBackNoFloor(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	choice := withSerial(t, first.Next, map[string]any{"asmap-sha256": NoMap}, alice, bob)
+	for _, got := range race(t, first.Text, withSerial(t, first.Next, floorOf(50), alice, bob), choice) {
+		if got.MinPrefixes != 50 || got.ASMapSHA256 != NoMap {
+			t.Errorf("nodes go by\n%s", got.Text)
+		}
+	}
+}
+
+func TestTimersOnBothSidesOfAMoveBothCount(t *testing.T) {
+	const own, other = Date("2027-01-04T04:00:00Z"), Date("2027-01-04T04:00:01Z")
+	first := parsed(t, trio.file(t, 1, 100))
+	move := made(t, first.Next, map[string]any{"family": "ipv4", "min-prefixes": 60}, alice, bob)
+	step := func(unit Unit, floor int, date Date) func(int64) *File {
+		return withSerial(t, move.Step, move.AsCountedIn(unit, map[string]any{"min-prefixes": floor, "confirmed": date}), trio.timer)
+	}
+	for _, got := range race(t, move.Text, step(move.Unit(), 61, own), step(first.Unit(), 102, other)) {
+		if got.MovedMinPrefixes != 61 || got.Confirmed != own || got.MinPrefixes != 102 || got.UnmovedConfirmed != other {
+			t.Errorf("nodes go by\n%s", got.Text)
+		}
+	}
+	cure := withSerial(t, move.Next, map[string]any{"min-prefixes": 70, "moved-min-prefixes": 40}, alice, bob)
+	for _, got := range race(t, move.Text, cure, step(first.Unit(), 102, other)) {
+		if got.MovedMinPrefixes != 40 || got.MinPrefixes != 70 || got.UnmovedConfirmed == other {
+			t.Errorf("a timer has overruled a person:\n%s", got.Text)
+		}
+	}
 }

@@ -23,6 +23,8 @@ const (
 	floorTopic topic = iota
 	// stepTopic is the timer's last word on the floor that a person has set.
 	stepTopic
+	// unmovedTopic takes its place for the floor of nodes that have not moved, which another timer confirms.
+	unmovedTopic
 	// mapTopic is which AS map the network has. Whether it has one goes with the floor.
 	mapTopic
 )
@@ -32,9 +34,10 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic: {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
-	stepTopic:  {"step", nil},
-	mapTopic:   {"map", []string{"asmap", "asmap-sha256"}},
+	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
+	stepTopic:    {"step", nil},
+	unmovedTopic: {"unmoved", nil},
+	mapTopic:     {"map", []string{"asmap", "asmap-sha256"}},
 	{"seeds", []string{"seeds"}},
 	{"votes", []string{"votes"}},
 }
@@ -63,22 +66,32 @@ func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
 
 // compareOn is positive if f has the later word on a topic. A timer's steps count only on the floor that they started from.
 func (f *File) compareOn(t topic, other *File) int {
-	if t > stepTopic {
+	if t >= mapTopic {
 		return f.origins[t].compare(other.origins[t])
 	}
-	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[stepTopic].compare(other.origins[stepTopic]))
+	t = max(t, stepTopic)
+	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[t].compare(other.origins[t]))
 }
 
 // onlyStepsFrom reports whether no person's publication lies between two files.
 func (f *File) onlyStepsFrom(other *File) bool {
 	origins := f.origins
-	origins[stepTopic] = other.origins[stepTopic]
+	origins[stepTopic], origins[unmovedTopic] = other.origins[stepTopic], other.origins[unmovedTopic]
 	return origins == other.origins
 }
 
-// mapsLike reports whether both files name some map, or both say none, or both leave that open.
-func (f *File) mapsLike(other *File) bool {
-	return f.Unit().Mapped == other.Unit().Mapped && (f.ASMap+f.ASMapSHA256 == "") == (other.ASMap+other.ASMapSHA256 == "")
+// mapsLike reports whether both files name some map, or neither does.
+func (f *File) mapsLike(other *File) bool { return f.Unit().Mapped == other.Unit().Mapped }
+
+// stepsFrom returns the topics that the timer has set in making f of another file.
+func (f *File) stepsFrom(other *File) (set []topic) {
+	if f.MovedMinPrefixes == 0 || f.MovedMinPrefixes != other.MovedMinPrefixes || f.Confirmed != other.Confirmed {
+		set = append(set, stepTopic)
+	}
+	if f.MovedMinPrefixes == 0 || f.MinPrefixes != other.MinPrefixes || f.UnmovedConfirmed != other.UnmovedConfirmed {
+		set = append(set, unmovedTopic)
+	}
+	return set
 }
 
 // keptLine lists the topics that a file does not set. It starts with a checksum of the lines below it,
@@ -101,6 +114,8 @@ func (f *File) readOrigins(body []byte) {
 			kept[name] = rank
 		}
 	}
+	unmoved := topics[unmovedTopic].name
+	kept[unmoved] = cmp.Or(kept[unmoved], kept[topics[stepTopic].name])
 	f.follows = PublicKey(kept[followsName])
 	for t := range topics {
 		o := &f.origins[t]
@@ -118,9 +133,17 @@ func (f *File) readOrigins(body []byte) {
 // keeping heads some TOML with the line which says that all but the topics in set are from f.
 func (f *File) keeping(body []byte, set []topic) []byte {
 	line := []byte("# kept " + keptSum(body))
+	var spelt [len(topics)]string
 	for t, o := range f.origins {
-		if !slices.Contains(set, topic(t)) {
-			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
+		if spelt[t] = "own"; !slices.Contains(set, topic(t)) {
+			spelt[t] = fmt.Sprintf(originFormat, o.rotation, o.serial, o.digest)
+		}
+		unsaid := "own"
+		if topic(t) == unmovedTopic {
+			unsaid = spelt[stepTopic]
+		}
+		if spelt[t] != unsaid {
+			line = fmt.Appendf(line, " %s:%s", topics[t].name, spelt[t])
 		}
 	}
 	if change := f.keysCameBy(); change != "" {
@@ -138,7 +161,7 @@ func topicsOf(values map[string]any) (set []topic) {
 			}
 		}
 		if slices.Contains(topics[floorTopic].keys, key) {
-			set = append(set, stepTopic)
+			set = append(set, stepTopic, unmovedTopic)
 		}
 	}
 	return set

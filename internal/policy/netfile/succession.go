@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 )
 
 // Which file may follow which. The rule for keys is that of The Update Framework's root:
@@ -119,6 +120,7 @@ func (f *File) doubtUnmoved(inForce *File, values map[string]any) error {
 	_, both := values["moved-min-prefixes"]
 	_, named := values["unmoved-unit"]
 	switch moving := next.MovedMinPrefixes != 0; {
+	case !moving && len(inForce.Differences(next.Unit())) > 0: // the publishers have said that the move was not theirs
 	case !both && (moving != (inForce.MovedMinPrefixes != 0) || moving && next.MinPrefixes != inForce.MinPrefixes):
 		return fmt.Errorf("nodes that have not moved would get the floor %d, and the file in force has min-prefixes=%d %s: give the right value of both",
 			next.MinPrefixes, inForce.MinPrefixes, spell("moved-min-prefixes", given(inForce.MovedMinPrefixes)))
@@ -126,6 +128,14 @@ func (f *File) doubtUnmoved(inForce *File, values map[string]any) error {
 		return fmt.Errorf("it would give unmoved-unit=%s, and the file in force has unmoved-unit=%s: give the right one", next.UnmovedUnit, inForce.UnmovedUnit)
 	}
 	return nil
+}
+
+// DisownsMove reports whether f replaces a key and takes back a move that a node has not made, as after a thief's.
+// Nobody has moved then, so the thief's floor need not stay for them.
+func (f *File) DisownsMove(inForce *File, node Unit) bool {
+	replaced := func(key string) bool { return !slices.Contains(f.Publishers, key) && !slices.Contains(f.Timers, key) }
+	return slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced) &&
+		f.MovedMinPrefixes == 0 && len(f.Differences(node)) == 0 && len(inForce.Differences(node)) > 0
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

@@ -40,6 +40,5 @@ The comment alone is not enough, since after a race no single file has both sett
 
 - **A verdict can be lost.** If a sync does not return, nobody can know what a power cut will leave, whichever write is the deciding one. The error says so. A caller that gives up has no verdict, and the commands say that too.
 - **A rename that hangs** holds up `Publish` in the library, since an error must mean that nothing has changed. The commands give up after a minute, and a reload after 4 s.
-- **A private file without a serial or publishers** needs no floor. So one that has lost its last lines is, byte for byte, a valid file.
 - **A downgrade loses the memory.** Only the key is promised. Keeping it would mean writing every earlier format beside the present one, for programs that are no longer in use.
 - **A late node takes 1.5 s for each change of keys:** 63 s for 40, among real daemons. Each takes two round trips in turn, probably slowed by [nodes that rest](resting.md). No quota applies, and nothing is lost.

@@ -20,4 +20,4 @@ An empty `--network-file` is refused, as is any start of a signed file's first l
 
 ## Cost
 
-Such a file must now give its floor. A cut that leaves neither a serial nor publishers still looks like a whole private file.
+Such a file must now give its floor. A cut that leaves neither a serial nor publishers looked like a whole private file, and is [refused now](cut-plain-file-lowers-floor.md).

@@ -940,3 +940,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 ## A count after a crowd has left
 
 `TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` is expected to find a count over 5% too low. Another fix moved the random numbers, and its one node was 4.5% low. It now holds eight nodes to the same limit, that one among them.
+
+## Plain files, and a choice of no map
+
+`TestCutInsideANumber` demanded that a plain file which ends in its floor is taken, and now that it is [refused](bugs/cut-plain-file-lowers-floor.md). Five tests' private files got the floor 8 that they had by default, and one got a last newline. `TestAFloorIsNeverMergedWithAnotherUnit` demanded that `asmap-sha256 = "none"` brings its floor along, which was [a bug](bugs/choosing-none-undoes-cure.md). `TestChoosingNoMapTakesBackNoFloor` has that case now.

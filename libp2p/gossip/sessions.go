@@ -30,8 +30,6 @@ type sessions struct {
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
 	prompt func(peer.ID)
 
-	turns turns
-
 	mu   sync.Mutex
 	open map[peer.ID]*session
 	// verified has a connection for each neighbour at whose address an ID has answered. Any node can publish any ID.
@@ -175,7 +173,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	current.hasOut = true
-	return outgoing{inTurn{out, s}, current}, nil
+	return outgoing{out, current}, nil
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.

@@ -20,6 +20,10 @@ A caller could have each block three times, and now has it once. Against callers
 
 No other quota would do better. An honest caller has drawn this host in secret, and can prove nothing that a hostile one can't. So whatever share of the callers is refused, that share of the honest ones is. A quota for each prefix does nothing against 1,200 prefixes, and starves the crowded prefixes whose hosts depend most on asking.
 
+88ea8599 refused nobody, and had callers take turns, eight at a time. Beside 60 greedy callers, with blocks of 64 KiB at 10 Mbit/s, the median delivery took 1.4 s for 5.3 s. But callers who read slowly hold their turns. Beside 200 of those, 5 of 68 deliveries had not come after 50 s, where all had come within 1.5 s. That attack needs no bandwidth, so it is the worse one.
+
+A third try had callers wait only while most neighbours were being written to. The median was 2.6 s, and the link as full. It was dropped, since by reading a few slow neighbours would starve the honest callers.
+
 ## Tests
 
 `TestCallersWhoAskForEveryBlockTakeLittleOfAHostsLink`.

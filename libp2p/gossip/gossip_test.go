@@ -9,12 +9,15 @@ import (
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/marcopolo/simnet"
 
 	"github.com/tessellate/peersample"
 )
+
+const burst = 200
 
 // gossiper is a member whose neighbours the test names.
 type gossiper struct {
@@ -38,7 +41,7 @@ func withThree(t *testing.T, options Options, test func(t *testing.T, a, b, c *g
 			must(t, err)
 			g.topic, err = ps.Join(topic)
 			must(t, err)
-			g.blocks, err = g.topic.Subscribe()
+			g.blocks, err = g.topic.Subscribe(pubsub.WithBufferSize(burst))
 			must(t, err)
 			go g.read(t.Context(), g.blocks)
 			return g
@@ -95,6 +98,19 @@ func TestAHostThatIsNobodysNeighbourGetsBlocks(t *testing.T) {
 		c.publish(8)
 		a.expect(1, b)
 		b.expect(1)
+	})
+}
+
+func TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole(t *testing.T) {
+	withThree(t, Options{}, func(t *testing.T, a, b, c *gossiper) {
+		a.tell(hoodOf(t, b))
+		c.tell(hoodOf(t, b))
+		for range burst {
+			must(t, c.topic.Publish(t.Context(), make([]byte, 8)))
+		}
+		settle()
+		b.expect(burst)
+		a.expect(burst, b)
 	})
 }
 
@@ -174,6 +190,31 @@ func TestAScoreCanLoseAPlaceButNotEarnOne(t *testing.T) {
 		a.expect(1, neighbour)
 		neighbour.publish(9)
 		a.expect(1)
+	})
+}
+
+func TestDirectPeersGetBlocksWithoutBeingNeighbours(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		internet := newInternet(t)
+		a, b := newHost(t, internet, 1, 0), newHost(t, internet, 2, 0)
+		join := func(h, direct host.Host) *pubsub.Topic {
+			ps, err := New(t.Context(), h, make(script), Options{Logger: quiet}, pubsub.WithDirectPeers([]peer.AddrInfo{*host.InfoFromHost(direct)}))
+			must(t, err)
+			joined, err := ps.Join(topic)
+			must(t, err)
+			return joined
+		}
+		from, to := join(a, b), join(b, a)
+		blocks, err := to.Subscribe()
+		must(t, err)
+		for range 2 {
+			time.Sleep(time.Minute)
+			must(t, from.Publish(t.Context(), []byte("block")))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			_, err = blocks.Next(ctx)
+			cancel()
+			must(t, errors.Join(err, a.Network().ClosePeer(b.ID())))
+		}
 	})
 }
 

@@ -38,6 +38,18 @@ func (h *sessionHost) EventBus() event.Bus { return h.bus }
 
 func (h *sessionHost) Network() network.Network { return sessionNetwork{h.Host.Network(), h.sessions} }
 
+// Connect is how gossipsub reaches the peers that the application has named, as by pubsub.WithDirectPeers.
+func (h *sessionHost) Connect(ctx context.Context, to peer.AddrInfo) error {
+	if err := h.Host.Connect(ctx, to); err != nil {
+		return err
+	}
+	conn, err := h.Host.Network().DialPeer(ctx, to.ID) // which returns the best that is open
+	if err == nil {
+		h.sessions.callNamed(conn)
+	}
+	return err
+}
+
 func (h *sessionHost) NewStream(_ context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
 	return h.sessions.newStream(id, slices.DeleteFunc(slices.Clone(protocols), isFloodsub))
 }

@@ -24,7 +24,7 @@ const (
 
 // sessions decides with whom gossipsub talks, and on which connection. The swarm's own choice might
 // pass through a liar who relays. So gossip goes to a neighbour on the connection to its verified
-// address, to a caller on the connection that it chose, and to nobody else.
+// address, to a caller on the connection that it chose, and else only to peers that the application has named.
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
@@ -81,6 +81,15 @@ func (s *sessions) call(conn network.Conn) {
 	defer s.mu.Unlock()
 	id := conn.RemotePeer()
 	if last := s.live(id); last == nil || !slices.Contains(s.verified[id], last.conn) {
+		s.begin(conn)
+	}
+}
+
+// callNamed begins a session with a peer that the application has named, unless it has one or is a neighbour.
+func (s *sessions) callNamed(conn network.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if id := conn.RemotePeer(); s.live(id) == nil && len(s.verified[id]) == 0 {
 		s.begin(conn)
 	}
 }

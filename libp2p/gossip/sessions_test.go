@@ -171,15 +171,38 @@ type scriptedDaemon struct {
 	host    peer.ID
 	started atomic.Int64
 	offered atomic.Bool
+	standby atomic.Bool
+	votes   bool
 }
 
 func (d *scriptedDaemon) Status(context.Context) (*pb.StatusResponse, error) {
-	return &pb.StatusResponse{Id: peersample.ID{}.String(), ServiceKey: hex.EncodeToString([]byte(d.host)), Uptime: durationpb.New(time.Since(time.Unix(0, d.started.Load())))}, nil
+	return &pb.StatusResponse{
+		Offered: d.offered.Load(), Polling: &pb.Polling{NetworkVotes: d.votes},
+		Id: peersample.ID{}.String(), ServiceKey: hex.EncodeToString([]byte(d.host)), Uptime: durationpb.New(time.Since(time.Unix(0, d.started.Load()))),
+	}, nil
 }
 
 func (d *scriptedDaemon) SetServing(_ context.Context, serving bool, _ time.Duration) error {
 	d.offered.Store(serving)
 	return nil
+}
+
+func (d *scriptedDaemon) SetStandby(_ context.Context, standby bool, _ time.Duration) error {
+	d.standby.Store(standby)
+	return nil
+}
+
+func TestADaemonThatAwaitsAPollerIsOfferedOnlyOnStandby(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		h := newHost(t, newInternet(t), 0, 0)
+		for _, c := range []struct{ offered, votes, standby bool }{{standby: true}, {offered: true}, {votes: true}} {
+			d := &scriptedDaemon{host: h.ID(), votes: c.votes}
+			d.offered.Store(c.offered)
+			if must(t, ownNodeOf(d, h).meet(t.Context())); !d.offered.Load() || d.standby.Load() != c.standby {
+				t.Errorf("%+v: offered is %t, and standby %t", c, d.offered.Load(), d.standby.Load())
+			}
+		}
+	})
 }
 
 func TestADaemonIsOfferedOnceAfterEachStart(t *testing.T) {

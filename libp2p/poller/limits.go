@@ -45,7 +45,11 @@ func Limits() libp2p.Option {
 		scope.StreamsInbound, scope.Streams = 1024, 1024+scope.StreamsOutbound
 	}
 	system.StreamsInbound, system.Streams = 4096, 4096+system.StreamsOutbound
-	return LimitsWith(rcmgr.NewFixedLimiter(limits.AutoScale()))
+	for _, scope := range []*rcmgr.BaseLimit{system, transient, &limits.ProtocolBaseLimit} {
+		scope.ConnsInbound, scope.Conns = scope.ConnsInbound+reserve, scope.Conns+reserve
+		scope.StreamsInbound, scope.Streams = scope.StreamsInbound+reserve, scope.Streams+reserve
+	}
+	return limitsWith(rcmgr.NewFixedLimiter(limits.AutoScale()), reserve)
 }
 
 // LimitsWith is Limits for an application that has resource limits of its own.
@@ -57,12 +61,16 @@ func Limits() libp2p.Option {
 // in 100 for a blocked network, and refuses to dial. But live peers stay connected and
 // dead ones are dialled for each round, so a few dead peers would silence every newcomer.
 func LimitsWith(limiter rcmgr.Limiter, options ...rcmgr.Option) libp2p.Option {
+	return limitsWith(limiter, 0, options...)
+}
+
+func limitsWith(limiter rcmgr.Limiter, reserve int, options ...rcmgr.Option) libp2p.Option {
 	return func(config *libp2p.Config) error {
 		own, err := rcmgr.NewResourceManager(byAddress{limiter}, append(addressLimits(), options...)...)
 		if err != nil {
 			return err
 		}
-		return config.Apply(libp2p.ResourceManager(newShares(own.(manager), limiter)), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
+		return config.Apply(libp2p.ResourceManager(newShares(own.(manager), limiter, reserve)), libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil))
 	}
 }
 

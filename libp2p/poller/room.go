@@ -16,7 +16,7 @@ type room struct {
 	manager network.ResourceManager
 	// outbound is the most connections that the pool holds.
 	outbound int
-	// inbound is the most that the host takes.
+	// inbound is the most that the host takes, apart from any reserve.
 	inbound               int
 	noteCrowded, noteFull func()
 }
@@ -32,6 +32,9 @@ func measureRoom(h host.Host, count int, log *slog.Logger) (*room, error) {
 		}
 		return nil
 	})
+	if s, ok := r.manager.(*shares); ok {
+		r.inbound -= s.reserve
+	}
 	if err == nil && r.outbound < 2*count {
 		err = fmt.Errorf("the host's limits leave %d connections for polls, and rounds of %d need %d: pass poller.Limits() to libp2p.New", r.outbound, count, 2*count)
 	}

@@ -3,6 +3,7 @@ package poller
 import (
 	"fmt"
 	"maps"
+	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -19,6 +20,13 @@ import (
 // freeParts: once a limit is half used, a network may hold one part in so many of what is free.
 const freeParts = 16
 
+// No sharing keeps a limit from as many prefixes as it has places. So Limits adds a reserve, in which each
+// prefix has ownPlaces, whatever the others hold. It outlasts the 1,220 prefixes that are a tenth of 50,000 nodes'.
+const (
+	ownPlaces = 2
+	reserve   = 1500 * ownPlaces
+)
+
 var errOverShare = fmt.Errorf("the caller's network has had its share: %w", network.ErrResourceLimitExceeded)
 
 // origin is where a caller is: in a prefix, and in a subnet of it. It is zero for one that is exempt.
@@ -28,16 +36,21 @@ type origin struct{ prefix, subnet netip.Prefix }
 // is for subnets that hold little, and the last for prefixes that do. So one holder, with any number
 // of addresses and keys, leaves room for the others, and even for a neighbour.
 type account struct {
-	limit, used int
-	held        map[netip.Prefix]int
+	// The limit leaves out any reserve, which libp2p's manager bounds. A prefix may always hold own.
+	limit, used, own int
+	held             map[netip.Prefix]int
 }
 
-func newAccount(limit int) *account { return &account{limit: limit, held: map[netip.Prefix]int{}} }
+func newAccount(limit, reserve int) *account {
+	return &account{limit: limit - reserve, own: min(reserve, ownPlaces), held: map[netip.Prefix]int{}}
+}
+
+func (a *account) roomy() bool { return a.limit-a.used > a.limit/2 }
 
 func (a *account) admits(from origin) bool {
 	free := a.limit - a.used
 	switch {
-	case from == origin{} || free > a.limit/2:
+	case from == origin{} || a.roomy() || a.held[from.prefix] < a.own:
 		return true
 	case free > a.limit/4:
 		return a.held[from.subnet] <= free/freeParts
@@ -66,6 +79,8 @@ type manager interface {
 type shares struct {
 	manager
 	limiter rcmgr.Limiter
+	// reserve is part of each of the limits.
+	reserve int
 
 	mu sync.Mutex
 	// A connection is in handshakes until it has a peer, and a stream in unnamed until it has a protocol.
@@ -76,14 +91,21 @@ type shares struct {
 	origins map[peer.ID][]origin
 }
 
-func newShares(m manager, limiter rcmgr.Limiter) *shares {
+func newShares(m manager, limiter rcmgr.Limiter, reserve int) *shares {
 	system, transient := limiter.GetSystemLimits(), limiter.GetTransientLimits()
 	return &shares{
-		manager: m, limiter: limiter,
-		conns: newAccount(system.GetConnLimit(network.DirInbound)), handshakes: newAccount(transient.GetConnLimit(network.DirInbound)),
-		streams: newAccount(system.GetStreamLimit(network.DirInbound)), unnamed: newAccount(transient.GetStreamLimit(network.DirInbound)),
+		manager: m, limiter: limiter, reserve: reserve,
+		conns: newAccount(system.GetConnLimit(network.DirInbound), reserve), handshakes: newAccount(transient.GetConnLimit(network.DirInbound), reserve),
+		streams: newAccount(system.GetStreamLimit(network.DirInbound), reserve), unnamed: newAccount(transient.GetStreamLimit(network.DirInbound), reserve),
 		protocols: map[protocol.ID]*account{}, origins: map[peer.ID][]origin{},
 	}
+}
+
+// VerifySourceAddress has QUIC prove a caller's address once handshakes are shared out, or a forger could use up any prefix's.
+func (s *shares) VerifySourceAddress(addr net.Addr) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.handshakes.roomy() || s.manager.VerifySourceAddress(addr)
 }
 
 // originOf exempts what libp2p does: loopback, and the application's allowlist.
@@ -218,7 +240,12 @@ func (t *sharedStream) SetProtocol(id protocol.ID) error {
 		return t.StreamManagementScope.SetProtocol(id)
 	}
 	if s.protocols[id] == nil {
-		s.protocols[id] = newAccount(s.limiter.GetProtocolLimits(id).GetStreamLimit(network.DirInbound))
+		limitOf := func(id protocol.ID) int { return s.limiter.GetProtocolLimits(id).GetStreamLimit(network.DirInbound) }
+		reserve := s.reserve
+		if limitOf(id) != limitOf("") { // libp2p's own protocols have limits without one
+			reserve = 0
+		}
+		s.protocols[id] = newAccount(limitOf(id), reserve)
 	}
 	if !t.enter(s.protocols[id]) {
 		return errOverShare

@@ -1,6 +1,6 @@
 # A very far peer that returns no token is seldom sampled in a large network
 
-Fixed between nodes with [brief answers](../shared-signatures.md), which always have the token. The marks that this page describes went with that, so such a peer of the sixth release is missed until it upgrades. They were not brought back: the last two releases have brief answers, and no code is kept for older ones. Found by a tester of the core. It is a price of the fix of [nonce-leak](nonce-leak.md).
+Fixed between nodes with [brief answers](../shared-signatures.md), which always have the token. The marks that this page describes went with that, and [came back](k71-old-far-peers.md) for peers of earlier releases. Found by a tester of the core. It is a price of the fix of [nonce-leak](nonce-leak.md).
 
 ## How it showed
 

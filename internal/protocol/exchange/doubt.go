@@ -2,7 +2,11 @@ package exchange
 
 import (
 	"bytes"
+	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -14,6 +18,21 @@ import (
 // forger can claim such a key. So an Answer without the token is in doubt. It counts only if its cookie
 // is the one that the host gives in reply to a Ping, whose nonce is the token. That takes a second
 // round trip, within the time that the request has anyway.
+
+// Over a very long round trip two don't fit. So a host whose Answer came late and without the token is marked
+// for up to farTime, and gets the Ping along with each challenge. One that is taken for another only gets a Ping.
+const farTime, farBytes = 24 * time.Hour, 8 << 10
+
+func (x *Exchange) markFar(h prefix.Host) {
+	if x.requests.far == nil {
+		x.requests.far = new(limit.NewRecent(x.now, farBytes, farTime, keyed.New(x.Random)))
+	}
+	x.requests.far.Add(x.now, h.Hi, h.Lo)
+}
+
+func (x *Exchange) isFar(h prefix.Host) bool {
+	return x.requests.far != nil && x.requests.far.Has(x.now, h.Hi, h.Lo)
+}
 
 // doubt is what a challenge has learned of a host that does not return the token.
 type doubt struct {
@@ -28,7 +47,11 @@ type doubt struct {
 func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) Fate {
 	d := &r.doubt
 	// A brief Answer is matched by the hash of its token.
-	if p.Brief || bytes.Equal(p.Path, r.token[:]) || d.known && p.Cookie == d.cookie {
+	hasToken := p.Brief || bytes.Equal(p.Path, r.token[:])
+	if !hasToken && reply.Took >= waits[0] {
+		x.markFar(r.To)
+	}
+	if hasToken || d.known && p.Cookie == d.cookie {
 		x.queueAnswer(r, x.readAnswer(r, reply, p))
 		return Taken
 	}
@@ -62,10 +85,10 @@ func (x *Exchange) onCookie(r *request, cookie uint64) {
 	}
 }
 
-// repeat sends a request again, with its Ping if an Answer waits for that.
-func (x *Exchange) repeat(r *request) {
+// try sends a request, with its Ping if an Answer waits for that, or would leave it no time.
+func (x *Exchange) try(r *request) {
 	x.transmit(r)
-	if r.doubt.held != nil {
+	if r.doubt.held != nil || r.Kind == wire.Challenge && !r.doubt.known && x.isFar(r.To) {
 		x.askCookie(r)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -81,11 +80,18 @@ func TestWhoeverLearnsANonceCanSetNothing(t *testing.T) {
 
 // converse runs a challenge of a peer that knows no token, over a link with a round trip.
 func converse(t *testing.T, asker, peer *end, roundTrip time.Duration) *outcome {
+	return converseInOrder(t, asker, peer, roundTrip, func([]letter) {})
+}
+
+// converseInOrder lets the peer reorder the replies of one step.
+func converseInOrder(t *testing.T, asker, peer *end, roundTrip time.Duration, reorder func([]letter)) *outcome {
 	var mail []letter
 	got := asker.ask(Request{Kind: wire.Challenge, To: peer.host, Tries: Insist})
 	for got.calls == 0 {
 		peer.Begin(asker.Now(), outbox{peer})
-		mail = append(mail, asBatcher(t, peer, asker.take())...)
+		replies := asBatcher(t, peer, asker.take())
+		reorder(replies)
+		mail = append(mail, replies...)
 		asker.Begin(asker.Now()+step, outbox{asker})
 		for ; len(mail) > 0 && mail[0].at+roundTrip <= asker.Now(); mail = mail[1:] {
 			asker.read(mail[0])
@@ -102,6 +108,60 @@ func TestAPeerWithoutTokensIsVerifiedOverASlowLink(t *testing.T) {
 			t.Errorf("over %v: %+v", roundTrip, got.reply)
 		}
 	}
+	// Two round trips of 2.25 s are too long, so the Ping must leave before the Answer has come.
+	asker, peer := newEnd(1), newEnd(2)
+	converse(t, asker, peer, 2250*time.Millisecond)
+	if got := converse(t, asker, peer, 2250*time.Millisecond); got.reply == nil {
+		t.Error("the second challenge failed too")
+	}
+}
+
+// The fifth release replies to a Ping at once, and signs at the end of its step.
+func TestASlowLinkKeepsVerifyingPeersWhoseCookieComesFirst(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2250 * time.Millisecond, 3 * time.Second} {
+		asker, peer := newEnd(1), newEnd(2)
+		converse(t, asker, peer, roundTrip)
+		for began := asker.Now(); asker.Now()-began < 80*time.Second; {
+			if got := converseInOrder(t, asker, peer, roundTrip, slices.Reverse); got.reply == nil {
+				t.Errorf("over %v a challenge failed after %v", roundTrip, asker.Now()-began)
+			}
+		}
+	}
+}
+
+// A mark can be wiped once in these 20 draws, which costs one of them.
+func TestAVeryFarPeerWithoutTokensIsVerifiedThoughItIsSeldomDrawn(t *testing.T) {
+	for _, roundTrip := range []time.Duration{2 * time.Second, 2500 * time.Millisecond, 3 * time.Second} {
+		for _, between := range []time.Duration{20 * time.Second, 15 * time.Minute, time.Hour} {
+			asker, peer, failed := newEnd(1), newEnd(2), 0
+			converse(t, asker, peer, roundTrip)
+			for range 20 {
+				asker.pass(between)
+				if converse(t, asker, peer, roundTrip).reply == nil {
+					failed++
+				}
+			}
+			if failed > 1 {
+				t.Errorf("over %v, and %v apart, %d of 20 challenges failed", roundTrip, between, failed)
+			}
+		}
+	}
+}
+
+func TestOnlyTheFarPeerGoesOnGettingAPingWithItsChallenge(t *testing.T) {
+	asker, far := newEnd(1), newEnd(2)
+	converse(t, asker, far, 2250*time.Millisecond)
+	sends := func(to *end) int {
+		asker.take()
+		asker.ask(Request{Kind: wire.Challenge, To: to.host})
+		return len(asker.take())
+	}
+	if toFar, toOther := sends(far), sends(newEnd(3)); toFar != 2 || toOther != 1 {
+		t.Errorf("the far peer gets %d packets, and another %d", toFar, toOther)
+	}
+	if asker.pass(farTime); sends(far) != 1 {
+		t.Error("the far peer is marked for ever")
+	}
 }
 
 func TestACookieThatIsRenewedMidwayCostsOnlyTime(t *testing.T) {
@@ -112,12 +172,4 @@ func TestACookieThatIsRenewedMidwayCostsOnlyTime(t *testing.T) {
 			t.Errorf("a challenge %v before the renewal failed", before)
 		}
 	}
-}
-
-// Two round trips of 2.25 s are too long, so the Ping would have to leave before the Answer has come.
-func TestAPeerWithoutTokensIsNotVerifiedOverAVerySlowLink(t *testing.T) {
-	asker, peer := newEnd(1), newEnd(2)
-	converse(t, asker, peer, 2250*time.Millisecond)
-	got := converse(t, asker, peer, 2250*time.Millisecond)
-	knownbug.Shows(t, "k71-old-far-peers", got.reply == nil, "the second challenge gives %+v", got.reply)
 }

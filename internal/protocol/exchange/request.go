@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -98,6 +99,8 @@ type requests struct {
 	lateness lateness
 	load
 	edition wire.Edition
+	// far is nil until a host is marked.
+	far *limit.Recent
 }
 
 type request struct {
@@ -128,7 +131,7 @@ func (x *Exchange) Ask(ask Request) {
 		r.nonce, r.offer = wire.NonceOf(r.token), x.offerTo(r.To)
 	}
 	x.requests.open, x.requests.marks = append(x.requests.open, r), append(x.requests.marks, uint32(r.To.Lo))
-	x.transmit(&r)
+	x.try(&r)
 }
 
 func (x *Exchange) newNonce() (nonce wire.Nonce) {
@@ -268,7 +271,7 @@ func (x *Exchange) retryRequests() {
 		case int(r.tries) == len(waits) && r.putOff:
 			r.putOff, r.due = false, max(r.due+slowLastWait-waits[len(waits)-1], x.now+waits[0])
 			if r.Moot == nil || !r.Moot() {
-				x.repeat(r)
+				x.try(r)
 			}
 		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
 			r.due = r.sent + r.Patience
@@ -288,7 +291,7 @@ func (x *Exchange) retryRequests() {
 			insists := r.Tries == Insist && (last || !slow)
 			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
-				x.repeat(r)
+				x.try(r)
 			}
 		}
 	}

@@ -77,6 +77,7 @@ func New(cfg Config, now Instant) *Core {
 
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
+		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort, FirstRun: len(cfg.Saved.Hosts) == 0,

@@ -63,3 +63,40 @@ func TestAVoterThatFillsItsRouterOnlyInALossStaysInTheSamples(t *testing.T) {
 		}
 	}
 }
+
+// The sooner a table fills, the fewer of its flows expire, and the fewer repeats get through.
+func TestAVoterNoticesItsFullRouterHoweverFastThatFills(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(max(6, *sweepNodes)) {
+		o, callers := newVoterAtHome(t, seed), []int{20, 40, 84}[seed%3]
+		o.route(4096, 2*time.Minute)
+		o.takeEntries(callers)
+		if o.during(150 * time.Second); !o.victim.status().Standing.SmallRouter {
+			t.Errorf("seed %d: %d callers a second go on polling it", seed, callers)
+		}
+	}
+}
+
+func TestNoFaultOfTheNetworkPutsAVoterOnStandby(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(max(12, *sweepNodes)) {
+		o := newVoterAtHome(t, seed)
+		o.during(time.Minute)
+		switch depth := o.random.Float64(); seed % 4 {
+		case 0:
+			o.lose(20 + 30*depth)
+		case 1:
+			o.silent = true
+			o.lose(10 + 10*depth)
+		case 2:
+			o.loss = 0.3 + 0.7*depth
+		case 3:
+			o.lag = Step * time.Duration(4+20*depth)
+		}
+		o.during(time.Duration(2+o.random.IntN(60)) * time.Second)
+		o.silent, o.blocked, o.loss, o.lag = false, 0, 0, 0
+		if o.during(time.Minute); o.victim.status().Standing.Standby {
+			t.Errorf("seed %d: it is on standby", seed)
+		}
+	}
+}

@@ -95,6 +95,11 @@ func (p *Presence) SetNetworkVotes(votes bool) { p.networkVotes = votes }
 // four times as long as one that only challenges, so a voter goes on standby to leave room for its own draws.
 func (p *Presence) SetSmallRouter(small bool) { p.smallRouter = small }
 
+// VotesAtHome reports whether peers poll the node through a NAT.
+func (p *Presence) VotesAtHome() bool {
+	return p.x.Now() < p.answering && p.BehindNAT() && !p.Standing().Standby
+}
+
 // Offered reports whether the node may be returned as a sample.
 func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 

@@ -36,10 +36,7 @@ type Collapse struct{ before tally }
 // Collapsed reports whether the latest tries have had far fewer prompt answers than those of a node that was not yet hopeless.
 func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	m := &g.Meter
-	var before tally
-	for age := BeforeTo; age < BeforeFrom; age += tick {
-		before = before.plus(*m.at(m.newest - int64(age/tick)), 1)
-	}
+	before := m.between(BeforeFrom, BeforeTo)
 	c = Collapse{before.promptly()}
 	shows := func(ticks int64) bool {
 		all := m.latest(promptAge, ticks)
@@ -48,6 +45,26 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 		return all.late() > before.late()+moreLate && run.live() < least && run.surprise(least) >= math.Log(collapseOdds)
 	}
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
+}
+
+// between sums the tries from one time ago to another, whether or not they still count.
+func (m *Meter) between(from, to time.Duration) (sum tally) {
+	for age := to; age < from; age += tick {
+		sum = sum.plus(*m.at(m.newest - int64(age/tick)), 1)
+	}
+	return sum
+}
+
+// Before takes the tries from one time ago to another, within the last minute, for those before a collapse.
+func (g *Gate) Before(from, to time.Duration) Collapse {
+	return Collapse{g.Meter.between(from, to).promptly()}
+}
+
+// FallenTo reports whether the tries of the latest span prove a collapse, and have under a share of the earlier prompt answers.
+func (g *Gate) FallenTo(c Collapse, share float64, span time.Duration) bool {
+	run := g.Meter.between(promptAge*tick+span, promptAge*tick).promptly()
+	due := c.due(run)
+	return run.live() < share*due && run.surprise(CollapsedShare*due) >= math.Log(goesOnOdds)
 }
 
 // LosesAnswers reports whether a collapse shows even with the late answers.

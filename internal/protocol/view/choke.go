@@ -29,8 +29,6 @@ const (
 	// a lower reach. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving under its floor for clearTime clears it.
 	routerTime, clearTime  = time.Hour, time.Minute
 	firstHold, longestHold = 30 * time.Second, 400 * time.Second
-	// Routers keep a flow for up to flowTime.
-	flowTime = 3 * time.Minute
 	// A full link silences the witnesses too, but has room again at once.
 	linkTime = 20 * time.Second
 	// On a slow link over mostlyFar of about farAnswers prompt ones take farTime, since they were read after two rests.
@@ -46,10 +44,6 @@ type choking struct {
 	excused time.Duration
 	// hold is zero unless the node has filled its router, which it last did at filled. Unpressed is the last step at which it was so.
 	hold, filled, unpressed time.Duration
-	// The router may hold the flows of a pressed node's draws from surgeFrom until surgeTo.
-	surgeFrom, surgeTo time.Duration
-	// smallUntil is routerTime after it was last full without those.
-	smallUntil time.Duration
 	// far is the share of the latest prompt answers that took farTime.
 	far float64
 }
@@ -105,8 +99,7 @@ func (v *View) watchForChoking(elapsed float64) {
 	}
 	v.renewHold()
 	if c.hearing != nil {
-		c.hearing.stalled = c.hearing.stalled || elapsed > callTime.Seconds()
-		v.hear(c.hearing)
+		v.hear(c.hearing, elapsed)
 	}
 	collapse, collapsed := v.gate.Collapsed()
 	if !collapsed || v.gate.Choked() {
@@ -127,11 +120,6 @@ func (v *View) renewHold() {
 	c, now := &v.choking, v.x.Now()
 	if !v.gate.Pressed() {
 		c.unpressed = now
-	} else {
-		if now >= c.surgeTo {
-			c.surgeFrom = now + reach.BeforeTo + hearingTime // a full router presses a node too
-		}
-		c.surgeTo = now + flowTime
 	}
 	switch {
 	case c.hold == 0:
@@ -156,17 +144,23 @@ func (c *choking) openHearing(now time.Duration, collapse reach.Collapse) {
 	}
 }
 
-// hear asks the witnesses that are due, or ends the hearing.
-func (v *View) hear(h *hearing) {
+// callWitnesses asks those that are due in a call that lasts so long, and reports whether all have had time to answer.
+func (v *View) callWitnesses(h *hearing, lasts time.Duration, elapsed float64) (over bool) {
+	h.stalled = h.stalled || elapsed > callTime.Seconds()
 	since := v.x.Now() - h.began
-	for due := len(h.called) * int(min(since, callTime).Milliseconds()) / int(callTime.Milliseconds()); h.asked < due; h.asked++ {
+	for due := len(h.called) * int(min(since, lasts).Milliseconds()) / int(lasts.Milliseconds()); h.asked < due; h.asked++ {
 		v.x.Ask(exchange.Request{Kind: wire.Challenge, To: h.called[h.asked].host, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
 			if r != nil && r.Flags&wire.NotServing == 0 && isPrompt(r) {
 				h.present++
 			}
 		}})
 	}
-	if since < hearingTime {
+	return since >= lasts+hearingTime-callTime
+}
+
+// hear asks the witnesses that are due, or ends the hearing.
+func (v *View) hear(h *hearing, elapsed float64) {
+	if !v.callWitnesses(h, callTime, elapsed) {
 		return
 	}
 	v.choking.hearing = nil
@@ -175,15 +169,12 @@ func (v *View) hear(h *hearing) {
 	if present < leastPresent || h.stalled {
 		return
 	}
-	left, goesOn := v.gate.Left(h.collapse, since-callTime)
+	left, goesOn := v.gate.Left(h.collapse, v.x.Now()-h.began-callTime)
 	if c := &v.choking; !goesOn {
 		// The link was only down for a moment.
 		v.gate.Choke(0)
 	} else if left < reach.CollapsedShare*math.Pow(present, absentWeight) {
 		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), v.x.Now()
-		if c.filled <= c.surgeFrom || c.filled >= c.surgeTo {
-			c.smallUntil = c.filled + routerTime
-		}
 		v.choke(c.hold)
 		v.sounded.drawing = true
 	}
@@ -193,6 +184,3 @@ func (v *View) choke(lasts time.Duration) {
 	v.gate.Choke(lasts)
 	v.choking.excused = v.x.Now() + stepLag
 }
-
-// RouterTooSmall reports whether the node's usual traffic has lately filled its router.
-func (v *View) RouterTooSmall() bool { return v.x.Now() < v.choking.smallUntil }

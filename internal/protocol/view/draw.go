@@ -92,6 +92,7 @@ func (v *View) Advance() {
 	v.advanced = now
 	v.catchUp(now)
 	v.watchForChoking(elapsed)
+	v.watchRouter(elapsed)
 	v.weighDemand()
 	if v.gate.Open() {
 		v.tries = min(v.tries+elapsed*float64(v.triesPerDraw()*standingDraws), float64(len(v.slots)))
@@ -227,6 +228,7 @@ func (v *View) tryHost(i int) {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
 				v.choking.noteWinner(v.x.Now(), i, host)
+				v.enrol(host)
 				v.noteOutcome(a, true)
 				v.hooks.Drawn(s.drawn, r)
 			}

@@ -44,6 +44,8 @@ type Hooks struct {
 	Lost func(prefix.Host)
 	// LinkStrained and VotesLackRoom, if set, report whether a voter's link has a queue, and whether that costs votes that it owes.
 	LinkStrained, VotesLackRoom func() bool
+	// VotesAtHome, if set, reports whether peers poll the node through a NAT.
+	VotesAtHome func() bool
 }
 
 // View has as many slots as its users need.
@@ -113,6 +115,7 @@ type View struct {
 	calledOff time.Duration
 	sounded   sounded
 	choking   choking
+	router    router
 }
 
 // slot begins with what a round reads, which so takes the fewest cache lines.

@@ -1,0 +1,82 @@
+package view
+
+import (
+	"math"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+)
+
+// A voter's usual traffic can fill its router. The hearing of choke.go must be quick, and so misses most such cases.
+// Here there is time: a voter at home that has fallen short calls the roll of some winners from before that, and
+// compares them with its draws. A cut silences as many of each, and a full router only the draws.
+
+const (
+	// A winner is enrolled in each rollPeriod. A roll has the oldest rollSize, and takes rollTime to call.
+	rollPeriod, rollSize, rollTime = 250 * time.Millisecond, 64, 8 * time.Second
+	// Even a router that keeps a flow for 30 s has that of a polled seat for rollAge.
+	rollAge = 45 * time.Second
+	// A call can fall in a spell when many flows expire, so there are up to rollCalls.
+	rollCalls = 6
+	// Routers keep a flow for up to flowTime.
+	flowTime = 3 * time.Minute
+	// Only filling a router shows whether it is still small. So each time counts four times as long as the last, up to longestSmall.
+	longestSmall = 24 * time.Hour
+)
+
+// router is what a voter knows of its router's table.
+type router struct {
+	// enrolled has the oldest first, and call is set while they are asked.
+	enrolled []witness
+	call     *hearing
+	calls    int
+	// Until surgeEnds the router may hold the flows of a pressed node's draws, which are not its usual traffic.
+	surgeEnds time.Duration
+	// The router counts as too small until smallUntil, which is smallFor after it was last full.
+	smallUntil, smallFor time.Duration
+}
+
+func (v *View) atEase() bool { return v.gate.Open() && !v.gate.Pressed() }
+
+func (v *View) enrol(host prefix.Host) {
+	r, now := &v.router, v.x.Now()
+	due := len(r.enrolled) == 0 || now/rollPeriod != r.enrolled[len(r.enrolled)-1].at/rollPeriod
+	if due && now >= r.surgeEnds && v.atEase() && !v.amongFew() && v.hooks.VotesAtHome != nil && v.hooks.VotesAtHome() {
+		r.enrolled = append(r.enrolled, witness{host, now})
+	}
+}
+
+func (v *View) watchRouter(elapsed float64) {
+	r, now := &v.router, v.x.Now()
+	for len(r.enrolled) > 0 && now-r.enrolled[0].at > rollAge {
+		r.enrolled = r.enrolled[1:]
+	}
+	if v.gate.Pressed() {
+		r.surgeEnds = now + flowTime
+	}
+	if r.call == nil && !v.atEase() && len(r.enrolled) >= rollSize {
+		roll := r.enrolled[:rollSize]
+		r.call = &hearing{collapse: v.gate.Before(now-roll[0].at, now-roll[rollSize-1].at), called: roll, began: now}
+		r.enrolled, r.calls = nil, 1
+	}
+	h := r.call
+	if h == nil || !v.callWitnesses(h, rollTime, elapsed) {
+		return
+	}
+	r.call = nil
+	present := float64(h.present) / float64(h.asked)
+	if !h.stalled && present < leastPresent {
+		return
+	}
+	if !h.stalled && v.gate.FallenTo(h.collapse, reach.CollapsedShare*math.Pow(present, absentWeight), rollTime) {
+		r.smallFor = min(max(4*r.smallFor, routerTime), longestSmall)
+		r.smallUntil = now + r.smallFor
+	} else if r.calls < rollCalls && !v.atEase() {
+		r.call = &hearing{collapse: h.collapse, called: h.called, began: now}
+		r.calls++
+	}
+}
+
+// RouterTooSmall reports whether the node's usual traffic has lately filled its router.
+func (v *View) RouterTooSmall() bool { return v.x.Now() < v.router.smallUntil }

@@ -62,7 +62,7 @@ func (g *Gate) Before(from, to time.Duration) Collapse {
 
 // FallenTo reports whether the tries of the latest span prove a collapse, and have under a share of the earlier prompt answers.
 func (g *Gate) FallenTo(c Collapse, share float64, span time.Duration) bool {
-	run := g.Meter.between(promptAge*tick+span, promptAge*tick).promptly()
+	run := g.Meter.between(span, promptAge*tick).promptly()
 	due := c.due(run)
 	return run.live() < share*due && run.surprise(CollapsedShare*due) >= math.Log(goesOnOdds)
 }

@@ -228,7 +228,7 @@ func (v *View) tryHost(i int) {
 				v.noteAnswer(a, r)
 				v.extra.noteAnswer(r)
 				v.choking.noteWinner(v.x.Now(), i, host)
-				v.enrol(host)
+				v.enrol(i, host)
 				v.noteOutcome(a, true)
 				v.hooks.Drawn(s.drawn, r)
 			}

@@ -13,12 +13,12 @@ import (
 // compares them with its draws. A cut silences as many of each, and a full router only the draws.
 
 const (
-	// A winner is enrolled in each rollPeriod. A roll has the oldest rollSize, and takes rollTime to call.
-	rollPeriod, rollSize, rollTime = 250 * time.Millisecond, 64, 8 * time.Second
+	// The winners of one standing slot in slotsPerName are enrolled. A roll has the oldest rollSize, and takes rollTime to call.
+	slotsPerName, rollSize, rollTime = 5, 64, 8 * time.Second
 	// Even a router that keeps a flow for 30 s has that of a polled seat for rollAge.
 	rollAge = 45 * time.Second
-	// A call can fall in a spell when many flows expire, so there are up to rollCalls.
-	rollCalls = 6
+	// A node that refuses draws slowly. So while the roll is present it is called again, for up to longestCalls.
+	longestCalls = 45 * time.Second
 	// Routers keep a flow for up to flowTime.
 	flowTime = 3 * time.Minute
 	// Only filling a router shows whether it is still small. So each time counts four times as long as the last, up to longestSmall.
@@ -30,7 +30,8 @@ type router struct {
 	// enrolled has the oldest first, and call is set while they are asked.
 	enrolled []witness
 	call     *hearing
-	calls    int
+	// calledFrom is when the calls in a row began.
+	calledFrom time.Duration
 	// Until surgeEnds the router may hold the flows of a pressed node's draws, which are not its usual traffic.
 	surgeEnds time.Duration
 	// The router counts as too small until smallUntil, which is smallFor after it was last full.
@@ -39,10 +40,9 @@ type router struct {
 
 func (v *View) atEase() bool { return v.gate.Open() && !v.gate.Pressed() }
 
-func (v *View) enrol(host prefix.Host) {
+func (v *View) enrol(slot int, host prefix.Host) {
 	r, now := &v.router, v.x.Now()
-	due := len(r.enrolled) == 0 || now/rollPeriod != r.enrolled[len(r.enrolled)-1].at/rollPeriod
-	if due && now >= r.surgeEnds && v.atEase() && !v.amongFew() && v.hooks.VotesAtHome != nil && v.hooks.VotesAtHome() {
+	if !isExtra(slot) && slot%slotsPerName == 0 && now >= r.surgeEnds && v.atEase() && !v.amongFew() && v.hooks.VotesAtHome != nil && v.hooks.VotesAtHome() {
 		r.enrolled = append(r.enrolled, witness{host, now})
 	}
 }
@@ -58,7 +58,7 @@ func (v *View) watchRouter(elapsed float64) {
 	if r.call == nil && !v.atEase() && len(r.enrolled) >= rollSize {
 		roll := r.enrolled[:rollSize]
 		r.call = &hearing{collapse: v.gate.Before(now-roll[0].at, now-roll[rollSize-1].at), called: roll, began: now}
-		r.enrolled, r.calls = nil, 1
+		r.enrolled, r.calledFrom = nil, now
 	}
 	h := r.call
 	if h == nil || !v.callWitnesses(h, rollTime, elapsed) {
@@ -66,15 +66,14 @@ func (v *View) watchRouter(elapsed float64) {
 	}
 	r.call = nil
 	present := float64(h.present) / float64(h.asked)
-	if !h.stalled && present < leastPresent {
+	if h.stalled || present < leastPresent {
 		return
 	}
-	if !h.stalled && v.gate.FallenTo(h.collapse, reach.CollapsedShare*math.Pow(present, absentWeight), rollTime) {
+	if v.gate.FallenTo(h.collapse, reach.CollapsedShare*math.Pow(present, absentWeight), now-r.calledFrom) {
 		r.smallFor = min(max(4*r.smallFor, routerTime), longestSmall)
 		r.smallUntil = now + r.smallFor
-	} else if r.calls < rollCalls && !v.atEase() {
+	} else if now-r.calledFrom < longestCalls && !v.atEase() {
 		r.call = &hearing{collapse: h.collapse, called: h.called, began: now}
-		r.calls++
 	}
 }
 

@@ -21,6 +21,8 @@ func TestRouters(t *testing.T) {
 		"advertised at a dead address, on an open host":        testAdvertisedDead,
 		"a port that is forwarded late":                        forwardsLate("masquerade"),
 		"a port that is forwarded late, behind random ports":   forwardsLate("masquerade random"),
+		"a closed router that filters only by address":         testFiltersByAddress,
+		"a router that forwards every port":                    testForwardsEveryPort,
 		"a proxy hides the callers":                            testProxyHidesCallers,
 		"large packets vanish":                                 testSmallMTU,
 	})
@@ -79,6 +81,30 @@ func testForwardedPort(t *testing.T, w *world) {
 	h.renumber(w)
 	awaitSampled(t, w.peers, at(h.Spare), time.Now())
 	expectReachable(d, at(h.Spare))
+}
+
+func testFiltersByAddress(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade")
+	h.Firewall(`table inet home {
+		set called { type ipv4_addr . inet_service; flags dynamic, timeout; timeout 2m; }
+		chain note { type filter hook forward priority filter; oifname wan update @called { ip daddr . udp sport }; }
+		chain forwards { iifname wan ip saddr . udp dport @called dnat ip to %s; }
+	}`, insideIP)
+	d := w.join(h.inside, "home")
+	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+	until := time.Now().Add(20 * time.Second)
+	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "its probe is over", func(s rig.Status) bool {
+		if s.Reachability == "reachable" {
+			t.Fatal("its closed port is called reachable")
+		}
+		return time.Now().After(until)
+	})
+}
+
+func testForwardsEveryPort(t *testing.T, w *world) {
+	h := newHome(t, w, "masquerade")
+	h.Firewall(`add rule inet home forwards iifname wan meta l4proto udp dnat ip to %s`, insideIP)
+	expectReachable(w.join(h.inside, "home"), at(h.IPv4))
 }
 
 // forwardsLate waits until the node has called every peer, and has advised to forward the port.

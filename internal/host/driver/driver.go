@@ -116,7 +116,9 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
 	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.knocker(), d.entropy()
-	config.OnePort = config.Knock == nil
+	if config.OnePort = config.Knock == nil; !config.OnePort {
+		config.Probe = d.probe
+	}
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

@@ -49,15 +49,19 @@ func (d *Driver) knockWhenAsked() {
 
 // knock takes a new port each time, since the reply opens the NAT to the last one.
 func knock(from netip.Addr, to netip.AddrPort, ping []byte) error {
-	var local *net.UDPAddr
-	if !from.IsUnspecified() {
-		local = net.UDPAddrFromAddrPort(netip.AddrPortFrom(from, 0))
-	}
-	socket, err := net.DialUDP("udp", local, net.UDPAddrFromAddrPort(to))
+	socket, err := net.DialUDP("udp", anyPortOf(from), net.UDPAddrFromAddrPort(to))
 	if err != nil {
 		return err
 	}
 	defer socket.Close()
 	_, err = socket.Write(ping)
 	return err
+}
+
+// anyPortOf returns what to bind for another port of the address that the node listens on.
+func anyPortOf(listen netip.Addr) *net.UDPAddr {
+	if listen.IsUnspecified() {
+		return nil
+	}
+	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(listen, 0))
 }

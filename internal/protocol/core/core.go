@@ -59,7 +59,7 @@ func New(cfg Config, now Instant) *Core {
 		ServicePort: cfg.ServicePort, ServiceKey: cfg.ServiceKey, WallClock: cfg.WallClock,
 		Called:  func(h prefix.Host) { c.self.NoteCall(h) },
 		Replied: func(h prefix.Host) { c.self.NoteCaller(h) },
-		Met:     func(h prefix.Host) bool { return c.self.HasMet(h) },
+		Met:     func(h prefix.Host) wire.Flags { return c.self.MetFlags(h) },
 		Settled: c.noteSettled,
 	}, random, now)
 	c.SetFamilies(cfg.Families)
@@ -80,7 +80,8 @@ func New(cfg Config, now Instant) *Core {
 		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort, FirstRun: len(cfg.Saved.Hosts) == 0,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, Probe: cfg.Probe, OnePort: cfg.OnePort,
+		FirstRun: len(cfg.Saved.Hosts) == 0, Downtime: cfg.Downtime,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)

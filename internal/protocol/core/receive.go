@@ -81,6 +81,11 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 		c.self.Knock(from, p.Host)
 	}
 	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
-		c.learn.Introduced(from, p.Host)
+		c.learn.Introduced(from, p.Host, wire.Receipt(p.Cookie))
 	}
+}
+
+// NoteProbe takes the result of a Config.Probe, with one of its peers.
+func (c *Core) NoteProbe(peer prefix.Host, filtersByAddress bool) {
+	c.self.NoteProbe(peer, filtersByAddress)
 }

@@ -56,8 +56,8 @@ type Config struct {
 	// Every packet that leaves holds a NAT open. Called, if set, hears of each host that the node
 	// writes to first, and Replied of each caller that it replies to.
 	Called, Replied func(prefix.Host)
-	// Met, if set, reports whether either has lately heard of a host.
-	Met func(prefix.Host) bool
+	// Met, if set, returns the flags that say whether either has lately heard of a host.
+	Met func(prefix.Host) wire.Flags
 	// Settled, if set, hears of every reply that ends a request.
 	Settled func(*Reply)
 }
@@ -164,8 +164,8 @@ func (x *Exchange) NoteReply(to prefix.Host) {
 
 // Call sends a packet that is not a reply.
 func (x *Exchange) Call(to prefix.Host, p *wire.Packet) {
-	if (p.Kind == wire.Ping || p.Kind == wire.Challenge) && x.Met != nil && x.Met(to) {
-		p.Flags |= wire.Met
+	if (p.Kind == wire.Ping || p.Kind == wire.Challenge) && x.Met != nil {
+		p.Flags |= x.Met(to)
 	}
 	if x.Called != nil {
 		x.Called(to)

@@ -67,13 +67,13 @@ func (s *silent) heard(host prefix.Host) {
 }
 
 // Introduced pings the subject of a caller's Introduce.
-func (l *Learner) Introduced(caller, host prefix.Host) {
+func (l *Learner) Introduced(caller, host prefix.Host, receipt uint64) {
 	// A caller's own IP address is no hearsay. A node whose packets leave by another port has no other way to say that it is back.
 	if caller.AnyPort() != host.AnyPort() && l.rests(host) {
 		return
 	}
 	l.silent.pinged(l.x.Now(), host)
-	l.x.Ping(host, func(r *exchange.Reply) {
+	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Cookie: receipt, Done: func(r *exchange.Reply) {
 		if r == nil {
 			return
 		}
@@ -82,5 +82,5 @@ func (l *Learner) Introduced(caller, host prefix.Host) {
 		if r.Flags&wire.Announce != 0 {
 			l.Announced(r.Contact, r.Flags)
 		}
-	})
+	}})
 }

@@ -15,7 +15,7 @@ func TestAnAddressThatLiarsKeepNamingGetsOnlyARarePing(t *testing.T) {
 	for name, lie := range map[string]func(r *rig){
 		"as news":           func(r *rig) { r.takeList(named) },
 		"in a known prefix": func(r *rig) { r.prove(hosts(firstGhost, 3, 1)); r.takeList(named) },
-		"in an Introduce":   func(r *rig) { r.Introduced(host(0, 0), named[0]) },
+		"in an Introduce":   func(r *rig) { r.Introduced(host(0, 0), named[0], 0) },
 	} {
 		r := newRig(t)
 		r.prove(hosts(0, 10, 0))

@@ -25,8 +25,14 @@ type address struct {
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
 
-	guessing
+	visits [families]visits
+	// leaving is until when the node still signs for the voted port.
+	leaving time.Duration
 }
+
+// A node that moves to its guess signs for the old port too for leaveTime, by when its peers know the new one.
+// No seat outlasts that time.
+const leaveTime = 30 * time.Second
 
 // The positions of the address families in an array, and their number.
 const (
@@ -71,10 +77,19 @@ func (a *address) candidate() prefix.Host {
 		return a.advertised[ipv4]
 	case a.voted.IsZero():
 		return a.mapped
-	case a.forwarded && !a.guess().IsZero():
+	case a.visits[ipv4].passed && !a.guess().IsZero():
 		return a.guess()
 	}
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
+}
+
+// guess returns where a router may forward the socket's port, if it gives the node's own packets another.
+// The node neither announces that nor signs for it until its visits have passed.
+func (a *address) guess() prefix.Host {
+	if a.voted.IsZero() || a.port == 0 || a.voted.Port == a.port || a.isTold() || !a.mapped.IsZero() {
+		return prefix.Host{}
+	}
+	return withPort(a.voted, a.port)
 }
 
 // candidateIn returns the one that it stands for in a family, or zero. Only the operator can give it one in each.
@@ -108,14 +123,19 @@ func (p *Presence) isVouched(h prefix.Host) bool {
 
 // SetAdvertised replaces the operator's proposals, of which there is at most one in each family.
 func (p *Presence) SetAdvertised(hosts ...prefix.Host) {
-	if advertised := byFamily(hosts...); advertised != p.advertised {
-		p.advertised = advertised
-		p.Renew()
+	for family, h := range byFamily(hosts...) {
+		if h != p.advertised[family] {
+			p.advertised[family], p.visits[family] = h, visits{}
+			p.Renew()
+		}
 	}
 }
 
 // SetMapped replaces the router's proposal. Its IP address may be private, or all zeros.
 func (p *Presence) SetMapped(h prefix.Host) {
+	if cmp.Or(h.Port, p.port) != cmp.Or(p.mapped.Port, p.port) && !p.isTold() {
+		p.visits[ipv4] = visits{}
+	}
 	if h != p.mapped {
 		p.mapped = h
 		p.Renew()
@@ -131,7 +151,7 @@ func (p *Presence) Owns(h, local prefix.Host) bool {
 // or at the guess from the node's last run.
 func (p *Presence) VotesAt(h, local prefix.Host) bool {
 	lastRun := h == p.guess() && p.x.Now() < p.started+leaveTime
-	return p.Owns(h, local) || !h.IsZero() && (lastRun || p.forwarded && h == p.voted)
+	return p.Owns(h, local) || !h.IsZero() && (lastRun || p.visits[ipv4].passed && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not
@@ -172,7 +192,7 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
-	p.latest = peer
+	p.visits[familyOf(peer.Host)].latest = peer
 	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
 	if peer.Direct && p.x.Rules.Admits(peer.Observed) {
 		p.noteLocal(peer.Observed)

@@ -21,12 +21,20 @@ type detour struct {
 	taken bool
 }
 
-// unconfirmed returns the tested port, unless most peers come to it. A few prove nothing: the router has no old flow for a newcomer.
+// ownPortAside returns the guess, or in a small network the same port if it is advertised or mapped.
+func (p *Presence) ownPortAside() prefix.Host {
+	if own := withPort(p.voted, p.port); !p.voted.IsZero() && own != p.voted && p.isCandidate(own) && p.remembered < smallNetwork {
+		return own
+	}
+	return p.guess()
+}
+
+// unconfirmed returns that port, unless most peers come to it. A few prove nothing: the router has no old flow for a newcomer.
 func (p *Presence) unconfirmed() prefix.Host {
-	if p.forwarded {
+	if p.visits[ipv4].passed {
 		return prefix.Host{}
 	}
-	return p.tested()
+	return p.ownPortAside()
 }
 
 // onlyKnocksCome reports whether that port has lately had a knock.

@@ -28,10 +28,12 @@ type door struct {
 	// knocked and surely are when a knock and a real stranger last came by this very address,
 	// or longAgo. A visit of before the last failed trial does not count.
 	knocked, surely time.Duration
+	// attested is when such a stranger was sure that it is one.
+	attested time.Duration
 }
 
 func shutDoor(due time.Duration) door {
-	return door{entered: longAgo, due: due, knocked: longAgo, surely: longAgo}
+	return door{entered: longAgo, due: due, knocked: longAgo, surely: longAgo, attested: longAgo}
 }
 
 // local is an address of the host itself at which peers see the node, with no NAT between.
@@ -117,27 +119,42 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 	if target == local && p.x.Rules.Admits(local) && p.x.Rules.Counts(local) {
 		p.noteLocal(local)
 	}
+	if target == local && p.isCandidate(target) {
+		p.arrived[familyOf(target)] = sighting{target, p.x.Now()}
+	}
 	stranger, otherPort := p.classify(from)
 	knock := otherPort && packet.Kind == wire.Ping && packet.Nonce == wire.Nonce{}
-	// Only the caller knows whether the node's last run has left a hole open for it.
-	stranger = stranger && (packet.Flags&wire.Met == 0 || p.x.Now() >= p.started+contactPeriod/2)
+	stranger = stranger && !p.mayUseOldHole(local, packet)
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():
 		if p.couldLead(target, from, local) {
-			p.enter(target, knock, true)
+			p.enter(target, packet.Flags, knock, true)
 		}
 	case p.local(local) != nil:
-		p.enter(local, knock, true)
+		p.enter(local, packet.Flags, knock, true)
 	default:
 		// The ping of an earlier release names nothing, and may have come by either of the router's doors.
 		// That of the socket's port is the one that people forward, so only the other is in doubt.
-		p.enter(withPort(from, p.port), knock, true)
-		p.enter(withPort(from, p.port+1), knock, false)
+		p.enter(withPort(from, p.port), packet.Flags, knock, true)
+		p.enter(withPort(from, p.port+1), packet.Flags, knock, false)
 	}
-	if packet.Kind == wire.Ping {
-		p.notePing(from, packet)
+	p.noteVisit(from, packet)
+}
+
+// mayUseOldHole reports whether the node's last run may have left a hole open for a caller. Only the caller
+// can know. One that is not sure is believed if it challenges, since nobody remembers a closed port.
+func (p *Presence) mayUseOldHole(local prefix.Host, packet *wire.Packet) bool {
+	now := p.x.Now()
+	if packet.Flags&wire.Met != 0 {
+		return now < p.started+contactPeriod/2
 	}
+	// A network that waits for its homes can't wait for their holes to close.
+	if p.firstRun || now >= p.holesEnd || packet.Flags&wire.Unmet != 0 || packet.Kind == wire.Challenge || p.local(local) != nil || p.waitsForVote() {
+		return false
+	}
+	p.doubted = now
+	return true
 }
 
 // couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but
@@ -147,7 +164,7 @@ func (d *doors) couldLead(target, from, local prefix.Host) bool {
 }
 
 // enter lets a stranger in. If that opens the address that packets leave by, the node announces itself anew.
-func (p *Presence) enter(target prefix.Host, knock, sure bool) {
+func (p *Presence) enter(target prefix.Host, flags wire.Flags, knock, sure bool) {
 	now, d := p.x.Now(), p.door(target)
 	if source := p.source(familyOf(target)); !source.IsZero() && p.door(source) == d && !p.isOpen(source) {
 		p.Renew()
@@ -160,5 +177,8 @@ func (p *Presence) enter(target prefix.Host, knock, sure bool) {
 		d.knocked = now
 	} else if sure {
 		d.surely = now
+		if flags&wire.Unmet != 0 {
+			d.attested = now
+		}
 	}
 }

@@ -15,8 +15,6 @@ const (
 	// The node draws a peer at each step, and keeps the latest slots of them.
 	step  = 50 * time.Millisecond
 	slots = 420
-	// holeTime is how long Linux keeps a UDP flow that has had a reply.
-	holeTime = 2 * time.Minute
 	// promised is how soon a reachable node is sampled.
 	promised = 2 * time.Minute
 	port     = 7946
@@ -44,6 +42,11 @@ type line struct {
 	knocking     bool
 	// onePort says that the peers say that they can't.
 	onePort bool
+	// forgetful peers are too busy to know whom they have met, and the first unattesting are of 0.8.0.
+	forgetful   bool
+	unattesting int
+	// forging has each ping that is asked for come by the node's source port too, without its receipt.
+	forging bool
 	// knocksUnder is tinyNetwork for peers of 0.7.1.
 	knocksUnder int
 	// outside is where the node's packets leave by, from a port for each peer if it is scattering.
@@ -52,6 +55,8 @@ type line struct {
 	scattering, direct, fair bool
 	// forwarded is an address at which anyone reaches the node.
 	forwarded prefix.Host
+	// byAddress has the router let in every port of a peer that the node has called.
+	byAddress bool
 	// diverted sends what peers send there from their own ports to another machine. It spares the first newcomers of them.
 	diverted  bool
 	newcomers int
@@ -90,6 +95,7 @@ func newLine(t *testing.T, peers int, advertise prefix.Host) *line {
 		Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(h prefix.Host) { l.NoteCall(h) },
 	}, l.random, l.now)
 	l.Presence = New(x, l, Config{FirstRun: peers >= smallNetwork, Advertise: advertise, Port: port, Knock: func(h prefix.Host) { l.knocks = append(l.knocks, h) }})
+	l.probe = func(peers []prefix.Host) { l.NoteProbe(peers[0], l.byAddress) }
 	x.Begin(l.now, l)
 	return l
 }
@@ -136,6 +142,9 @@ func (l *line) passes(from, to prefix.Host) bool {
 	if to == l.forwarded && from.Port == port && l.diverted && from.Lo >= peerAt(l.newcomers).Lo {
 		return false
 	}
+	if l.byAddress {
+		from.Port = port
+	}
 	used, hole := l.holes[from]
 	if to != l.forwarded && (!hole || l.now-used >= holeTime || to != l.seenBy(from)) {
 		return false
@@ -148,7 +157,7 @@ func (l *line) draw() {
 	i := l.random.IntN(l.peers)
 	peer := peerAt(i)
 	l.x.Call(peer, &wire.Packet{Kind: wire.Challenge})
-	contact := exchange.Contact{Host: peer, Observed: l.seenBy(peer), Direct: l.direct}
+	contact := exchange.Contact{Host: peer, Cookie: peer.Lo, Observed: l.seenBy(peer), Direct: l.direct}
 	if i < l.liars {
 		contact.Observed, contact.Direct = other, false
 	}
@@ -159,14 +168,22 @@ func (l *line) draw() {
 
 // met returns the flag of a peer that has lately exchanged a packet with the node. Those of 0.7.1 have none.
 func (l *line) met(peer prefix.Host) wire.Flags {
-	if used, ok := l.holes[peer]; ok && l.now-used < contactPeriod/2 && l.knocksUnder == knockNetwork {
+	switch used, ok := l.holes[peer]; {
+	case l.forgetful || l.knocksUnder != knockNetwork || peer.Port != port:
+	case ok && l.now-used < contactPeriod/2:
 		return wire.Met
+	case l.attests(peer):
+		return wire.Unmet
 	}
 	return 0
 }
 
+func (l *line) attests(peer prefix.Host) bool {
+	return l.knocksUnder == knockNetwork && peer.Lo >= peerAt(l.unattesting).Lo
+}
+
 func (l *line) arrive(from, target, local prefix.Host) {
-	l.NoteArrival(from, local, &wire.Packet{Kind: wire.Challenge, Host: target})
+	l.NoteArrival(from, local, &wire.Packet{Kind: wire.Challenge, Flags: l.met(from), Host: target})
 }
 
 func (l *line) knockAt(from, target, local prefix.Host) {
@@ -182,6 +199,9 @@ func (l *line) visit(peer, subject prefix.Host) {
 	ping := wire.Packet{Kind: wire.Ping, Flags: flags, Host: subject}
 	if peer.Port == port {
 		ping.Nonce[0] = 1
+	}
+	if l.attests(peer) {
+		ping.Cookie = wire.Receipt(peer.Lo)
 	}
 	l.NoteArrival(peer, l.localAddress(), &ping)
 	l.NoteCaller(peer)
@@ -211,6 +231,9 @@ func (l *line) obey(p push) {
 		if l.meddle != nil {
 			subject = l.meddle(p.to, subject)
 		}
+		if l.forging {
+			l.NoteArrival(p.to, none, &wire.Packet{Kind: wire.Ping, Nonce: wire.Nonce{1}, Host: subject})
+		}
 		l.visit(p.to, subject)
 	}
 }
@@ -239,13 +262,16 @@ func (l *line) run(duration time.Duration) {
 		l.x.Begin(l.now, l)
 		l.Advance(l.peers, l.fair)
 		l.draw()
-		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
-			l.NoteList(wire.Knocks)
-		} else if l.onePort {
-			l.NoteList(wire.OnePort)
-		} else {
-			l.NoteList(0)
+		var flags wire.Flags
+		if l.attests(l.holders[len(l.holders)-1].Host) {
+			flags = wire.Attests
 		}
+		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
+			flags |= wire.Knocks
+		} else if l.onePort {
+			flags |= wire.OnePort
+		}
+		l.NoteList(flags)
 		for _, p := range l.sent {
 			l.obey(p)
 		}

@@ -90,13 +90,14 @@ func (p *Presence) knocks() bool { return p.introducer.knock != nil && p.remembe
 
 // ListFlags returns those of the reply to a pull.
 func (p *Presence) ListFlags() wire.Flags {
+	flags := p.ReplyFlags() | wire.Attests
 	switch {
 	case p.knocks():
-		return p.ReplyFlags() | wire.Knocks
+		return flags | wire.Knocks
 	case p.introducer.onePort:
-		return p.ReplyFlags() | wire.OnePort
+		return flags | wire.OnePort
 	}
-	return p.ReplyFlags()
+	return flags
 }
 
 // Introduce helps a caller that wants a ping from a stranger. It asks slot holders to send one, and

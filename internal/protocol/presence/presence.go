@@ -39,10 +39,14 @@ type Config struct {
 	Port uint16
 	// Knock, if set, pings a host once from another port than the node's. It must not block.
 	Knock func(prefix.Host)
+	// Probe is nil if the node has no other port.
+	Probe Probe
 	// OnePort says that it has no other.
 	OnePort bool
 	// FirstRun says that it has no memory of an earlier run.
 	FirstRun bool
+	// Downtime is how long ago that run ended.
+	Downtime time.Duration
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.
@@ -77,6 +81,8 @@ type Presence struct {
 	detour     detour
 	contacts   contacts
 	introducer introducer
+	probe      Probe
+	filters    [families]filter
 }
 
 // New returns the presence of a node that has just started.
@@ -93,10 +99,11 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		claimed:    now,
 		seated:     never,
 		address:    newAddress(now, config),
-		trial:      newTrial(now, config.FirstRun),
+		trial:      newTrial(now, config),
 		doors:      newDoors(),
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config),
+		probe:      config.Probe,
 	}
 }
 
@@ -114,7 +121,9 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.couldVote = p.x.Now()
 	}
 	p.vote(fair)
-	p.testGuess()
+	for family := range families {
+		p.askForVisit(family)
+	}
 	p.followDetour()
 }
 
@@ -157,6 +166,7 @@ func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
+	p.probeFilter(peer.Observed)
 	if !p.answered {
 		p.answered, p.began = true, p.x.Now()
 	}

@@ -15,8 +15,8 @@ import (
 // If they do, a NAT lets in every peer that the node has called, so a call back proves
 // nothing. The node waits for a stranger, and asks peers to send one (wire.Check).
 //
-// If they leave by another, any caller is proof. The node asks peers to visit the
-// address (wire.Introduce), and waits for a challenge that names it.
+// If they leave by another, a contact will do. The node asks peers to visit the
+// address (wire.Introduce), and counts who comes (visits.go).
 
 const (
 	// A confirmation is good for restTime. Then, as after each renewal, the address is on
@@ -41,6 +41,8 @@ const (
 	notedStrangers = 20
 	// The share of peers that knock is taken over the last knockLists lists.
 	knockLists = 32
+	// holeTime is how long Linux keeps a UDP flow that has had a reply.
+	holeTime = 2 * time.Minute
 	// spareTime is enough to ask a seed twice for a stranger, though both rest before they read a request.
 	spareTime = 4 * time.Second
 )
@@ -50,14 +52,18 @@ type trial struct {
 	// remembered is the number of prefixes in the memory.
 	remembered int
 	firstRun   bool
+	// A NAT may keep the holes of the last run until holesEnd. Doubted is when a ping last came that may have used one.
+	holesEnd, doubted time.Duration
+	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
+	forgot time.Duration
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
-	// and visited the last challenge to name it.
-	echoed, visited [families]sighting
+	// visited the last challenge to name it, and arrived the last packet to show that it is the host's own.
+	echoed, visited, arrived [families]sighting
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
-	// knocking and onePort are the shares of the latest lists that say that their senders knock, and that they can't.
-	knocking, onePort, lists float64
+	// knocking, onePort and attesting are the shares of the latest lists that have each of those flags.
+	knocking, onePort, attesting, lists float64
 	// asking paces the node's requests for help, and noting its notes of strangers.
 	asking, noting limit.Bucket
 }
@@ -76,9 +82,12 @@ func (s sighting) of(h prefix.Host) time.Duration {
 	return s.at
 }
 
-func newTrial(now time.Duration, firstRun bool) trial {
+func newTrial(now time.Duration, config Config) trial {
 	return trial{
-		firstRun: firstRun,
+		firstRun: config.FirstRun,
+		holesEnd: now + holeTime - config.Downtime,
+		doubted:  longAgo,
+		forgot:   now,
 		began:    now,
 		asking:   limit.NewBucket(now, eagerRate, eagerBurst),
 		noting:   limit.NewBucket(now, notedStrangers, notedStrangers),
@@ -112,6 +121,10 @@ func (p *Presence) NoteList(flags wire.Flags) {
 	p.lists = min(p.lists+1, knockLists)
 	p.knocking -= p.knocking / p.lists
 	p.onePort -= p.onePort / p.lists
+	p.attesting -= p.attesting / p.lists
+	if flags&wire.Attests != 0 {
+		p.attesting += 1 / p.lists
+	}
 	if flags&wire.Knocks != 0 {
 		p.knocking += 1 / p.lists
 	} else if flags&wire.OnePort != 0 {
@@ -120,6 +133,9 @@ func (p *Presence) NoteList(flags wire.Flags) {
 }
 
 func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
+
+// peersAttest reports whether the node can do without the word of those that don't.
+func (p *Presence) peersAttest() bool { return p.attesting > 2.0/3 }
 
 // nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
 func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }
@@ -147,9 +163,14 @@ func (p *Presence) hasHadStranger(h prefix.Host) bool {
 	switch {
 	case !p.stands(max(door.knocked, door.surely)):
 		return false
+	case p.remembered >= smallNetwork && door.surely < p.started+contactPeriod/2:
+		// A contact of the last run may not know that it is one, and a node whose disk was emptied knows of no such run.
+		return p.stands(door.attested) || p.firstRun && !p.peersAttest()
 	case door.knocked == longAgo:
 		// Peers with one port say whether they have met the node. Among a few of an earlier release, no later stranger can come.
 		return !p.isEarly(door.surely) || p.nobodyKnocks() || p.firstRun && p.remembered < tinyNetwork && !p.peersKnock()
+	case !p.knocksProve(h):
+		return p.stands(door.surely) && !p.isEarly(door.surely)
 	}
 	return p.remembered < tinyNetwork || door.surely != longAgo
 }
@@ -225,12 +246,23 @@ func (p *Presence) NoteCall(h prefix.Host) {
 	}
 }
 
-// HasMet reports whether the node has lately written to a host's IP address.
-func (p *Presence) HasMet(h prefix.Host) bool { return p.contacts.has(p.x.Now(), h.AnyPort()) }
+// hasMet reports whether the node has noted that it has lately written to a host's IP address.
+func (p *Presence) hasMet(h prefix.Host) bool { return p.contacts.has(p.x.Now(), h.AnyPort()) }
+
+// MetFlags returns those that tell a host whether the node has written to it, as far as it knows.
+func (p *Presence) MetFlags(h prefix.Host) wire.Flags {
+	switch {
+	case p.hasMet(h):
+		return wire.Met
+	case p.x.Now() >= p.forgot+contactPeriod/2:
+		return wire.Unmet
+	}
+	return 0
+}
 
 // classify reports whether a caller is a stranger, or a contact that knocks.
 func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
-	stranger = !p.HasMet(from)
+	stranger = !p.hasMet(from)
 	return stranger, !stranger && p.remembered < smallNetwork && !p.contacts.has(p.x.Now(), from)
 }
 
@@ -238,6 +270,8 @@ func (p *Presence) classify(from prefix.Host) (stranger, knock bool) {
 func (p *Presence) NoteCaller(from prefix.Host) {
 	if stranger, knock := p.classify(from); !stranger && !knock || p.noting.Take(p.x.Now()) {
 		p.NoteCall(from)
+	} else if stranger {
+		p.forgot = p.x.Now()
 	}
 }
 

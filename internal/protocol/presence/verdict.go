@@ -56,8 +56,11 @@ func (p *Presence) judgeCandidate(family int) (prefix.Host, Reachability) {
 	switch {
 	case !p.leavesElsewhere(family):
 		return candidate, p.judgeSource(candidate)
-	case p.stands(p.visited[family].of(candidate)):
+	case !p.stands(p.visited[family].of(candidate)):
+	case p.visits[family].passed || p.stands(p.arrived[family].of(candidate)):
 		return candidate, Reachable
+	default:
+		return p.advertised[family], Unknown
 	}
 	// Neither a router's word nor a guessed port is shown as the node's address.
 	return p.advertised[family], p.judgeUnconfirmed()
@@ -71,10 +74,8 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 		return Unknown
 	case h.IsZero() || !p.isOpen(h):
 		return verdict
-	case h == p.voted && (p.onlyKnocksCome() || !p.guess().IsZero() && p.lead >= p.fairTests):
+	case h == p.voted && (p.onlyKnocksCome() || !p.guess().IsZero() && p.visits[ipv4].lead >= p.visits[ipv4].fairTests):
 		// A stranger who has named this port may have come in by the other.
-	case p.remembered >= smallNetwork && p.door(h).surely < p.started+contactPeriod/2 && !p.firstRun:
-		// A contact of the last run may not have said that it is one.
 	case p.hasHadStranger(h):
 		return Reachable
 	}
@@ -83,7 +84,7 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 }
 
 func (p *Presence) judgeUnconfirmed() Reachability {
-	if !p.answered || p.x.Now() < p.trialEnds(longAgo) {
+	if !p.answered || p.x.Now() < p.trialEnds(p.doubted) {
 		return Unknown
 	}
 	return Unreachable

@@ -25,6 +25,14 @@ const (
 // NonceOf returns the nonce with which a Challenge asks for a brief Answer.
 func NonceOf(token Nonce) Nonce { return labelled(nonceLabel, token) }
 
+// Receipt shows that its sender has read a push with this cookie, and does not give the cookie away.
+func Receipt(cookie uint64) uint64 {
+	var secret Nonce
+	order.PutUint64(secret[:], cookie)
+	sum := labelled("peersample receipt 1\x00", secret)
+	return order.Uint64(sum[:])
+}
+
 func labelled(label string, token Nonce) Nonce {
 	var text [sha256.BlockSize]byte
 	sum := sha256.Sum256(append(append(text[:0], label...), token[:]...))

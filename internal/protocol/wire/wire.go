@@ -94,6 +94,8 @@ const (
 
 	// Met (Ping, Challenge): the sender has lately exchanged packets with the receiver's IP address.
 	Met Flags = 0x10
+	// Unmet (Ping, Challenge): the sender is sure that it has not. One that is young or busy may set neither.
+	Unmet Flags = 0x20
 
 	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss.
 	Braced Flags = 0x80
@@ -118,6 +120,8 @@ const (
 	Knocks Flags = 0x10
 	// OnePort (Peers): it has no other port to knock from.
 	OnePort Flags = 0x20
+	// Attests (Peers): it sets Unmet, and the ping that an Introduce causes has the push's Receipt for a cookie.
+	Attests Flags = 0x40
 
 	// Check (Push): have a stranger ping the sender.
 	Check Flags = 0x20

@@ -1,0 +1,99 @@
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// probeWait is how long a probe waits for a reply, or for a knock.
+const probeWait = 3 * time.Second
+
+// probe is a presence.Probe. It tries the peers in pairs, side by side.
+func (d *Driver) probe(peers []prefix.Host) {
+	d.Go(func(ctx context.Context) {
+		var called, uncalled atomic.Bool
+		var pairs sync.WaitGroup
+		for i := 1; i < len(peers); i += 2 {
+			pairs.Go(func() {
+				if d.probePair(ctx, peers[i-1], peers[i], &called, &uncalled) != nil {
+					d.TransportErrors.Add(1)
+				}
+			})
+		}
+		pairs.Wait()
+		d.Do(func(c *core.Core, _ core.Instant) { c.NoteProbe(peers[0], called.Load() && !uncalled.Load()) })
+	})
+}
+
+// probePair has two peers knock at a port that has called only the first, and notes whose knock gets in.
+func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, called, uncalled *atomic.Bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var ports [2]passingPort
+	for i := range ports {
+		socket, err := net.ListenUDP("udp", anyPortOf(d.LocalAddr().Addr()))
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = socket.Close() })
+		ports[i] = passingPort{socket, wire.NewNetwork(d.network)}
+	}
+	reply, ok := ports[0].ping(first)
+	if !ok {
+		return nil
+	}
+	other, ok := ports[1].ping(second)
+	if ok {
+		ports[1].send(second, &wire.Packet{Kind: wire.Push, Flags: wire.Knocks, Cookie: other.Cookie, Host: reply.Host})
+	}
+	ports[0].send(first, &wire.Packet{Kind: wire.Push, Flags: wire.Knocks, Cookie: reply.Cookie, Host: reply.Host})
+	ports[0].await(func(from prefix.Host, _ *wire.Packet) bool {
+		if from.AnyPort() == second.AnyPort() {
+			uncalled.Store(true)
+		} else if from.AnyPort() == first.AnyPort() && from != first {
+			called.Store(true)
+		}
+		return uncalled.Load()
+	})
+	return nil
+}
+
+type passingPort struct {
+	socket  *net.UDPConn
+	network *wire.Network
+}
+
+// send takes a packet that can't be sent for a lost one.
+func (p passingPort) send(to prefix.Host, packet *wire.Packet) {
+	_, _ = p.socket.WriteToUDPAddrPort(p.network.AppendMarshal(nil, packet), to.AddrPort())
+}
+
+func (p passingPort) ping(to prefix.Host) (wire.Packet, bool) {
+	ping := wire.Packet{Kind: wire.Ping, Flags: wire.Seat | wire.Met, Host: to}
+	rand.Read(ping.Nonce[:])
+	p.send(to, &ping)
+	return p.await(func(from prefix.Host, reply *wire.Packet) bool {
+		return from == to && reply.Kind == wire.Cookie && reply.Nonce == ping.Nonce
+	})
+}
+
+// await returns the first packet that is wanted, if one comes in time.
+func (p passingPort) await(wanted func(prefix.Host, *wire.Packet) bool) (packet wire.Packet, ok bool) {
+	var buffer [wire.MaxPacket]byte
+	for err := p.socket.SetReadDeadline(time.Now().Add(probeWait)); err == nil && !ok; {
+		var n int
+		var from netip.AddrPort
+		n, from, err = p.socket.ReadFromUDPAddrPort(buffer[:])
+		ok = err == nil && p.network.Parse(buffer[:n], &packet) == nil && wanted(prefix.From(from), &packet)
+	}
+	return packet, ok
+}

@@ -1,0 +1,155 @@
+package presence
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// wantNeverReachable runs for ten minutes, and calls each every second.
+func (l *line) wantNeverReachable(each func()) {
+	l.t.Helper()
+	for second := range 600 {
+		l.run(time.Second)
+		each()
+		if at, verdict := l.Verdict(); verdict == Reachable {
+			l.t.Fatalf("among %d, %v is called reachable after %d s", l.peers, at, second)
+		}
+	}
+}
+
+func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
+	for _, peers := range []int{9, 30, 900, 2000} {
+		l := newLine(t, peers, none)
+		l.byAddress = true
+		l.wantNeverReachable(func() {})
+		l.forwarded = home
+		l.visit(other, home)
+		l.wantVerdict(home, Reachable)
+		l.forwarded = none
+		l.run(promised)
+		l.wantNeverReachable(func() {})
+	}
+}
+
+func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
+	for name, c := range map[string]struct {
+		advertised, mapped prefix.Host
+		scattering         bool
+	}{
+		"advertised":              {advertised: home},
+		"advertised, scattering":  {advertised: home, scattering: true},
+		"advertised, other port":  {advertised: withPort(home, 4000)},
+		"advertised, other place": {advertised: other},
+		"mapped":                  {mapped: withPort(home, 4000)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for _, peers := range sizes {
+				l := newLine(t, peers, c.advertised)
+				l.outside, l.scattering = withPort(home, 41_000), c.scattering
+				l.SetMapped(c.mapped)
+				// A tenth of the peers come by their holes wherever they are asked to.
+				l.meddle = func(peer, subject prefix.Host) prefix.Host {
+					return map[bool]prefix.Host{true: l.seenBy(peer), false: subject}[peer.Lo>>16%10 == 0]
+				}
+				l.wantNeverReachable(func() {
+					l.arrive(peerAt(0), l.candidate(), none)
+					l.NoteChallenge(l.candidate())
+				})
+				l.forwarded = l.candidate()
+				l.run(promised)
+				l.wantSampled(l.forwarded)
+			}
+		})
+	}
+}
+
+func TestAnAddressElsewhereStaysReachableThoughPeersGrantNoMoreVisits(t *testing.T) {
+	l := newLine(t, 30, other)
+	l.forwarded, l.known[other] = other, true
+	l.meddle = func(_, _ prefix.Host) prefix.Host { return none }
+	l.run(30 * time.Second)
+	for range 600 {
+		l.run(time.Second)
+		l.wantSampled(other)
+	}
+}
+
+func TestForgedPingsDoNotMoveAHome(t *testing.T) {
+	for _, peers := range sizes {
+		l := newLine(t, peers, none)
+		l.outside, l.forging, l.unattesting = withPort(home, 41_000), true, peers/10
+		l.forwarded = l.outside
+		for range 600 {
+			if l.run(time.Second); l.Owns(home, none) {
+				t.Fatalf("among %d it signs for its closed port", peers)
+			}
+		}
+		l.wantSampled(l.outside)
+	}
+}
+
+func TestAHomeFindsItsForwardedPortAtEveryStageOfAnUpgrade(t *testing.T) {
+	for old := 0; old <= 100; old += 10 {
+		l := newLine(t, 100, none)
+		l.outside, l.forwarded, l.unattesting = withPort(home, 41_000), home, old
+		l.run(promised)
+		for range 30 {
+			l.wantSampled(home)
+			l.run(10 * time.Second)
+		}
+	}
+}
+
+func TestAForgetfulContactDoesNotMakeANodeAnnounceItself(t *testing.T) {
+	for _, peers := range []int{2000, 5000, 12_000} {
+		for _, knocksUnder := range []int{tinyNetwork, knockNetwork} {
+			l := restarted(t, peers)
+			l.knocksUnder, l.forgetful = knocksUnder, true
+			l.wantNeverReachable(l.wantUnannounced)
+		}
+	}
+}
+
+func TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied(t *testing.T) {
+	l := restarted(t, 12_000)
+	l.firstRun, l.forgetful = true, true
+	l.wantNeverReachable(func() {})
+}
+
+func TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce(t *testing.T) {
+	for _, remembered := range []bool{false, true} {
+		l := newLine(t, 12_000, none)
+		l.firstRun, l.forwarded, l.forgetful = false, home, remembered
+		if remembered {
+			l.known[home] = true
+		}
+		if l.run(15 * time.Second); !l.announces() {
+			t.Errorf("remembered is %t, and it does not", remembered)
+		}
+	}
+}
+
+func TestOnlyANodeThatHasNotedEveryCallerIsSureOfAStranger(t *testing.T) {
+	l := newLine(t, 30, none)
+	want := func(flags wire.Flags) {
+		t.Helper()
+		if got := l.MetFlags(other); got != flags {
+			t.Errorf("it says %#x", got)
+		}
+	}
+	want(0)
+	l.run(contactPeriod / 2)
+	want(wire.Unmet)
+	for i := range notedStrangers {
+		l.NoteCaller(peerAt(100 + i))
+	}
+	l.NoteCaller(other)
+	want(0)
+	l.run(contactPeriod / 2)
+	want(wire.Unmet)
+	l.NoteCaller(other)
+	want(wire.Met)
+}

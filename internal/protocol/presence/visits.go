@@ -1,0 +1,134 @@
+package presence
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Anybody who comes in at one of a router's addresses can name another. So no caller's word proves an address that the
+// node's packets don't leave by. The node has peers of its own choice ping it there, one at a time, and counts who comes.
+
+const (
+	// The address works once sureLead more have come than have stayed away, and until that lead is gone.
+	// Attackers in 15% of the draws reach it once in a billion tries.
+	sureLead = 12
+	// A peer has comeTime to come. While the lead is none or full, one is asked in each visitPeriod.
+	comeTime    = 2 * time.Second
+	visitPeriod = 5 * time.Second
+	// Peers grant few pings to another IP address than they see. So for that one is asked in each restTime, and none
+	// that has named it within namedTime. A node notes few enough of those that namedBytes stay nine tenths empty.
+	namedTime, namedBytes = restTime + trialTime, 4 << 10
+)
+
+// visits is that test, in one family.
+type visits struct {
+	lead   int
+	passed bool
+	// awaited is the peer that was asked at askedAt, until it has come or is given up.
+	awaited exchange.Contact
+	askedAt time.Duration
+	// fairTests counts the peers that were fair draws.
+	fairTests int
+	// latest is the last peer to reply, until it is asked.
+	latest exchange.Contact
+	// named is nil until an address with another IP is tested.
+	named  *limit.Recent
+	naming limit.Bucket
+}
+
+// tested returns the address that a family's visits are for, or zero.
+func (p *Presence) tested(family int) prefix.Host {
+	candidate := p.candidateIn(family)
+	switch {
+	case family == ipv4 && !p.guess().IsZero():
+		return p.guess()
+	case family == ipv4 && !p.ownPortAside().IsZero():
+		return candidate
+	case p.leavesElsewhere(family) && p.stands(p.visited[family].of(candidate)) && !p.stands(p.arrived[family].of(candidate)):
+		return candidate
+	}
+	return prefix.Host{}
+}
+
+// askForVisit asks the next peer, when that is due.
+func (p *Presence) askForVisit(family int) {
+	now, v, target := p.x.Now(), &p.visits[family], p.tested(family)
+	if target.IsZero() {
+		// The lead stays: peers that have come by the forwarded port can win it the vote for a while.
+		v.awaited = exchange.Contact{}
+		return
+	}
+	if !v.awaited.Host.IsZero() && now-v.askedAt >= comeTime {
+		p.scoreVisit(family, -1)
+	}
+	decided := v.lead == 0 || v.lead == sureLead
+	if !v.awaited.Host.IsZero() || decided && now-v.askedAt < visitPeriod || !p.Offered() && target == p.guess() {
+		return
+	}
+	// Where most nodes wait for this test, there are few holders until it has passed.
+	// But attackers may be all who reply in a cut, so a port that has worked among fair draws is then kept.
+	peer := v.latest
+	if p.fair {
+		peer, _ = p.view.RandomHolder()
+	} else if v.fairTests == sureLead && (v.passed || p.door(p.voted).entered != longAgo) {
+		return
+	}
+	// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
+	hidden := !sameIP(peer.Observed, target)
+	if peer.Host.IsZero() || hidden && (target != p.advertised[family] || familyOf(peer.Host) != family) {
+		return
+	}
+	hasCome := hidden && p.hasNamed(v, peer.Host)
+	if hidden && !hasCome && decided && v.fairTests == sureLead && now-v.askedAt < restTime {
+		return
+	}
+	v.awaited, v.askedAt, v.latest = peer, now, exchange.Contact{}
+	if p.fair {
+		v.fairTests = min(v.fairTests+1, sureLead)
+	}
+	if hasCome {
+		p.scoreVisit(family, 1)
+		return
+	}
+	p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: p.visitFlags(target), Cookie: peer.Cookie, Host: target})
+}
+
+func (p *Presence) hasNamed(v *visits, peer prefix.Host) bool {
+	now := p.x.Now()
+	if v.named == nil {
+		v.named, v.naming = new(limit.NewRecent(now, namedBytes, namedTime, keyed.New(p.x.Random))), limit.NewBucket(now, notedStrangers, notedStrangers)
+	}
+	return v.named.Has(now, peer.Hi, peer.Lo)
+}
+
+// noteVisit notes a ping or a challenge.
+func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
+	now, family := p.x.Now(), familyOf(from)
+	v := &p.visits[family]
+	if v.named != nil && packet.Host == p.advertised[family] && v.naming.Take(now) {
+		v.named.Add(now, from.Hi, from.Lo)
+	}
+	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
+	asked := packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
+	if asked && !v.awaited.Host.IsZero() && sameIP(from, v.awaited.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(v.awaited.Cookie)) {
+		p.scoreVisit(family, 1)
+	}
+}
+
+func (p *Presence) scoreVisit(family, points int) {
+	v := &p.visits[family]
+	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
+	was := v.passed
+	v.passed = v.lead == sureLead || was && v.lead > 0
+	if v.passed != was && family == ipv4 && !p.guess().IsZero() {
+		// Claims so far may have been for the other port.
+		p.claimed = p.x.Now()
+		p.leaving = p.x.Now() + leaveTime
+		p.Renew()
+	}
+}

@@ -95,7 +95,6 @@ func newLine(t *testing.T, peers int, advertise prefix.Host) *line {
 		Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(h prefix.Host) { l.NoteCall(h) },
 	}, l.random, l.now)
 	l.Presence = New(x, l, Config{FirstRun: peers >= smallNetwork, Advertise: advertise, Port: port, Knock: func(h prefix.Host) { l.knocks = append(l.knocks, h) }})
-	l.probe = func(peers []prefix.Host) { l.NoteProbe(peers[0], l.byAddress) }
 	x.Begin(l.now, l)
 	return l
 }
@@ -179,7 +178,7 @@ func (l *line) met(peer prefix.Host) wire.Flags {
 }
 
 func (l *line) attests(peer prefix.Host) bool {
-	return l.knocksUnder == knockNetwork && peer.Lo >= peerAt(l.unattesting).Lo
+	return l.knocksUnder == knockNetwork && (!peer.Is4() || peer.Lo >= peerAt(l.unattesting).Lo)
 }
 
 func (l *line) arrive(from, target, local prefix.Host) {

@@ -24,6 +24,7 @@ func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 	for _, peers := range []int{9, 30, 900, 2000} {
 		l := newLine(t, peers, none)
 		l.byAddress = true
+		l.probe = func(peers []prefix.Host) { l.NoteProbe(peers[0], l.byAddress) }
 		l.wantNeverReachable(func() {})
 		l.forwarded = home
 		l.visit(other, home)
@@ -31,6 +32,9 @@ func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 		l.forwarded = none
 		l.run(promised)
 		l.wantNeverReachable(func() {})
+		l.byAddress, l.forwarded = false, home
+		l.run(probePeriod)
+		l.wantSampled(home)
 	}
 }
 

@@ -117,7 +117,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
-	c.self.Overrun = c.view.RouterOverrun()
 	c.self.SetSmallRouter(c.view.RouterTooSmall())
 	c.self.Advance(c.memory.Len(), fair)
 	if met {

@@ -60,8 +60,8 @@ type standing struct {
 	// stoodBy is when the node was last on standby.
 	stoodBy time.Duration
 	// standbyShare is of the latest draws.
-	standbyShare                       float64
-	networkVotes, smallRouter, Overrun bool
+	standbyShare              float64
+	networkVotes, smallRouter bool
 	// withdrawn has when each prefix last said that it is not serving.
 	withdrawn map[prefix.Key]time.Duration
 }
@@ -101,7 +101,7 @@ func (p *Presence) VotesAtHome() bool {
 }
 
 // Offered reports whether the node may be returned as a sample.
-func (p *Presence) Offered() bool { return !p.Overrun && p.offered.at(p.x.Now()) }
+func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 
 // Standing returns how the node and its peers stand.
 func (p *Presence) Standing() Standing {

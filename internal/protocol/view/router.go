@@ -35,7 +35,7 @@ type router struct {
 	// Until surgeEnds the router may hold the flows of a pressed node's draws, which are not its usual traffic.
 	surgeEnds time.Duration
 	// The router counts as too small until smallUntil, which is smallFor after it was last full.
-	smallUntil, smallFor, hiddenUntil time.Duration
+	smallUntil, smallFor time.Duration
 }
 
 func (v *View) atEase() bool { return v.gate.Open() && !v.gate.Pressed() }
@@ -60,9 +60,6 @@ func (v *View) watchRouter(elapsed float64) {
 		r.call = &hearing{collapse: v.gate.Before(now-roll[0].at, now-roll[rollSize-1].at), called: roll, began: now}
 		r.enrolled, r.calledFrom = nil, now
 	}
-	if since := now - (r.smallUntil - r.smallFor); v.RouterTooSmall() && since > flowTime && since < 2*flowTime && !v.gate.Open() {
-		r.hiddenUntil = r.smallUntil
-	}
 	h := r.call
 	if h == nil || !v.callWitnesses(h, rollTime, elapsed) {
 		return
@@ -82,6 +79,3 @@ func (v *View) watchRouter(elapsed float64) {
 
 // RouterTooSmall reports whether the node's usual traffic has lately filled its router.
 func (v *View) RouterTooSmall() bool { return v.x.Now() < v.router.smallUntil }
-
-// RouterOverrun reports whether standby was not enough.
-func (v *View) RouterOverrun() bool { return v.x.Now() < v.router.hiddenUntil }

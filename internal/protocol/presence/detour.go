@@ -19,8 +19,6 @@ type detour struct {
 	// clear is when the node last had no reason for one.
 	clear time.Duration
 	taken bool
-	// missed is where the last peer that stayed away from a working port sees the node.
-	missed sighting
 }
 
 // ownPortAside returns the guess, or in a small network the same port if it is advertised or mapped.
@@ -64,6 +62,4 @@ func (p *Presence) followDetour() {
 	}
 }
 
-func (p *Presence) isDetour(h prefix.Host) bool {
-	return p.detour.taken && h == p.voted || p.stands(p.detour.missed.of(h))
-}
+func (p *Presence) isDetour(h prefix.Host) bool { return p.detour.taken && h == p.voted }

@@ -122,9 +122,6 @@ func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
 
 func (p *Presence) scoreVisit(family, points int) {
 	v := &p.visits[family]
-	if points < 0 && v.passed && sameIP(v.awaited.Observed, p.voted) {
-		p.detour.missed = sighting{v.awaited.Observed, p.x.Now()}
-	}
 	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
 	was := v.passed
 	v.passed = v.lead == sureLead || was && v.lead > 0

@@ -1,25 +1,31 @@
 # A NAT that filters only by IP address passes for open
 
-Open. It was a caveat in the threat model.
+Fixed. It was a caveat in the threat model.
 
 ## How it showed
 
-Under 1,024 prefixes such a node says reachable, though no stranger can get in. Up to 4,096 it is announced.
+Under 1,024 prefixes such a node said reachable, though no stranger could get in.
 
 ## Cause
 
-Its NAT lets in a [knock](../knocks.md) from any peer that it has called.
+Its NAT lets in a [knock](../knocks.md) from any peer that it has called. The test had no control.
 
 ## Fix
 
-None is known. The node has called every peer, so it gets the same packets as one whose port is open. Those peers can indeed sample it.
+Before a knock counts as proof, the node tries knocks at a passing port, which nobody has forwarded. That port calls one peer, and both that peer and another knock at it. If only the first gets in, in four such pairs together, the router filters by address. `status` then says unknown unless a real stranger has lately come.
 
-0e999c03 said "not known" until a real stranger had come. That is never wrong, but no open home of a settled network under 1,024 prefixes is then ever called reachable, and 4 tests of presence failed for it. It would break the promise that `status` notices a forwarded port, for all such homes, to correct a few that every peer does reach. So it was undone.
+The second peer tells such a router from one that lets in everybody, as a cloud's does.
+
+## Cost
+
+About 30 small packets in 5 minutes, for a node of a small network that is behind a NAT or on IPv6 and that knocks reach. "Reachable" comes up to 4 s later. Behind such a filter a forwarded port is unknown too, since it gets the same packets as a closed one. Either node is still announced, since its peers do get in.
+
+## What failed
+
+0e999c03 said "not known" of every home of a small network until a real stranger had come, and 4 tests of presence failed for it.
+
+A router that opens *all* of a host's ports to whomever one of them has called looks like one that lets in everybody. No peer that the node has called can show the difference.
 
 ## Tests
 
-`TestANATThatFiltersByAddressIsNotTakenForOpen`.
-
-## A cure that is left to try
-
-A second reader would send a Check from a passing socket that is not forwarded. If the knock gets in there too, knocks prove nothing, and `status` says unknown.
+`TestANATThatFiltersByAddressIsNotTakenForOpen`, and two cases of `TestRouters` on daemons: a router that filters by address, and one that forwards every port.

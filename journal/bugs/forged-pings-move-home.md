@@ -1,21 +1,21 @@
-# Callers can mislead a home whose router changes its port
+# Forged pings can mislead a home whose router changes its port
 
-Open. It is what remains of [stranger-picks-port](stranger-picks-port.md), and was shown only in a model.
+Fixed, once over two thirds of a network have upgraded. It was what remained of [stranger-picks-port](stranger-picks-port.md), and was shown only in a model.
 
 ## Cause
 
-A packet does not show at which of a router's ports it came in, and a ping is not signed.
+A packet does not show at which of a router's ports it came in, and a ping is not signed. So one who kept forging pings from over half of a network's addresses could move the home to its closed port.
 
-- One who keeps forging pings from over half of a network's addresses can move the home to its closed port. So can attackers who are all that a new home reaches, until it has fair draws.
+## Fix
 
-## Why it stays
+The request already has a secret, which is the peer's cookie. The ping now returns a hash of that, in a field that was unused. It is a hash since a ping can go to a third party.
 
-The ping could return a secret of the request. Earlier releases would send none, so a home must go on counting pings without it, or it would never find its forwarded port among them.
+Earlier releases return none, so peers declare it in their lists, and a home demands it where over two thirds do. Passing over the pings without it would not do: a forger could then hide every honest peer that stays away, and leave the count to the attackers.
 
-A second reader named a cure that is not built: peers declare that they return the secret, and a home demands it only of those.
+## What no rule can tell
 
-That reader also mended the other half of this bug, in which a stranger at the forwarded port had `status` call the closed one reachable. It now says unknown while the other port leads (`TestAStrangerAtTheForwardedPortMakesNoOtherReachable`).
+Attackers who are all that a new home has ever reached are all its evidence. Its first fair draws undo their lead.
 
-## Test
+## Tests
 
-`TestForgedPingsDoNotMoveAHome`.
+`TestForgedPingsDoNotMoveAHome` and `TestAHomeFindsItsForwardedPortAtEveryStageOfAnUpgrade`. `TestAStrangerAtTheForwardedPortMakesNoOtherReachable` is for a half that a second reader mended earlier.

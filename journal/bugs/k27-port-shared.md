@@ -14,7 +14,7 @@ When the overflow is over, `Socket.Merge` closes them all and clears the option.
 
 Clearing the option after each bind was tried. Linux then ignores the program that sorts the port's packets, so a flood displaced all of a stranger's challenges in `TestNoFloodDisplacesAnExpectedPeerOrASeparateShape`. Setting it again for each bind also leaves a gap, and a flooded node binds all the time. Without the sockets, any remote flood would halt the node, which is worse.
 
-A process of the same user can cause an overflow itself. It can also read the node's key, or kill it. The packaged service has a user of its own.
+The threat model excepts this time, so no promise is broken. A process of the same user can cause an overflow itself. It can also read the node's key, or kill it. The packaged service has a user of its own.
 
 ## Tests
 

@@ -1,19 +1,25 @@
 # One liar can have a closed advertised port called reachable
 
-Open. Found by a second reader of [the knocks](../knocks.md), in a model.
+Fixed. Found by a second reader of [the knocks](../knocks.md), in a model.
 
 ## How it showed
 
-A home advertises a closed port, and its router changes its source port. One contact that named the advertised port every 30 s had `status` say reachable for 571 s of 600.
+A home advertises a closed port, and its router changes its source port. One contact that named the advertised port every 30 s had `status` say reachable for 571 s of 600. A mapped port, and an address with another IP, had the same fault.
 
 ## Cause
 
-A packet does not show by which port it came, and `NoteChallenge` believes any caller.
+A packet does not show by which port it came, and the verdict believed any caller.
 
 ## Fix
 
-Not built. A guessed port is tested by drawn peers, and an advertised one could be.
+Every address that packets don't leave by now gets the test of a guessed port: drawn peers are asked to ping it, and twelve more must come than stay away. Until then `status` says unknown. A packet that arrives at that very address of the host needs no test.
 
-## Test
+Peers grant only a ping in 50 s to another IP address than they see, which would starve such a test in a small network. So there a drawn peer also counts if it has lately named the address by itself.
 
-`TestALiarMakesNoClosedAdvertisedPortReachable`, expected to fail.
+## Cost
+
+A ping in 5 s, and "reachable" comes twelve round trips later. Over a round trip of 2 s it stays unknown. For an address with another IP, one who forges most peers' addresses can still mislead `status`.
+
+## Tests
+
+`TestALiarMakesNoClosedAddressReachable` and `TestAnAddressElsewhereStaysReachableThoughPeersGrantNoMoreVisits`.

@@ -25,3 +25,7 @@ Up to four challenges for a draw of a prefix whose hosts are all on standby. A n
 ## What failed
 
 At first a prefix that had found a voter opened no contest for the places on standby. Its other voters then waited up to 208 s in `TestVotersAmongManyOnStandbyGetMostOfTheirPrefixsShare`.
+
+## Fakes that vote
+
+The slow voter was one half of K70. The other is that voting fakes in a node's /16 take up to 99% of its samples, which is the promise and no bug: a prefix's hosts divide one share, half by /24 and half by host. They complete the same handshakes, so a rule that favoured the node would favour any one of them as much. Beside up to 20,400 of them a tester's nodes were still sampled at least every 13 s.

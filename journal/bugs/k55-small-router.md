@@ -28,7 +28,7 @@ Such a node is seldom sampled until its router has the rule. `status` says so. A
 
 **The first halt,** for which the tester's script still fails. A router shows its size only by dropping a flow. By then the entries are made, and no packet of the node's can end one. The node could draw only among the peers that have entries, but attackers get one by calling. Or every home could start on standby, and go unsampled for the sake of the few.
 
-**A lone voter.** Its own polls take 2,800 entries, and the challenges to it 2,500 more, on standby or not. Two such daemons served under a fifth of their rounds once the table was full. WITHDRAWAL
+**A lone voter.** Its own polls take 2,800 entries, and the challenges to it 2,500 more, on standby or not. Two such daemons served under a fifth of their rounds once the table was full. 89c0fe6c withdraws a node that still refuses after 3 minutes on standby. Two of two then served every round from 340 s on, with about 2,800 entries.
 
 It was taken out. A withdrawn node counts for nobody's floor, and a lone one takes its prefix with it. So if a quarter of the prefixes were such homes, all other nodes would halt too, and short of that each one raises the attackers' share of everybody's samples.
 

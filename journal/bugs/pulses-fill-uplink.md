@@ -1,6 +1,6 @@
 # One address that asks in pulses takes a voter's uplink
 
-Open behind a shaper that saves up for a second or has a short queue (K83), and on a link that has lately been fast. Found by a tester of the fixes to votes.
+Open behind a shaper that saves up for a second or has a short queue (K83). Found by a tester of the fixes to votes.
 
 Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave the others 99% or more on a plain link. Behind a shaper they got about 96%, or as little as 64% if it saves up a second. That had three causes:
 
@@ -10,7 +10,7 @@ Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave
 
 Behind a queue of 1 s the others now get over 99.5% in eleven runs of twelve, and 98.4% in the last. With a second of savings they get 92 to 100% on 20 seeds, since one lifting in three minutes still lets a few pulses through: no burst that a voter can afford tells such a shaper from a link that has gained room. Behind a queue of 200 ms they get 94 to 100%, as before. `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` has both the fix and the rest.
 
-A later tester gave a flooded voter 20 Mbit/s for 25 s, and then 1 again. Pulses of 1,500 challenges without cookies, every 2 s, then left it 62 to 71% of its votes in five runs of five, with no recovery in 65 s. 0.7.1 is as bad. The node probably keeps the higher rate. No fix was tried, and **no test shows it**: the same steps among puppets lost no vote, on 12 seeds and at six phases.
+On a link that had lately been fast, pulses [took a third of the votes](unproven-pulses-fill-uplink.md). That is fixed.
 
 The rest describes the older rule.
 

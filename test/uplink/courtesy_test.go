@@ -162,3 +162,41 @@ func TestAFewPrefixesCannotTakeAllAnswersOfAFullLink(t *testing.T) {
 		})
 	}
 }
+
+// A flood has shown that the link is fast. Then it shrinks, and each pulse is less than the node had come to trust it with.
+func TestALinkThatWasFastIsNotForPulsesToTake(t *testing.T) {
+	for _, c := range []struct {
+		flood unproven
+		queue time.Duration
+	}{
+		{unproven{wire.Challenge, 1200, 2 * time.Second, false}, time.Second},
+		{unproven{wire.Challenge, 1200, 2 * time.Second, false}, 2 * time.Second},
+		{unproven{wire.Ping, 1300, 1700 * time.Millisecond, true}, 650 * time.Millisecond},
+		{unproven{wire.Query, 1400, 4 * time.Second, false}, time.Second},
+	} {
+		t.Run(fmt.Sprint(c.flood, ", queue ", c.queue), func(t *testing.T) {
+			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
+				p.Locked(func() { p.Uplink = link.carry })
+				harness.SetReply(t, p.Node, "", time.Hour) // too little for a trial to time
+				p.Ask(len(p.Hosts), 20)
+				const gap, steady = 10 * time.Millisecond, 25 * time.Second
+				p.Locked(func() {
+					for at := gap; at < steady; at += gap {
+						p.After(at, func() {
+							for range 30 {
+								p.Forge(prefix.V4(99<<24|1, 1), wire.Ping)
+							}
+						})
+					}
+					p.After(steady/3, func() { link.bitsPerSecond = 50e6 })
+					p.After(steady+20*time.Second, func() { link.bitsPerSecond = 1e6 })
+				})
+				time.Sleep(steady)
+				c.flood.start(p)
+				time.Sleep(40 * time.Second)
+				wantVotes(p, 80*time.Second) // longer than a limit lasts without a timing
+			})
+		})
+	}
+}

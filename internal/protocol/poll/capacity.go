@@ -25,6 +25,7 @@ const (
 // capacity is what trials have shown that the link carries.
 type capacity struct {
 	// rate is in bytes a second. It limits the replies until limitedUntil, and otherwise is only the load that calls for a trial.
+	// That goes by the last trial alone. If it stayed at its highest, pulses under it could fill a link that has shrunk, and never be timed.
 	rate               float64
 	limitedUntil, fell time.Duration
 	// unconfirmed is a timing that waits for a second, or zero, and timed is when it was taken.
@@ -63,7 +64,7 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 		c.noteRoom(now, t, safeShare*t.burst/max(least, took+t.blur).Seconds())
 	default:
 		rate := safeShare * t.burst / least.Seconds()
-		if c.rate = max(c.rate, rate); rate > c.unconfirmed {
+		if c.rate = max(firstRate, rate); rate > c.unconfirmed {
 			c.unconfirmed = 0
 		}
 		c.burst = max(c.burst, t.burst*2*least.Seconds()/max(took, least/3).Seconds())
@@ -93,7 +94,7 @@ func (c *capacity) noteTiming(now time.Duration, rate float64, filled bool) {
 	case limited:
 		c.unconfirmed, c.timed = rate, now
 	default:
-		c.rate, c.unconfirmed, c.timed = max(c.rate, rate), rate, now
+		c.rate, c.unconfirmed, c.timed = max(firstRate, rate), rate, now
 	}
 }
 

@@ -60,6 +60,8 @@ type uplink struct {
 	trials    []*trial
 	// The last began at tried, and was to send at released. The next waits for retrial.
 	tried, released, retrial time.Duration
+	// loaded says that a load beyond the rate began it.
+	loaded bool
 	// drainedAt is when one last found a queue of the node's own.
 	drainedAt time.Duration
 	// Of the last: delay is what it took beyond the usual, standing says that its pause drained only part of that, and futile that it timed nothing.
@@ -133,8 +135,13 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	// The trial begins at once, so that queries which come in pulses make its burst.
 	u.fullAt = now
 	c.considerTrial(now, limited || now-u.gauge.highAt < limitTime)
-	t := u.gathering
-	return !limited || t != nil && t.beyond && t.admitted < t.burst
+	return !limited || u.lacksBurst(now, queue)
+}
+
+// lacksBurst reports whether a trial needs another reply. After a short pulse it would have too few to time, and the limit would lapse.
+func (u *uplink) lacksBurst(now, queue time.Duration) bool {
+	t, lapsing := u.gathering, u.limitedUntil-now < limitTime/2
+	return t != nil && t.admitted < t.burst && (t.beyond || lapsing && queue < sureTime && t.admitted < 2*u.rate*leastTiming.Seconds())
 }
 
 // overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
@@ -229,14 +236,15 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	if len(u.trials) > 0 {
 		wait = max(wait, min((now-u.trials[0].before.sent)/2, calmPause)) // the link is down, or its queue is deep
 	}
-	if now-u.tried < wait {
+	// One that fell between two pulses had little to time, and must not cost the next pulse its trial.
+	if now-u.tried < wait && (!loaded || u.loaded || u.limited(now) || !u.filled(now)) {
 		return
 	}
 	witnesses := c.config.Witnesses(Witnesses)
 	if witnesses == nil {
 		return
 	}
-	if u.tried, u.released = now, now+trialTime; u.futile && u.standing && !u.limited(now) {
+	if u.tried, u.released, u.loaded = now, now+trialTime, loaded; u.futile && u.standing && !u.limited(now) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
 	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), burst: u.burst, beyond: u.roomy}

@@ -3,6 +3,7 @@ package test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"crypto/sha512"
 	"encoding/binary"
 	"encoding/hex"
@@ -184,6 +185,13 @@ func TestProtocolVerification(t *testing.T) {
 	}
 }
 
+func TestProtocolReceipt(t *testing.T) {
+	sum := sha256.Sum256(append([]byte("peersample receipt 1\x00abcdefgh"), make([]byte, 8)...))
+	if got := wire.Receipt(binary.BigEndian.Uint64([]byte("abcdefgh"))); got != binary.BigEndian.Uint64(sum[:]) {
+		t.Errorf("it is %x", got)
+	}
+}
+
 // acceptedSizes cuts and pads packets to every length, and says which the parser takes.
 func acceptedSizes(packets ...wire.Packet) string {
 	var sizes []int
@@ -240,6 +248,7 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("| network (%d) |", header-1-binary.Size(p.Kind)-flags-cookie),
 		fmt.Sprintf("| flags (%d) |", flags),
 		fmt.Sprintf("| cookie (%d) |", cookie),
+		fmt.Sprintf("*receipt*, which is the first %d bytes", cookie),
 		row(wire.Ping, "Ping", fmt.Sprintf("%s, target host (%d)", nonce, host)),
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
 		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), token (%d), [offer](#boxed-answers), padding", nonce, host, len(p.Token))),
@@ -266,6 +275,7 @@ func TestProtocolSizes(t *testing.T) {
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
 		"Sector": wire.Sector, "Votes": wire.Votes, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
+		"Unmet": wire.Unmet, "Attests": wire.Attests,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}

@@ -37,6 +37,11 @@ func (d *Driver) Prolong(user *User, rounds int) {
 	d.Do(func(c *core.Core, _ core.Instant) { c.Prolong(&user.dealt, min(rounds, mostMissed)*user.size) })
 }
 
+// CarryOn credits a user with the pace that an earlier one is keeping.
+func (d *Driver) CarryOn(user, earlier *User) {
+	d.Do(func(_ *core.Core, now core.Instant) { user.dealt.CarryOn(now, &earlier.dealt) })
+}
+
 func (d *Driver) miss(user *User, rounds int) {
 	if user != nil && rounds > 0 {
 		d.core.Discount(&user.dealt, min(rounds, mostMissed)*user.size)

@@ -121,3 +121,40 @@ func TestFastReaderThatIsHeldUpNowAndThenIsServed(t *testing.T) {
 		o.during(2*time.Minute).wantServed(t, 100, 100)
 	}
 }
+
+func TestBunchesThatTakeTimeAreAdmittedOnceAndForAll(t *testing.T) {
+	t.Parallel()
+	o, users := newOutage(t, 500, *sweepSeed), make([]Client, 32)
+	o.settle(Config{})
+	o.lose(23)
+	o.during(time.Minute)
+	// Each takes 32 rounds in 2 of every 8 seconds, and begins at another point of that.
+	o.ask = func() {
+		for i := range users {
+			for range 4 * oneIf((len(o.steps)+i)%32 < 8) {
+				o.round(&users[i])
+			}
+		}
+	}
+	o.during(30 * time.Second)
+	o.during(2*time.Minute).wantServed(t, 100, 100)
+}
+
+func TestStreamThatReplacesAnotherIsNotOnTrialAgain(t *testing.T) {
+	t.Parallel()
+	for _, every := range []time.Duration{3 * time.Second, 10 * time.Second, 45 * time.Second} {
+		o, user := newOutage(t, 500, *sweepSeed), new(Client)
+		o.settle(Config{})
+		o.lose(23)
+		o.during(time.Minute)
+		o.ask = func() {
+			if earlier := user; o.now%every == 0 {
+				user = new(Client)
+				user.CarryOn(o.now, earlier)
+			}
+			o.round(user)
+		}
+		o.during(5 * time.Second)
+		o.during(2*time.Minute).wantServed(t, 100, 100)
+	}
+}

@@ -96,6 +96,13 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	return int(math.Ceil(statedOver * needed * (float64(samples) / counted))), ok
 }
 
+// CarryOn gives a user the account of an earlier one, if that is keeping up, and no worse than its own. Each is then judged alone.
+func (c *Client) CarryOn(now time.Duration, earlier *Client) {
+	if earlier.keepUp.runs(now) && (earlier.keepUp.admitted || !c.keepUp.admitted || !c.keepUp.runs(now)) {
+		c.keepUp = earlier.keepUp
+	}
+}
+
 // NoteUnused takes back samples that a user has not seen.
 func (v *View) NoteUnused(c *Client, samples int) {
 	if c == nil {
@@ -126,13 +133,7 @@ func lasting(samples, pace float64) time.Duration {
 
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
 func (k *keepUp) review(now time.Duration, nodeServes bool) {
-	lag, trial, pause := leastLag, trialTime, now-k.last
-	if k.admitted {
-		lag += k.shown.pause // its stay may have begun at the end of a bunch
-	}
-	if k.proven {
-		lag = max(lag, min((now-k.since)/lagParts, mostLag))
-	}
+	trial, pause := trialTime, now-k.last
 	if k.widest = max(k.widest, pause); k.retries.rate > 0 && pause > k.retries.pause+leastLag {
 		// Whoever retried has stopped.
 		k.retries = asking{}
@@ -147,8 +148,8 @@ func (k *keepUp) review(now time.Duration, nodeServes bool) {
 		k.proven = now-k.since >= trialTime
 	case now < min(k.keptUntil, k.keptEnd):
 		// A stumble is not held against it minutes later.
-		k.paidUntil = max(k.paidUntil, now-lag)
-	case now > k.paidUntil+lag:
+		k.paidUntil = max(k.paidUntil, now-k.lag(now))
+	case !k.runs(now):
 		// A stay that the node's own stop or stall has ended does not count.
 		if k.admitted && !k.refused && nodeServes {
 			k.judgeStay(now)
@@ -163,6 +164,21 @@ func (k *keepUp) review(now time.Duration, nodeServes bool) {
 	}
 	k.last = now
 }
+
+// lag returns how far the user may be behind.
+func (k *keepUp) lag(now time.Duration) time.Duration {
+	lag := leastLag
+	if k.admitted {
+		lag += k.shown.pause // its stay may have begun at the end of a bunch
+	}
+	if k.proven {
+		lag = max(lag, min((now-k.since)/lagParts, mostLag))
+	}
+	return lag
+}
+
+// runs reports whether its trial or its stay goes on.
+func (k *keepUp) runs(now time.Duration) bool { return k.asked && now <= k.paidUntil+k.lag(now) }
 
 // begin starts a stay or a trial. Refused requests have given no samples, so they pay for nothing ahead.
 func (k *keepUp) begin(now time.Duration, admitted bool) {

@@ -44,7 +44,10 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 // The first counts rest on a few tries.
 func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	t.Parallel()
-	const prefixes, left = 60, 20
+	if counts, _ := firstCounts(t, 60, 20); slices.Max(counts) > 20*7/5 {
+		t.Errorf("a refusal quotes %d live prefixes of 20", slices.Max(counts))
+	}
+	const prefixes, left = 300, 45
 	counts, _ := firstCounts(t, prefixes, left)
 	most := slices.Max(counts)
 	knownbug.Shows(t, "k12-wrong-counts", most > left*7/5, "a refusal quotes %d live prefixes of %d", most, left)

@@ -15,6 +15,8 @@ const (
 	goesOnOdds = 1e4
 	// Some repeats still get through, which in a cut none does. So the part of the answers that is late rises by moreLate.
 	moreLate = 0.05
+	// A full link makes up to two thirds of the answers late, and only a slow one over mostlyLate.
+	mostlyLate = 0.8
 	// The earlier ones are those from BeforeFrom to BeforeTo ago. Routers keep a flow for longer, and a collapse shows sooner.
 	BeforeFrom, BeforeTo = 15 * time.Second, 5 * time.Second
 	// An answer is prompt if the first host gives it within PromptTime, and without a repeat. At promptAge ticks, it has been checked too.
@@ -31,13 +33,17 @@ func (m *Meter) WasPrompt(try Try) {
 }
 
 // Collapse has the prompt answers from before one.
-type Collapse struct{ before tally }
+type Collapse struct {
+	before tally
+	// WasLate says that nearly all answers were late even then. The prompt ones then say little of the link.
+	WasLate bool
+}
 
 // Collapsed reports whether the latest tries have had far fewer prompt answers than those of a node that was not yet hopeless.
 func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	m := &g.Meter
 	before := m.between(BeforeFrom, BeforeTo)
-	c = Collapse{before.promptly()}
+	c = Collapse{before.promptly(), before.late() > mostlyLate}
 	shows := func(ticks int64) bool {
 		all := m.latest(promptAge, ticks)
 		run := all.promptly()
@@ -46,9 +52,6 @@ func (g *Gate) Collapsed() (c Collapse, collapsed bool) {
 	}
 	return c, before.live() >= hopeless*g.Needed() && (shows(latestTicks) || shows(recentTicks))
 }
-
-// WasLate reports whether most answers were late even before. The few prompt ones then say nothing of the link.
-func (c Collapse) WasLate() bool { return c.before.late() > 0.7 }
 
 // between sums the tries from one time ago to another, whether or not they still count.
 func (m *Meter) between(from, to time.Duration) (sum tally) {
@@ -60,7 +63,7 @@ func (m *Meter) between(from, to time.Duration) (sum tally) {
 
 // Before takes the tries from one time ago to another, within the last minute, for those before a collapse.
 func (g *Gate) Before(from, to time.Duration) Collapse {
-	return Collapse{g.Meter.between(from, to).promptly()}
+	return Collapse{before: g.Meter.between(from, to).promptly()}
 }
 
 // FallenTo reports whether the tries of the latest span prove a collapse, and have under a share of the earlier prompt answers.

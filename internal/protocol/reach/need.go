@@ -159,7 +159,7 @@ func (g *Gate) judge() {
 			m.stop(found)
 			return
 		}
-		m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
+		g.press(found)
 	}
 	// The answers that a node may lack cost the same part of its margin if they grow as the root of its samples.
 	// Draws that are held back cut that in proportion, or a few good seconds would pay for a minute of reused seats.
@@ -208,12 +208,18 @@ func (g *Gate) fair() float64 {
 
 func (g *Gate) pressIfOutgrown() {
 	m, fair := &g.Meter, g.fair()
-	if !g.Open() || fair <= g.Size.Required() {
+	// A node that is about to stop at its floor would only be kept from that.
+	if !g.Open() || fair <= g.Size.Required() || g.isHopeless(finding{}) || g.startedInVain() {
 		return
 	}
 	if found, short := m.findShortfall(bar{fair, bearable, pressedOdds, math.Inf(1), 0}); short {
-		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
+		g.press(found)
 	}
+}
+
+func (g *Gate) press(found finding) {
+	m := &g.Meter
+	m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
 }
 
 // aim works out the samples that a node wants, and ends its being pressed once its requirement is met.

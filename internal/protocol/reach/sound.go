@@ -56,7 +56,13 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 // A pressed node has so many open that their late answers would always seem one.
 func (g *Gate) likelyLack() float64 {
 	m := &g.Meter
-	open := m.latest(earlyAge, patience-earlyAge)
+	var open tally
+	for t := max(m.newest-patience+1, m.first()); t <= m.newest-earlyAge; t++ {
+		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
+		if m.at(t).answered > 0 {
+			open = open.plus(*m.at(t), 1)
+		}
+	}
 	if open.tries == 0 || m.patience != patience || g.Pressed() {
 		return m.shortfall
 	}

@@ -110,7 +110,7 @@ func (v *View) watchForChoking(elapsed float64) {
 		c.openHearing(now, collapse)
 	}
 	// On a slow link, shorter steps alone make prompt answers late. But none is lost there.
-	if v.gate.CutOff() && v.x.Repeating() && !collapse.WasLate() && (c.far < mostlyFar || v.gate.LosesAnswers(collapse)) {
+	if v.gate.CutOff() && v.x.Repeating() && !collapse.WasLate && (c.far < mostlyFar || v.gate.LosesAnswers(collapse)) {
 		v.choke(linkTime)
 	}
 }

@@ -14,6 +14,8 @@ type subject struct {
 	turn     chan struct{}
 	revision uint64
 	topic    topic
+	// keptUntil is when the last kept turn was to end. A call that came before then keeps none, so nobody waits behind two.
+	keptUntil time.Time
 }
 
 // topic is a kind of subject. One connection may carry calls for all of them at once.
@@ -76,8 +78,8 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 		return nil, err
 	}
 	refused := &callOf(ctx).conn.refused[s.topic]
-	last := refused.Swap(nil)
-	retries := last != nil && last.subject == s && last.revision == *ifRevision
+	last, came := refused.Load(), time.Now()
+	retries := last != nil && last.subject == s && last.revision == *ifRevision && refused.CompareAndSwap(last, nil)
 	if !retries || last.kept == nil || !last.kept.Stop() {
 		select {
 		case s.turn <- struct{}{}:
@@ -87,12 +89,16 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 	}
 	if s.revision != *ifRevision {
 		told := &refusal{subject: s, revision: s.revision, at: time.Now()}
-		if retries {
-			told.kept = time.AfterFunc(min(2*time.Since(last.at), longestKept), func() { <-s.turn })
+		if retries && came.After(s.keptUntil) {
+			keep := min(2*came.Sub(last.at), longestKept)
+			told.kept, s.keptUntil = time.AfterFunc(keep, func() { <-s.turn }), told.at.Add(keep)
 		} else {
 			<-s.turn
 		}
-		refused.Store(told)
+		// Callers that share a connection have its refusal one after another.
+		if other := refused.Load(); retries || other == nil || came.Sub(other.at) > longestKept {
+			refused.Store(told)
+		}
 		return nil, apiconv.EncodeStale(told.revision)
 	}
 	return new(*ifRevision + 1), nil

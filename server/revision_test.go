@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -251,17 +252,7 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 		nearConn, farConn := openConn(t), openConn(t)
 		synctest.Test(t, func(t *testing.T) {
 			all := newSubjects()
-			caller := func(c *conn, s *subject) func() bool {
-				ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: c}}), uint64(0)
-				return func() bool {
-					next, err := s.change(ctx, &known, func() error { return nil })
-					if known, _ = apiconv.DecodeStale(err); err == nil {
-						known = *next
-					}
-					return err == nil
-				}
-			}
-			near, far, vote, began := caller(nearConn, all.switches), caller(farConn, all.switches), caller(farConn, all.reply), time.Now()
+			near, far, vote, began := changer(t, nearConn, all.switches), changer(t, farConn, all.switches), changer(t, farConn, all.reply), time.Now()
 			var busy sync.WaitGroup
 			busy.Go(func() {
 				for range 300 {
@@ -279,6 +270,77 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 				t.Errorf("the far change was made: %v; the near ones took %v", made, time.Since(began))
 			}
 		})
+	}
+}
+
+func TestFarCallersThatShareAConnectionGetTheirChangesIn(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	socket := openConn(t).Conn
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			reply, shared := newSubject(replyTopic), &conn{Conn: socket}
+			callers, roundTrip := 2+random.IntN(6), time.Duration(30+random.IntN(300))*time.Millisecond
+			var all sync.WaitGroup
+			for range callers {
+				try, start := changer(t, shared, reply), time.Duration(random.Int64N(int64(roundTrip)))
+				all.Go(func() {
+					time.Sleep(start)
+					for range 3*callers + 1 {
+						if try() {
+							return
+						}
+						time.Sleep(roundTrip)
+					}
+					t.Errorf("one of %d callers, %v away, made no change", callers, roundTrip)
+				})
+			}
+			near := changer(t, &conn{Conn: socket}, reply)
+			for range 1000 {
+				near()
+				time.Sleep(10 * time.Millisecond)
+			}
+			all.Wait()
+		})
+	}
+}
+
+func TestNoCallWaitsBehindTwoKeptTurns(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	socket := openConn(t).Conn
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			reply, farthest := newSubject(replyTopic), time.Duration(1+random.IntN(1500))*time.Millisecond
+			var rivals sync.WaitGroup
+			for range 2 + random.IntN(60) {
+				try, tries, apart := changer(t, &conn{Conn: socket}, reply), 2+random.IntN(3), time.Duration(random.Int64N(int64(farthest)))
+				rivals.Go(func() {
+					for ; tries > 0 && !try(); tries-- {
+						time.Sleep(apart)
+					}
+				})
+			}
+			renew := changer(t, &conn{Conn: socket}, reply)
+			for range 100 {
+				began := time.Now()
+				if renew(); time.Since(began) > min(2*farthest, longestKept) {
+					t.Errorf("a call waited for %v among callers up to %v away", time.Since(began), farthest)
+				}
+				time.Sleep(50 * time.Millisecond)
+			}
+			rivals.Wait()
+		})
+	}
+}
+
+// changer returns a function that tries a change with the revision that it was last told.
+func changer(t *testing.T, c *conn, s *subject) func() (made bool) {
+	ctx, known := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: c}}), uint64(0)
+	return func() bool {
+		next, err := s.change(ctx, &known, func() error { return nil })
+		if known, _ = apiconv.DecodeStale(err); err == nil {
+			known = *next
+		}
+		return err == nil
 	}
 }
 

@@ -1,0 +1,23 @@
+# Kept turns added up
+
+Fixed. Found by a tester of the clients. [A fix](k40-far-caller-overtaken.md) of 0.8.0 caused it.
+
+## How it showed
+
+24 scripts each retried a change once, at the same time, and hung up. A voter's next `SetReply` took 39.6 s, so its reply lapsed.
+
+## Cause
+
+Each loser kept the turn for two of its round trips. That time included its own wait for the turn, so each kept it three times as long as the one before. And the bound of 2 s was for one caller, with none on their sum.
+
+## Fix
+
+A round trip ends when the call arrives. A call that arrives before the last kept turn was to end keeps none. Calls take the turn in order, so none waits behind two.
+
+## Tests
+
+`TestNoCallWaitsBehindTwoKeptTurns` draws 20 crowds of up to 61 callers, which give up after two to four tries.
+
+## Cost
+
+Several far callers that compete with a near one can need more than three tries.

@@ -64,6 +64,7 @@ func TestNodeServesAsWellAfterAYear(t *testing.T) {
 				t.Fatalf("day %d: %s", day, s.describe())
 			}
 		}
+		clear(s.held) // the siege would keep what fell due meanwhile for good
 		got := s.pass(used)
 		got.wantAtMost(t, 12)
 		var memory runtime.MemStats

@@ -24,6 +24,8 @@ type querySetter struct {
 	// done, unless it is nil, gives the outcome of the call that is under way. Until then that call has known, the daemon's query.
 	done  chan error
 	known []byte
+	// ahead says that the daemon starts its polls without waiting for the reader, so the reader gains nothing by waiting for it.
+	ahead bool
 }
 
 // set sends a query, unless the last is still on its way. The error may be that one's.
@@ -50,6 +52,9 @@ func (q *querySetter) set(ctx context.Context, query []byte) error {
 		}
 		done <- err
 	})
+	if q.ahead {
+		return nil
+	}
 	select {
 	case err := <-done:
 		q.done = nil

@@ -124,12 +124,14 @@ func (s *pollStream) run(ctx context.Context) error {
 			if m.requested > s.asked { // the pipe is paced, so receive does not read it
 				s.asked = m.requested
 			}
+			began := clock.Now()
 			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
 				return c.explain(err)
 			}
 			if m.GetArrived() != nil {
 				continue
 			}
+			setter.ahead = m.turn.pace.distance() > 0 && clock.Now()-began < s.schedule.Interval
 			select {
 			case <-next: // a poll has fallen due meanwhile, and will start at once
 				if err := renewQuery(); err != nil {

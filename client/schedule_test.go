@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
 	"net/http/httptest"
 	"sync"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -298,4 +301,54 @@ func TestAQueryIsSentOnceTheLastHasArrived(t *testing.T) {
 			t.Fatalf("query %d was not sent: %v", try, err)
 		}
 	}
+}
+
+// farPipe takes a tick to open a paced pipe, and then sends a result at each.
+func (d *eagerDaemon) farPipe(w http.ResponseWriter, r *http.Request) {
+	socket, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer socket.Close()
+	time.Sleep(tick)
+	_, _ = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\n%s: 1\r\n\r\n", pipe.PacedHeader)
+	_ = d.eachTick(r.Context(), func(number uint64) error { // until the client hangs up
+		frame, _ := pipe.Append(nil, apiconv.Proto{}, &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Result{Result: stamped()}}, false)
+		_, err := socket.Write(frame)
+		return err
+	})
+}
+
+// A reader that waited would never be this quick, so once is enough.
+func TestAFarReaderThatKeepsUpDoesNotWaitForItsQuery(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(new(eagerDaemon).farPipe))
+	t.Cleanup(server.Close)
+	c := newClient(t, "tcp:"+server.Listener.Addr().String())
+	c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	for range 30 {
+		var changed time.Time
+		schedule, query := quickPolls, []byte(nil)
+		schedule.NextQuery = func() []byte {
+			if query != nil && changed.IsZero() {
+				changed = time.Now()
+			}
+			return query
+		}
+		for _, err := range c.Polls(t.Context(), schedule) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if query = []byte("next"); !changed.IsZero() {
+				break
+			}
+		}
+		if time.Since(changed) < queryWait {
+			return
+		}
+	}
+	t.Error("it waited each time")
 }

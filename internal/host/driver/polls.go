@@ -73,10 +73,8 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 	started := &Poll{driver: d, user: round.User}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		d.miss(round.User, round.Missed)
-		if u := round.User; u != nil && u.hasPolled && !u.Nameless {
+		if u := round.User; u != nil && !u.Nameless {
 			request.Owner.User = u
-		} else if u != nil {
-			u.hasPolled = true
 		}
 		// A refused poll must not use up a round, or those that follow would not be independent.
 		request.Places = round.Count

@@ -10,8 +10,7 @@ type User struct {
 
 	dealt core.Client
 	// size is the number of distinct peers in its latest round.
-	size      int
-	hasPolled bool
+	size int
 }
 
 // Request asks for a round.

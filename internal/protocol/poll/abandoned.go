@@ -33,7 +33,7 @@ type Owner struct {
 	Process string
 	// Client is any value that tells the process's clients apart.
 	Client any
-	// User tells the client's schedules apart, and from its calls. It is nil at a user's first poll.
+	// User tells the client's schedules apart, and from its calls. It is nil for nameless ones.
 	User any
 	// First says that the client has never asked before.
 	First bool

@@ -49,6 +49,7 @@ type ration struct {
 	// ahead has how many queries each client had sent beyond its share, at caughtUp. Those that are ahead share the rate evenly.
 	ahead    map[Owner]float64
 	caughtUp time.Duration
+	callers  map[Owner]stay
 	// owedAt is when the next poll is owed, whatever the rate. It is kept for one client until turnEnds.
 	owedAt, turnEnds time.Duration
 	// reviewed is the end of the last cohort that was reviewed, and strainedAt that of the last that was strained.
@@ -78,15 +79,7 @@ func (c *cohort) room() float64 {
 }
 
 func newRation(now time.Duration) ration {
-	return ration{ahead: map[Owner]float64{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, turnEnds: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
-}
-
-// payer counts each user as a client of its own. But a process's new clients count as one, or a new client for each poll would never be refused.
-func payer(o Owner) Owner {
-	if o.First {
-		o.Client = nil
-	}
-	return o
+	return ration{ahead: map[Owner]float64{}, callers: map[Owner]stay{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, turnEnds: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
 }
 
 // allowance returns how many queries a second the node may send at present, or zero for any number.
@@ -101,11 +94,12 @@ func (c *Core) allowance(now time.Duration) float64 {
 // withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
 	owed := now >= c.ration.owedAt-owedEarly
-	if c.catchUp(now); owed && c.ration.ahead[payer(o)] > mostAhead {
+	c.catchUp(now)
+	if o = c.payer(now, o); owed && c.ration.ahead[o] > mostAhead {
 		c.ration.forgive(now)
 	}
 	// The client whose turn it is may not be asking, and a node with CPU to spare does not wait to see.
-	if c.ration.ahead[payer(o)] <= mostAhead || owed && !c.shortOfCPU(now) {
+	if c.ration.ahead[o] <= mostAhead || owed && !c.shortOfCPU(now) {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -127,7 +121,7 @@ func (c *Core) spendRation(now time.Duration, p *Poll) {
 	}
 	r.owedAt, r.turnEnds = min(max(r.owedAt, now+gap-time.Second)+gap, now+gap+usualGap), now
 	if c.allowance(now) > 0 {
-		o, queries := payer(p.request.Owner), float64(len(p.Ballots))
+		o, queries := c.payer(now, p.request.Owner), float64(len(p.Ballots))
 		r.ahead[o] = min(r.ahead[o], mostAhead+queries) + queries
 	}
 }
@@ -194,6 +188,7 @@ func (c *Core) reviewRation(now time.Duration) {
 	if span := now - r.filling.from; span >= longestReview || span >= reviewTime && r.filling.queries >= leastBallots {
 		r.filling.until, r.filling.replies = now, c.Counters.Replies-r.replies
 		r.waiting, r.filling, r.replies = append(r.waiting, r.filling), &cohort{from: now}, c.Counters.Replies
+		r.forgetCallers(now)
 	}
 	// Strain only grows, and how much there is does not matter until there is a ration.
 	for len(r.waiting) > 0 && (r.waiting[0].open == 0 || r.rate == 0 && r.waiting[0].room() < 0) {

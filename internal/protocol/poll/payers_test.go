@@ -1,0 +1,41 @@
+package poll
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// Loops that keep taking new names, as processes, clients or users, compete with a steady voter.
+func TestEverNewCallersNeitherPassTheRationNorStarveASteadyOne(t *testing.T) {
+	const span, step = 2 * time.Minute, 50 * time.Millisecond
+	for seed := range uint64(90) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 1))
+		n, began := w.start(public(0)), w.now
+		rate, loops, life := usualPace+float64(random.IntN(200)), 1+random.IntN(8), step<<random.IntN(9)
+		n.ration.rate = rate
+		var steady, all float64
+		ask := func(o Owner) float64 {
+			if n.withinRation(w.now, o) != nil {
+				return 0
+			}
+			n.spendRation(w.now, &Poll{request: Request{Owner: o}, Ballots: make([]Ballot, roundSize)})
+			all += roundSize
+			return roundSize
+		}
+		for ; w.now < began+span; w.now += step {
+			for _, loop := range random.Perm(loops + 1) {
+				if name := fmt.Sprint(loop, w.now/life); loop < loops {
+					ask([]Owner{{Process: name}, {Client: name}, {User: name}}[seed%3])
+				} else {
+					steady += ask(Owner{Process: "voter"})
+				}
+			}
+		}
+		// The usual pace is owed whatever the rate, and can come on top of it.
+		if allowed := rate * span.Seconds(); all > allowed+usualPace*span.Seconds() || steady < 0.7*allowed/float64(loops+1) {
+			t.Errorf("%d loops with a new name each %v: %.0f queries of %.0f were sent, and %.0f by the voter", loops, life, all, allowed, steady)
+		}
+	}
+}

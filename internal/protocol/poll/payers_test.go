@@ -33,8 +33,8 @@ func TestEverNewCallersNeitherPassTheRationNorStarveASteadyOne(t *testing.T) {
 				}
 			}
 		}
-		// The usual pace is owed whatever the rate, and can come on top of it.
-		if allowed := rate * span.Seconds(); all > allowed+usualPace*span.Seconds() || steady < 0.7*allowed/float64(loops+1) {
+		// The usual pace is owed whatever the rate, and can come on top of it. The new callers' share is one more.
+		if allowed := rate * span.Seconds(); all > allowed+usualPace*span.Seconds() || steady < 0.9*allowed/float64(loops+2) {
 			t.Errorf("%d loops with a new name each %v: %.0f queries of %.0f were sent, and %.0f by the voter", loops, life, all, allowed, steady)
 		}
 	}

@@ -31,7 +31,7 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 
 ## What is left
 
-The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. No count can be exact then: among 60 prefixes the node has made about 55 tries since the cut, and so has not asked two fifths of them. A round's reach has the same luck. On a full uplink it is low because answers really are lost.
+The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. No count can be exact then. Since [soundings begin sooner](k21-late-notice.md#since-open-tries-count), the three cuts above quote at most 12, 23 and 120. A deeper one is noticed before many are made, and quotes up to 75 for 45 of 300. A round's reach has the same luck. On a full uplink it is low because answers really are lost.
 
 The census needed more draws to find a cut than its node did, so in the first 20 s only three fifths of its intervals held the truth. It now drops a count that the node has disproved (`TestACensusIsNotBehindItsNodesRefusal`). Until the node refuses, it tells of the past, so the three fifths of those 20 s have not risen. The counts of 4 ± 2 and 1 ± 2 for 9 fit [a false step](census-false-step.md), which is fixed.
 

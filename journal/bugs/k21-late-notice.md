@@ -1,6 +1,6 @@
 # A shallow cut can take over 20 s to notice
 
-Open where about half of the remembered hosts or more are dead, and on a link that is slow or full. It was a known limit. These times are those of a node that stops at its floor. One that [draws more instead](../draws-by-need.md#noticing-a-cut-takes-longer) takes about twice as long.
+Open on a link that is slow or full, and by rare chance where two thirds of the remembered hosts are dead. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
 
 ## How it showed
 
@@ -27,6 +27,20 @@ That model has no rests, which can add a second or two. Two tests have their lim
 ## Cost
 
 About 500 more tries in a cut, and 2,000 where half of the memory is dead. Over any long time they are at most 2 a second.
+
+## Since open tries count
+
+A try took 4 s to count as lost, so soundings began 5 s or more into a cut. Tries that have been open for 1.5 s now set them off too, and they are urgent from 8 answers behind. The verdict still waits for settled tries. These are 100 cuts each of a whole core, as median; slowest; over 20 s:
+
+| | Before | Now |
+|---|---|---|
+| None dead | 15; 32; 3 | 12.75; 18.5; 0 |
+| Crowds, lies and some loss | 15.75; 27.75; 6 | 12.75; 17.5; 0 |
+| Half dead | 15; 23.5; 3 | 11.5; 17.75; 0 |
+| Two thirds dead | 16.5; 23.75; 16 | 12.5; 21.5; 1 |
+| A second more on each round trip | 21; 39.5; 57 | 17.75; 31; 30 |
+
+Twice as many soundings, twice as fast, left 7 over 20 s among two thirds dead, at half as much traffic again. Twice as many that began sooner filled small routers. To count a quarter second without any answer (530b2c4d) stopped a node whose link had hiccups.
 
 ## What is left
 

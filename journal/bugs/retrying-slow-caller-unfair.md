@@ -1,6 +1,6 @@
 # Under the floor, a slow caller that retries fast has less margin
 
-Open in part. Its short spells are fixed. A tester of [the new gate](../gate-by-draws.md) wrote the case, which is what is left of [an older bug](slow-client-unfair.md).
+Open in part. Its endless short spells are fixed, and so is the bar that first ended them. A tester of [the new gate](../gate-by-draws.md) wrote the case, which is what is left of [an older bug](slow-client-unfair.md).
 
 ## How it showed
 
@@ -14,7 +14,13 @@ Until its first round it sends the very calls of a usual caller, which must be s
 
 A user whose first sample comes under the floor may stay for 5 minutes on 18 samples a second, so its first window is full. On real daemons all 30 then had about 5,900 samples, and none over 15%.
 
-A user that has been served before must keep the whole pace. After a short stay its trial takes 12 s, and after the next 45. If it again takes hardly anything, it is barred for an hour, or until it pauses.
+A user that has been served before must keep the whole pace. After two stays in a row in which it slowed down, the node knows how fast it asks when refused, and how fast when served. The difference is added to the pace that it must show, and that it is told. So it is served within seconds once a usual caller joins its name, once it does as it is told, or once the loss is shallow enough for its true pace. A pause clears the difference.
+
+Only a stay that has kept up for 4 s earns room to lag. Before, a retrier at two thirds of the pace was served nearly throughout.
+
+## Cost
+
+A usual caller that falls behind within a minute of its admission waits 45 s, for 12.
 
 ## What failed
 
@@ -28,12 +34,14 @@ These are 30 modelled nodes, for 12 minutes each:
 
 We first took the last. But it served slow callers for good, and a second tester broke it twice on real daemons: 6 of 80 callers that ask for 5 s in every 100 passed 15% in a full window, and 3 of 80 that take a round every 5 s. Now none of those has such a window.
 
+Release 0.8.0 barred the name for an hour after three short stays. That kept out usual callers of the same name, told them a pace that would not do, and missed [slow readers of `WhenDue`](slow-whendue-never-barred.md).
+
 ## What is left
 
-That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's three short stays, and the last samples before its bar, are so few that they can pass 15%. The bar also keeps out a usual caller of the same name, or of none, until both pause for 2 s.
+That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's two short stays are so few samples that they can pass 15%. A retrier that turns into a usual caller with no pause stays refused, until it pauses or asks as fast as it is told. One that retries until it is served, takes the usual pace for over 4 s and then rests, gets such a burst after each trial of 45 s.
 
-No rule ends all of that. While it is refused, such a caller is like a usual one, or like a slow one that speeds up as the refusal tells it to. Only a request that states its pace could tell them apart.
+No rule ends all of that. Until its first round, a retrier sends the very calls of a usual caller, so whatever serves the one gives the other a round. From there the node can only stop, which leaves a short window, or go on at the caller's pace, which leaves less margin. To count what a window has been given decides nothing, since every caller's first window is short. And a rule that tries a refused caller again within a minute gives a retrier a short stay in every minute. Only a request that states its pace could tell them apart, and today's callers state none.
 
 ## Test
 
-`TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing`, `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` and `TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses`. `TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor` is expected to fail.
+`TestRetriesNeverPassForAPace`, `TestRetrierKeepsOutNoUsualCallerOfItsName`, `TestRetrierIsServedAtThePaceThatItIsTold`, `TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing`, `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` and `TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses`. `TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor` is expected to fail.

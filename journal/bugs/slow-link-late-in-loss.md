@@ -14,6 +14,8 @@ A node that rests reads such an answer before it repeats the challenge, so the a
 
 If most prompt answers have taken a second at the usual load, the link counts as full only when answers are really lost.
 
+That left 5 of 400 modelled nodes over 60 s, on links so slow that hardly any but attackers' answers were prompt. So a collapse also says nothing of the link if four fifths of the answers were late before it. None of the 400 is now late, though one still takes its link for full, and needs 57 s. With a limit of a half or of 0.65 none does, but a thin link then serves 16 to 50% on some seeds.
+
 ## What failed
 
 Asking that of every link cut the service on one of 45 packets a second from 71% to 21%, since repeats get through there. Going by all answers, and not only the prompt ones, cut it to 51% or less. That test allowed 49%, and now demands 62.

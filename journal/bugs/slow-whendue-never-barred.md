@@ -1,0 +1,19 @@
+# A slow reader of `WhenDue` is served in short spells throughout a loss
+
+Fixed. A tester who checked the record of real daemons found it.
+
+## How it showed
+
+At 23% lost, 36 readers that worked for 2 s on each round went on getting 380 to 520 samples in 5 minutes. Seven passed 15%, at worst 18.4%.
+
+## Cause
+
+`WhenDue` reads its stream at the full pace, and reports its misses seconds later. A stay was judged by what had been dealt, so it seemed to be that of a usual caller who had paused.
+
+## Fix
+
+A stay is judged by the rounds that were used, and one that falls behind with no pause shows [retries](retrying-slow-caller-unfair.md). None of the 36 now gets a sample in those minutes.
+
+## Test
+
+`TestSlowReaderOfAStreamThatRunsAheadSoonGetsNothing`.

@@ -175,6 +175,8 @@ type Status struct {
 	// Refusal is nil while the node serves. Since is when that last changed.
 	Refusal *Refusal
 	Since   Instant
+	// Relearned is when the dead may last have hidden live prefixes from its draws, or zero.
+	Relearned Instant
 	// Offered is false while the node is set to "not serving".
 	Offered  bool
 	Standing presence.Standing

@@ -109,6 +109,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	}
 	c.notePast()
 	c.shedDead(now)
+	c.uncover(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
@@ -128,6 +129,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.spread.Drawn(r)
+	c.learn.Drawn(r.Contact)
 	c.lendDraw(r)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {

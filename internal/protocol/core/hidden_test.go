@@ -2,11 +2,11 @@ package core
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -251,20 +251,49 @@ func TestNewAddressesInKnownPrefixesArePassedOnInAHalt(t *testing.T) {
 	}
 }
 
-func TestACrowdThatLeavesSomePrefixesInALossLowersTheCount(t *testing.T) {
+func TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves(t *testing.T) {
 	t.Parallel()
-	const left = 7200
-	var counts [8]int
-	for i := range counts {
-		s := newSiege(t, 12_000, uint64(1+i))
-		s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
+	for seed, c := range []struct{ prefixes, every, left int }{
+		{12_000, 4, 7200}, {12_000, 13, 9400}, {12_000, 3, 12_000}, {3000, 8, 3000}, {3000, 2, 1500}, {200, 5, 120},
+	} {
+		s := newSiege(t, c.prefixes, uint64(seed))
+		s.neighbours = func(i int) int { return 20 * (i % c.every / (c.every - 1)) }
 		s.settle(Config{})
-		s.neighbours, s.prefixes = nil, left
+		s.neighbours, s.prefixes = nil, c.left
 		s.pass(time.Minute)
-		for range 8 {
-			s.pass(30 * time.Second)
-			counts[i] += s.victim.status().Live / 8
+		hidden := 0
+		for i := s.hostile; i < c.left; i++ {
+			if s.novelty(s.host(i)) != memory.Known {
+				hidden++
+			}
+		}
+		if doubted := s.now - s.victim.status().Relearned; hidden > c.left/100 || doubted == 0 || doubted > 40*time.Second {
+			t.Errorf("%+v: %d live prefixes are hidden, and its draws were in doubt %v ago", c, hidden, doubted)
 		}
 	}
-	knownbug.Shows(t, "crowd-loss-called-split", slices.Min(counts[:]) < left*19/20, "eight nodes count %v of %d", counts, left)
+}
+
+func TestAttackersWhoFeignALeavingCrowdCastDoubtOnlyOnTheStartOfAHalt(t *testing.T) {
+	t.Parallel()
+	s, pulls := newSiege(t, 3000, 1), 0
+	s.neighbours = func(i int) int { return 6 * min(s.hostile/(i+1), 1) }
+	s.settle(Config{})
+	s.prefixes = 1800
+	s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration {
+		if s.now%time.Minute < 15*time.Second {
+			return never
+		}
+		return 0
+	}
+	s.pass(longestDoubt + notice)
+	s.sent = func(d datagram) {
+		if d.parse().Kind == wire.Pull {
+			pulls++
+		}
+	}
+	from := s.now
+	s.pass(10 * time.Minute)
+	if doubted := s.victim.status().Relearned; doubted > from || doubted == 0 || pulls > 3*600 {
+		t.Errorf("from %v on it made %d pulls in 10 minutes, and its draws were last in doubt at %v", from, pulls, doubted)
+	}
 }

@@ -27,6 +27,9 @@ const (
 	longAbsence = 2 * time.Minute
 	// Under leastHidden of what it needs, they are not why it refuses.
 	leastHidden = 1.0 / 20
+	// Attackers can feign the signs, and news in lists. So that they can't keep a halted network from its censuses,
+	// a fresh start casts doubt on the count for at most longestJoin, and nothing does after longestDoubt of a halt.
+	longestJoin, longestDoubt = time.Minute, 5 * time.Minute
 )
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
@@ -44,6 +47,7 @@ func (c *Core) shedDead(now Instant) {
 		return
 	}
 	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
+	c.past.rejoined = now + longestJoin
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
 		seeds = append(seeds, seed.Host)
@@ -66,6 +70,17 @@ func (c *Core) hostsHaveLeft(now Instant) bool {
 	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
+// uncover looks for the hosts that leavers have kept from a place.
+func (c *Core) uncover(now Instant) {
+	if haste := c.view.Thinning(); haste || c.view.Emptied() {
+		c.learn.Renew(haste)
+	}
+	relearning := c.learn.Renewing() || now < c.past.rejoined && c.learn.Joining()
+	if relearning && (c.serving || now < c.changed+longestDoubt) {
+		c.past.relearned = now
+	}
+}
+
 // deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
 // shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
 func (c *Core) deadMayHide() bool {
@@ -73,7 +88,7 @@ func (c *Core) deadMayHide() bool {
 	least := leastHidden * needed
 	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
 	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
-	return lacks && (c.past.wasAway || o.Capped >= least || o.Crowded >= least && o.Answered+o.Capped+o.Crowded >= needed)
+	return lacks && (c.past.wasAway || o.Capped >= least)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

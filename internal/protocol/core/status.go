@@ -7,6 +7,7 @@ func (c *Core) Status(now Instant) Status {
 	c.x.Begin(now, nil)
 	s := Status{
 		Since:          c.changed,
+		Relearned:      c.past.relearned,
 		Standing:       c.self.Standing(),
 		Offered:        c.self.Offered(),
 		Verified:       c.view.Distinct(now, c.view.Slots()),

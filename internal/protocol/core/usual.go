@@ -16,6 +16,8 @@ type past struct {
 	// replied is when one last did. WasAway is set from a long time without any, until the node serves.
 	replied Instant
 	wasAway bool
+	// rejoined is when the latest fresh start is over at the latest, and relearned is that of the Status.
+	rejoined, relearned Instant
 }
 
 const bothFamilies = prefix.IPv4 | prefix.IPv6

@@ -75,6 +75,7 @@ type Learner struct {
 	relay          relay
 	lister         lister
 	silent         silent
+	renewal        renewal
 }
 
 // New returns a learner that has no seeds yet.
@@ -85,7 +86,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now},
-		relay: newRelay(x), lister: newLister(x),
+		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap},
 	}
 	l.silent.hash = l.relay.hash
 	return l
@@ -105,6 +106,7 @@ func (l *Learner) Advance(need Need) {
 	l.readDisk()
 	l.seekKeepers()
 	l.advanceCrawl()
+	l.advanceRenewal()
 	if now-l.ticked < time.Second {
 		return
 	}

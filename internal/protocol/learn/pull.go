@@ -34,15 +34,21 @@ type list struct {
 // pull asks a peer for the hosts that it has just heard from. Report hears
 // SeedCrawling if a list comes, and in any case one other state.
 func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(SeedState)) {
+	var flags wire.Flags
+	// After the crawl, gossip brings the last prefixes six times as fast with a crawl's lists.
+	if l.wantsLongLists() {
+		flags = wire.Crawl | wire.Sector
+	}
+	l.pullFor(peer, flags, tries, report)
+}
+
+// pullFor is pull for the kind of list that the flags name.
+func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchange.Tries, report func(SeedState)) {
 	if l.self.SparesStrangers(l.need.Prefixes) {
 		report(SeedSilent)
 		return
 	}
-	flags := wire.Long | l.self.PullFlags(peer)
-	// After the crawl, gossip brings the last prefixes six times as fast with a crawl's lists.
-	if l.wantsLongLists() {
-		flags |= wire.Crawl | wire.Sector
-	}
+	flags |= wire.Long | l.self.PullFlags(peer)
 	asked := l.x.Now()
 	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Brief: peer.Brief, Flags: flags, Tries: tries, Done: func(r *exchange.Reply) {
 		if r == nil {

@@ -61,6 +61,8 @@ type Memory struct {
 	capacity int
 	// quota is nil without an AS map.
 	quota *quota.Quota
+	// renewing is set while the hosts of full prefixes may have left.
+	renewing bool
 }
 
 // New returns an empty memory that holds up to capacity prefixes.
@@ -163,12 +165,12 @@ func (p *Memory) hear(key prefix.Key, h prefix.Host, e *entry) (Novelty, Cell) {
 	case FreePlace:
 		p.put(e, e.count(), h)
 		p.save(cell, e)
-	case Crowded:
-		if i := p.weakest(e, h); i < Places {
+	case Crowded, Contested:
+		if i := p.yielded(e, h); i < Places {
 			p.put(e, i, h)
 			p.save(cell, e)
 		}
-	case Known, Contested:
+	case Known:
 	}
 	return novelty, cell
 }

@@ -111,5 +111,20 @@ func (p *Memory) weakest(e *entry, h prefix.Host) int {
 func (p *Memory) Outranks(key prefix.Key, h prefix.Host) bool {
 	var e entry
 	p.table.find(key, &e)
-	return p.classify(&e, key, h) == Crowded && p.weakest(&e, h) < Places
+	return p.classify(&e, key, h) >= Crowded && p.yielded(&e, h) < Places
+}
+
+// SetRenewing says whether any host that is heard of gets the last place of a full prefix, whatever its rank.
+func (p *Memory) SetRenewing(renewing bool) { p.renewing = renewing }
+
+// yielded returns the place in a full entry that hearsay of h takes, or Places.
+func (p *Memory) yielded(e *entry, h prefix.Host) int {
+	place := Places
+	if e.proven() {
+		place = p.weakest(e, h)
+	}
+	if p.renewing {
+		return min(place, Places-1)
+	}
+	return place
 }

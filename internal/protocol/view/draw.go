@@ -40,7 +40,9 @@ const (
 type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
-	try                  reach.Try
+	// replies is the view's count of those when it began.
+	replies uint32
+	try     reach.Try
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
 	// idle is the first answer, if that was on standby. It wins only if no other host votes.
@@ -181,7 +183,7 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	a := new(attempt)
+	a := &attempt{replies: uint32(v.replies())}
 	if !isExtra(i) {
 		a.try = v.gate.Meter.Try(v.x.Now(), v.memory.Population())
 	} else if v.isForNeed() {
@@ -300,7 +302,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 		v.noteTook(r.Took)
 	}
 	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
-	v.detours.note(r.Host != a.hosts[0])
+	v.detours.note(r.Host != a.hosts[0], lateAnswers)
 	if a.try.Braced && r.Flags&wire.Warning != 0 {
 		v.checkWarning(a.try, r.Contact)
 	}

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/protocol/memory"
@@ -13,19 +14,20 @@ import (
 const (
 	// outcomeTries is about how many tries the outcomes are averaged over.
 	outcomeTries = 128
-	// Detours are averaged over about lateAnswers, and over usualAnswers, which take 3 minutes.
-	lateAnswers, usualAnswers = 32, 3600
+	// Detours are averaged over about lateAnswers, and over usualEvents, which take 3 minutes.
+	lateAnswers, usualEvents = 32, 3600
+	// A share has risen if it is over its usual by one of these, and by riseSigmas standard errors beyond that.
+	leastEmptied, leastThinning, riseSigmas = 0.01, 0.15, 4
 )
 
 // Outcomes divides the latest tries. The rest were silent elsewhere.
 type Outcomes struct {
 	Answered float64
-	// These were silent at a capped AS, or else in a prefix with no free place.
-	Capped, Crowded float64
+	Capped   float64
 }
 
 func (o Outcomes) times(factor float64) Outcomes {
-	return Outcomes{o.Answered * factor, o.Capped * factor, o.Crowded * factor}
+	return Outcomes{o.Answered * factor, o.Capped * factor}
 }
 
 // noteOutcome enters an attempt that has ended.
@@ -36,26 +38,39 @@ func (v *View) noteOutcome(a *attempt, answered bool) {
 		o.Answered++
 	case slices.ContainsFunc(a.hosts[:a.count], func(h prefix.Host) bool { return v.memory.CappedAS(h) != 0 }):
 		o.Capped++
-	case a.count >= memory.Places:
-		o.Crowded++
+	}
+	// If nobody has replied meanwhile, the link may be down.
+	if answered || uint32(v.replies()) != a.replies {
+		v.emptied.note(!answered && a.count >= memory.Places, outcomeTries)
 	}
 }
 
 // Outcomes returns how many of the remembered prefixes each kind of try stands for.
 func (v *View) Outcomes() Outcomes { return v.outcomes.times(v.memory.Population() / outcomeTries) }
 
-// detours has the share of the answers that did not come from the host that was asked first.
-type detours struct{ lately, usually, answers float64 }
+// trend has the share of some events that are of a kind: lately, and since it began.
+type trend struct{ lately, usually, events float64 }
 
-func (d *detours) note(isDetour bool) {
+// note averages the late share over about so many events.
+func (t *trend) note(isOfKind bool, late float64) {
 	var share float64
-	if isDetour {
+	if isOfKind {
 		share = 1
 	}
-	d.lately += (share - d.lately) / lateAnswers
-	d.answers = min(d.answers+1, usualAnswers)
-	d.usually += (share - d.usually) / d.answers
+	t.lately += (share - t.lately) / late
+	t.events = min(t.events+1, usualEvents)
+	t.usually += (share - t.usually) / t.events
+}
+
+func (t *trend) hasRisen(least, late float64) bool {
+	return t.lately-t.usually > least+riseSigmas*math.Sqrt(t.usually/(2*late))
 }
 
 // Thinned returns about what share of the remembered hosts has just left the prefixes that still answer.
 func (v *View) Thinned() float64 { return v.detours.lately - v.detours.usually }
+
+// Thinning reports whether clearly more answers than usual have lately come from a host that was not asked first.
+func (v *View) Thinning() bool { return v.detours.hasRisen(leastThinning, lateAnswers) }
+
+// Emptied reports whether clearly more tries than usual have lately found a full prefix silent.
+func (v *View) Emptied() bool { return v.emptied.hasRisen(leastEmptied, outcomeTries) }

@@ -105,9 +105,9 @@ type View struct {
 	// debt is how many seats the draws owe, and slackLent how many more they have been let off for now; see standby.go.
 	debt, slackLent float64
 	// passedOver is the share of recent winners that got no seat.
-	passedOver float64
-	outcomes   Outcomes
-	detours    detours
+	passedOver       float64
+	outcomes         Outcomes
+	detours, emptied trend
 	// soundings are those with hosts still to ask, and calledOff is when all were last given up.
 	soundings []*sounding
 	calledOff time.Duration

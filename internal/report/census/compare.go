@@ -133,6 +133,9 @@ func (r *compared) misses(other *compared) (share, margin float64) {
 	switch {
 	case r.Draws == 0 || r.LivePrefixes == 0:
 		return 1, 0
+	case r.Known == nil && r.WindowSeconds < int(firmTime.Seconds()):
+		// It is learning the network anew.
+		return 0, 1
 	case r.Known != nil && other.Known != nil:
 		share, margin = r.missesKnown(other)
 	default:

@@ -34,6 +34,8 @@ type present struct {
 	// live estimates the prefixes that answer, unless they were counted one by one.
 	live, liveError int
 	counted         bool
+	// doubted says that the draws are from before the node learned its hosts anew.
+	doubted bool
 }
 
 // presentOf takes a copy of the recorded draws, which it reorders.
@@ -43,6 +45,19 @@ func presentOf(draws []draw, now core.Instant) present {
 		draws = draws[change:]
 	}
 	return presentIn(draws, now)
+}
+
+// afterRelearning drops the draws from which the dead may have hidden live prefixes. Until there
+// are later ones the count stands, but any prefix that was silent may be live.
+func (p present) afterRelearning(node *core.Status, now core.Instant) present {
+	if node.Relearned == 0 || node.Relearned <= p.start {
+		return p
+	}
+	if after := since(p.tries, node.Relearned); len(after) >= shortestRun {
+		return presentIn(after, now)
+	}
+	p.start, p.liveError, p.counted, p.doubted = node.Relearned, max(p.liveError, node.Remembered-p.live), false, true
+	return p
 }
 
 // afterCut drops a count that the node has since disproved. It needs fewer draws to find a cut than a census does.

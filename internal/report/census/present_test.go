@@ -184,3 +184,33 @@ func TestACensusIsNotBehindItsNodesRefusal(t *testing.T) {
 		}
 	}
 }
+
+func TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes(t *testing.T) {
+	for seed, c := range []struct{ size, hidden int }{{200, 12}, {3000, 100}, {3000, 400}, {12_000, 700}} {
+		var nodes [2]*ideal
+		left := c.size * 3 / 5
+		for i := range nodes {
+			w := newIdeal(uint64(2*seed+i), nil, scattered(0, c.size))
+			w.kill(c.size - left + i*c.hidden)
+			w.status.Since, w.status.Refusal = w.now, &core.Refusal{Reason: core.ErrCutOff, Have: left, Need: c.size * 4 / 5}
+			w.run(Window, nil)
+			nodes[i] = w
+		}
+		w := nodes[1]
+		w.live, w.dead, w.status.Relearned = slices.Concat(w.live, w.dead[c.size-left:]), w.dead[:c.size-left], w.now
+		var got Comparison
+		for range 20 {
+			a, b := Named{"a", nodes[0].report()}, Named{"b", w.report()}
+			a.Node, b.Node = a.Name, b.Name
+			got, _ = Compare([]Named{a, b})
+			if got.Verdict == Split || got.Verdict == Loss && b.LivePrefixes+3*b.LiveError/2 < left {
+				t.Fatalf("%+v, after %v: %+v", c, w.now-w.status.Relearned, got)
+			}
+			nodes[0].run(10*time.Second, nil)
+			w.run(10*time.Second, nil)
+		}
+		if got.Verdict != Loss {
+			t.Errorf("%+v: %+v", c, got)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package learn
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// Lists name a host for up to listsLag after it has left.
+	listsLag = 25 * time.Second
+	// A reading has a list for each prefixesPerList, and so names each prefix about four times.
+	prefixesPerList = 64
+	// It takes one in listGap at most, which is one for each of the usual draws.
+	listGap = 50 * time.Millisecond
+	// A renewal ends after renewalTime, read or not. Attackers can feign its cause, so they get one in renewalGap.
+	renewalTime = time.Minute
+	renewalGap  = 2 * time.Minute
+)
+
+// renewal finds the hosts that a crowd has kept out of the memory, once that has left.
+//
+// Draws would take minutes to free the places of the dead. So for a while any listed host gets a place, and
+// the node reads enough lists to hear of every prefix. It forgets nothing else, so a false alarm costs only those lists.
+type renewal struct {
+	// ends is when it does, and reading when its last reading begins.
+	ends, reading time.Duration
+	// owed is how many lists are still to be read. The next is due then.
+	owed int
+	next time.Duration
+	// These say which readings have begun.
+	hastened, read bool
+}
+
+// Renew begins a renewal, unless one is recent. In haste the node also reads at once, while lists may still name the dead.
+func (l *Learner) Renew(haste bool) {
+	r, now := &l.renewal, l.x.Now()
+	if now >= r.ends-renewalTime+renewalGap {
+		*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - spareTime}
+	}
+	if haste && !r.hastened && now < r.reading {
+		r.hastened, r.owed = true, l.listsOfAReading()
+	}
+}
+
+func (l *Learner) listsOfAReading() int { return 1 + l.memory.Len()/prefixesPerList }
+
+// Renewing reports whether the dead may still hide live prefixes.
+func (l *Learner) Renewing() bool {
+	r := &l.renewal
+	return l.x.Now() < r.ends && (!r.read || r.owed > 0)
+}
+
+func (l *Learner) advanceRenewal() {
+	r, now := &l.renewal, l.x.Now()
+	l.memory.SetRenewing(now < r.ends)
+	if !r.read && now >= r.reading {
+		r.read, r.owed = true, l.listsOfAReading()
+	}
+}
+
+// Drawn offers the winner of a draw. Those have just answered, and attackers are only their share of them.
+func (l *Learner) Drawn(winner exchange.Contact) {
+	r, now := &l.renewal, l.x.Now()
+	if now >= r.ends || r.owed == 0 || now < r.next || l.need.Choked {
+		return
+	}
+	r.owed--
+	r.next = max(r.next, now-spareTime) + listGap
+	// Keepers name the dead for minutes, so it asks for no sector.
+	l.pullFor(winner, wire.Crawl, exchange.Twice, func(SeedState) {})
+}

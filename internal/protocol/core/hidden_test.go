@@ -267,8 +267,10 @@ func TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves(t *testing.T) {
 				hidden++
 			}
 		}
-		if doubted := s.now - s.victim.status().Relearned; hidden > c.left/100 || doubted == 0 || doubted > 40*time.Second {
-			t.Errorf("%+v: %d live prefixes are hidden, and its draws were in doubt %v ago", c, hidden, doubted)
+		left := s.now - time.Minute
+		s.pass(4 * time.Minute)
+		if doubted := s.victim.status().Relearned - left; hidden > c.left/100 || doubted < 0 || doubted > 90*time.Second {
+			t.Errorf("%+v: %d live prefixes were hidden, and its draws were in doubt for %v", c, hidden, doubted)
 		}
 	}
 }
@@ -295,5 +297,31 @@ func TestAttackersWhoFeignALeavingCrowdCastDoubtOnlyOnTheStartOfAHalt(t *testing
 	s.pass(10 * time.Minute)
 	if doubted := s.victim.status().Relearned; doubted > from || doubted == 0 || pulls > 3*600 {
 		t.Errorf("from %v on it made %d pulls in 10 minutes, and its draws were last in doubt at %v", from, pulls, doubted)
+	}
+}
+
+// A real node's steps are uneven, so a host's turn can come just after one.
+func TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 10_000, 1)
+	s.neighbours = func(int) int { return 3 }
+	s.settle(Config{})
+	s.pass(10 * time.Minute)
+	s.neighbours = nil
+	s.pass(time.Minute)
+	s.prefixes, s.victim.uncoverAt = 6000, never/2 // no fresh start
+	s.each = func() {
+		if s.advanced == s.now-Step && s.random.IntN(3) == 0 {
+			s.advanced -= Step
+		}
+	}
+	live := 0
+	for i := range 5 {
+		if s.pass(30 * time.Second); i > 0 {
+			live += s.victim.status().Live / 4
+		}
+	}
+	if t.Log(live); live < 5650 {
+		t.Errorf("it counts %d of %d", live, s.prefixes)
 	}
 }

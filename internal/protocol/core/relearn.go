@@ -75,7 +75,11 @@ func (c *Core) uncover(now Instant) {
 	if haste := c.view.Thinning(); haste || c.view.Emptied() {
 		c.learn.Renew(haste)
 	}
-	relearning := c.learn.Renewing() || now < c.past.rejoined && c.learn.Joining()
+	if c.past.renewing && !c.learn.Renewing() {
+		c.view.Accustom()
+	}
+	c.past.renewing = c.learn.Renewing()
+	relearning := c.past.renewing || now < c.past.rejoined && c.learn.Joining()
 	if relearning && (c.serving || now < c.changed+longestDoubt) {
 		c.past.relearned = now
 	}

@@ -18,6 +18,8 @@ type past struct {
 	wasAway bool
 	// rejoined is when the latest fresh start is over at the latest, and relearned is that of the Status.
 	rejoined, relearned Instant
+	// renewing is what the learner said at the last step.
+	renewing bool
 }
 
 const bothFamilies = prefix.IPv4 | prefix.IPv6

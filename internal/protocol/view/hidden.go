@@ -66,6 +66,9 @@ func (t *trend) hasRisen(least, late float64) bool {
 	return t.lately-t.usually > least+riseSigmas*math.Sqrt(t.usually/(2*late))
 }
 
+// Accustom takes the coming tries for the usual ones, so that one loss is not found twice.
+func (v *View) Accustom() { v.detours, v.emptied = trend{}, trend{} }
+
 // Thinned returns about what share of the remembered hosts has just left the prefixes that still answer.
 func (v *View) Thinned() float64 { return v.detours.lately - v.detours.usually }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,7 +50,10 @@ func newSign() *cobra.Command {
 		}
 		cmd.PrintErrf("peersample: signed serial %d of %q, with min-prefixes %d; %d of the %d publishers that it names have signed, and %d must sign the next\n",
 			f.Serial, f.Network, f.MinPrefixes, f.Signatures(), len(f.Publishers), f.Needed())
-		cmd.PrintErrln("peersample: with that floor", policy.Needs(f.MinPrefixes))
+		if f.MovedMinPrefixes != 0 {
+			cmd.PrintErrf("peersample: nodes that count %v get moved-min-prefixes %d instead\n", f.Unit(), f.MovedMinPrefixes)
+		}
+		cmd.PrintErrln("peersample: with that floor", policy.Needs(cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)))
 		_, err = cmd.OutOrStdout().Write(signed)
 		return err
 	}

@@ -20,8 +20,6 @@ type Sight struct {
 	Floor     int
 	Confirmed netfile.Date
 	ShrunkAt  int64
-	// UnmovedFloor is that which it gives to nodes that have not moved to its unit, or zero if it has one floor for all.
-	UnmovedFloor int
 	// Now is by the node's wall clock.
 	Now time.Time
 	// Live are the prefixes that answer, as they would count under the new file.
@@ -47,7 +45,7 @@ func (s *Sight) Unit() netfile.Unit { return netfile.UnitOf(&s.Rules, s.HasASMap
 
 // OwnDoubts returns the likely mistakes that show without a node.
 func OwnDoubts(f *netfile.File) error {
-	return errors.Join(f.CheckLeap(), DoubtLeast(f.MinPrefixes))
+	return errors.Join(f.CheckLeap(), DoubtLeast(min(f.MinPrefixes, cmp.Or(f.MovedMinPrefixes, f.MinPrefixes))))
 }
 
 // DoubtLeast finds fault with a floor that promises to serve a network in which no node can.
@@ -65,13 +63,13 @@ func Needs(minPrefixes int) string {
 
 // Doubts returns the likely mistakes in a file, as a node sees them.
 func Doubts(f *netfile.File, s Sight) error {
-	moveDoubt := doubtMove(f, s)
+	ownDoubts, moveDoubt := OwnDoubts(f), doubtMove(f, s)
 	f = asTakenBy(f, s.Unit())
 	floorDoubt := cmp.Or(doubtFloor(f, s), doubtIPv4(f, s))
 	if floorDoubt != nil && s.NewCap {
 		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
 	}
-	return errors.Join(OwnDoubts(f), floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
+	return errors.Join(ownDoubts, floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
 }
 
 // doubtLoss looks at a file that accepts a smaller network, or should.
@@ -98,12 +96,17 @@ func doubtDate(f *netfile.File, s Sight) error {
 	switch v := floor.Judge(f.MinPrefixes, live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
-	case date.Before(s.Confirmed.Time()) && s.Confirmed.Time().Before(latest):
+	case takesBack(f.Confirmed, s.Confirmed, s.Now):
 		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
 	case v.TooLow && len(f.Differences(s.Unit())) == 0 && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
 		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
 	}
 	return nil
+}
+
+// takesBack reports whether a date is earlier than the one in force, unless that is in the future.
+func takesBack(date, inForce netfile.Date, now time.Time) bool {
+	return date.Time().Before(inForce.Time()) && inForce.Time().Before(now.Add(clocksDiffer))
 }
 
 // doubtFloor has nothing against the floor in force, nor against a step towards the right one that
@@ -122,7 +125,6 @@ func doubtFloor(f *netfile.File, s Sight) error {
 	return nil
 }
 
-// doubtUnit leaves the family to doubtMove.
 // DoubtDrop finds fault with a file from which volunteers would start in another unit than its floor counts, since it leaves a key out.
 func DoubtDrop(f, inForce *netfile.File) error {
 	if keys := f.Drops(inForce); len(keys) > 0 {
@@ -131,6 +133,7 @@ func DoubtDrop(f, inForce *netfile.File) error {
 	return nil
 }
 
+// doubtUnit leaves the family to doubtMove.
 func doubtUnit(f *netfile.File, s Sight) error {
 	keys := f.Differences(s.Unit())
 	if len(keys) == 0 || len(keys) == 1 && f.MovedMinPrefixes != 0 {

@@ -32,11 +32,9 @@ func asTakenBy(f *netfile.File, unit netfile.Unit) *netfile.File {
 
 // doubtMove looks at the floor of the nodes that count in another unit than this one does.
 func doubtMove(f *netfile.File, s Sight) error {
-	switch moved := len(f.Differences(s.Unit())) == 0; {
+	switch {
 	case f.Counted != 0 && f.Narrows() && f.MinPrefixes < f.MovedMinPrefixes:
 		return errors.New("min-prefixes is under moved-min-prefixes, though nodes that have not moved count more prefixes")
-	case moved && f.MinPrefixes < s.UnmovedFloor:
-		return errors.New("it lowers min-prefixes, the floor of nodes that have not moved, whose prefixes this node does not count: lower only moved-min-prefixes")
 	case f.Counted == s.Rules.Family:
 		return nil
 	case f.MovedMinPrefixes == 0:

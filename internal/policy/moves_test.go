@@ -20,9 +20,7 @@ func sightIn(unit netfile.Unit, inForce *netfile.File, now time.Time) Sight {
 	if unit.Family == 0 {
 		s.Live, s.ByFamily[prefix.IPv6] = 3*third, third
 	}
-	if s.Floor, s.Confirmed, _ = inForce.FloorFor(unit); inForce.MovedMinPrefixes != 0 && unit == inForce.Unit() {
-		s.UnmovedFloor = inForce.MinPrefixes
-	}
+	s.Floor, s.Confirmed, _ = inForce.FloorFor(unit)
 	return s
 }
 
@@ -74,7 +72,9 @@ func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 				continue
 			}
 			next := parsed(t, string(text))
-			if errors.Join(DoubtDrop(next, f), next.DoubtMove(f, node), Doubts(next, sightIn(node, f, now))) != nil {
+			err = errors.Join(DoubtDrop(next, f), next.DoubtMove(f), DoubtOthers(next, f, sightIn(node, f, now)), Doubts(next, sightIn(node, f, now)))
+			// All their nodes are upgraded, so they force a file that is doubted for nothing else.
+			if text := fmt.Sprint(err); err != nil && (strings.Contains(text, "\n") || !strings.Contains(text, "before 0.8.0")) {
 				continue
 			}
 			if to = next.Unit(); to != f.Unit() {
@@ -91,5 +91,63 @@ func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 	}
 	if t.Log(moves, "moves"); moves < 200 {
 		t.Error("too few moves were taken")
+	}
+}
+
+// The publishers work at any node, also one with a map or a family of its own, and give any floor under either key.
+func TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate(t *testing.T) {
+	edits := []map[string]any{{}, {}, {"family": "ipv4"}, {"asmap": "a.map", "asmap-sha256": strings.Repeat("0", 64)}}
+	taken := 0
+	for seed := range uint64(300) {
+		random, now := rand.New(rand.NewPCG(seed, 1)), time.Unix(2e9, 0)
+		f := parsed(t, fmt.Sprintf("%smin-prefixes = 240\nconfirmed = %q\n", []string{"", "asmap-sha256 = 'none'\n"}[seed%2], netfile.DateOf(now)))
+		for range 12 {
+			now = now.Add(time.Hour)
+			node := netfile.UnitOf(&prefix.Rules{Family: []prefix.Family{0, prefix.IPv4}[random.IntN(2)]}, random.IntN(2) == 0)
+			sight, values := sightIn(node, f, now), maps.Clone(edits[random.IntN(len(edits))])
+			values[[]string{"min-prefixes", "moved-min-prefixes"}[random.IntN(2)]] = sight.Live * 4 / 5 / []int{1, 1, 10}[random.IntN(3)]
+			text, err := f.Next(values)
+			if err != nil {
+				continue
+			}
+			next := parsed(t, string(text))
+			if errors.Join(DoubtDrop(next, f), next.DoubtMove(f), DoubtOthers(next, f, sight), Doubts(next, sight)) != nil {
+				continue
+			}
+			for _, unit := range next.Units(node) {
+				if floor, date, _ := next.FloorFor(unit); floor < sightIn(unit, f, now).Live*7/10 || date == "" {
+					t.Fatalf("seed %d: %v at a node that counts %v gives those that count %v the floor %d of %q:\n%s", seed, values, node, unit, floor, date, next.Text)
+				}
+			}
+			f, taken = next, taken+1
+		}
+	}
+	if taken < 400 {
+		t.Errorf("only %d files were taken", taken)
+	}
+}
+
+func TestATimerWithAMapOfItsOwnConfirmsNoFloorOfNodesWithout(t *testing.T) {
+	f, now := parsed(t, "min-prefixes = 120\n"), time.Unix(2e9, 0)
+	next := parsed(t, fmt.Sprintf("min-prefixes = 120\nconfirmed = %q\n", netfile.DateOf(now)))
+	if err := DoubtOthers(next, f, sightIn(netfile.UnitOf(new(prefix.Rules), true), f, now)); !strings.Contains(fmt.Sprint(err), "asmap=FILE") {
+		t.Error(err)
+	}
+}
+
+func TestAMoveThatWouldHaltEarlierReleasesNeedsForce(t *testing.T) {
+	f := parsed(t, "asmap = 'a.map'\nmin-prefixes = 120\n")
+	for _, values := range []map[string]any{{"asmap": nil, "asmap-sha256": netfile.NoMap}, {"ipv4-prefix": 24}} {
+		values["min-prefixes"] = 240
+		text, _ := f.Next(values)
+		if err := parsed(t, string(text)).DoubtMove(f); !strings.Contains(fmt.Sprint(err), "before 0.8.0") {
+			t.Errorf("%v: %v", values, err)
+		}
+	}
+}
+
+func TestANodeWithAFamilyOfItsOwnTakesALowerFloorOfBoth(t *testing.T) {
+	if got := FloorUnder(signedFor(0, 13, 0), netfile.UnitOf(&prefix.Rules{Family: prefix.IPv4}, false), 23, false); got != 13 {
+		t.Errorf("it has %d", got)
 	}
 }

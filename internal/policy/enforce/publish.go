@@ -56,7 +56,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	sight := e.sight(f)
 	var move error
 	if !f.DisownsMove(e.File, sight.Unit()) {
-		move = f.DoubtMove(e.File, sight.Unit())
+		move = errors.Join(f.DoubtMove(e.File), policy.DoubtOthers(f, e.File, sight))
 	}
 	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), move, policy.Doubts(f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
@@ -130,9 +130,6 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	floor, _, _ := f.FloorFor(s.Unit())
 	var factor float64
 	s.ByFamily, s.Quiet, factor = e.Count(&e.Rules, floor)
-	if e.File.MovedMinPrefixes != 0 && len(e.File.Differences(s.Unit())) == 0 {
-		s.UnmovedFloor = e.File.MinPrefixes
-	}
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0
 	if f.ShrunkAt > s.ShrunkAt {

@@ -122,6 +122,6 @@ func TestNodesThatHaveMovedAreNotLeftWithoutAFloor(t *testing.T) {
 	first := parsed(t, "asmap-sha256 = 'none'\nipv4-prefix = 24\n"+trio.text(1, 100))
 	moved := made(t, first.Next, map[string]any{"ipv4-prefix": 16, "min-prefixes": 50})
 	for _, values := range []map[string]any{{"ipv4-prefix": 24, "moved-min-prefixes": nil}, {"family": "ipv4", "moved-min-prefixes": 40}} {
-		wantError(t, made(t, moved.Next, values).DoubtMove(moved, first.Unit()), "min-prefixes = 50")
+		wantError(t, made(t, moved.Next, values).DoubtMove(moved), "min-prefixes = 50")
 	}
 }

@@ -73,22 +73,64 @@ func (f *File) differsOnlyByMap(node Unit) bool {
 	return slices.Equal(f.Differences(node), []string{"asmap"})
 }
 
-// within reports whether a unit counts no more prefixes than another, in any network.
-func (u Unit) within(other Unit) bool {
+// Within reports whether a unit counts no more prefixes than another, in any network.
+func (u Unit) Within(other Unit) bool {
 	return (other.Family == 0 || u.Family == other.Family) && (u.Mapped || !other.Mapped) && u.Bits4 <= other.Bits4 && u.Bits6 <= other.Bits6
 }
 
-// Narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
-func (f *File) Narrows() bool {
-	var from Unit
+// Counts reports whether a node of this unit can count another too. Its census has each of its families.
+func (u Unit) Counts(other Unit) bool {
+	u.Family = cmp.Or(u.Family, other.Family)
+	return u == other
+}
+
+func (u Unit) String() string {
+	text := map[prefix.Family]string{0: "IPv4 /%[1]d and IPv6 /%[2]d", prefix.IPv4: "only IPv4 /%[1]d", prefix.IPv6: "only IPv6 /%[2]d"}[u.Family]
+	if text = fmt.Sprintf(text, u.Bits4, u.Bits6); u.Mapped {
+		return text + " with an AS map"
+	}
+	return text + " without an AS map"
+}
+
+// unmoved returns the unit that a move is from. Earlier releases did not name it.
+func (f *File) unmoved() (from Unit) {
 	var family string
 	spaced := strings.NewReplacer(",", " ").Replace
-	if _, err := fmt.Sscanf(spaced(f.UnmovedUnit), spaced(unitFormat), &family, &from.Mapped, &from.Private, &from.Bits4, &from.Bits6); err != nil {
-		return f.Counted != 0 || f.Unit().Mapped
+	if _, err := fmt.Sscanf(spaced(f.UnmovedUnit), spaced(unitFormat), &family, &from.Mapped, &from.Private, &from.Bits4, &from.Bits6); err == nil {
+		from.Family, _ = prefix.ParseFamily(family) // no node has a unit with a wrong one
+		return from
 	}
-	from.Family, _ = prefix.ParseFamily(family) // no node has a unit with a wrong one
-	return f.Unit().within(from)
+	switch from = f.Unit(); {
+	case from.Family != 0:
+		from.Family = 0
+	case from.Mapped:
+		from.Mapped = false
+	default:
+		from.Family = prefix.IPv4
+	}
+	return from
 }
+
+// Units returns those for which the file has a floor. A prefix length that it leaves to each node is taken to be
+// this node's, since all need the same. A map is not, since each volunteer is free to go without.
+func (f *File) Units(node Unit) []Unit {
+	units := []Unit{f.Unit()}
+	if f.MovedMinPrefixes != 0 {
+		units = append(units, f.unmoved())
+	}
+	for i := range units {
+		if units[i].Private = node.Private; f.IPv4Prefix == 0 {
+			units[i].Bits4 = node.Bits4
+		}
+		if f.IPv6Prefix == 0 {
+			units[i].Bits6 = node.Bits6
+		}
+	}
+	return units
+}
+
+// Narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
+func (f *File) Narrows() bool { return f.Unit().Within(f.unmoved()) }
 
 func (f *File) readFamily() (err error) {
 	if err := CheckFloor(f.MovedMinPrefixes); err != nil {
@@ -109,10 +151,16 @@ func (f *File) FloorFor(node Unit) (floor int, confirmed Date, meant bool) {
 		return f.ownFloor(), f.Confirmed, true
 	case f.hasUnmoved(node):
 		return f.MinPrefixes, f.UnmovedConfirmed, true
-	case node.Mapped && f.differsOnlyByMap(node): // a map only lowers the count, so this floor can't be too low
+	case f.countsPart(node) && (f.MovedMinPrefixes == 0 || f.differsOnlyByMap(node)): // this floor can't be too low
 		return f.ownFloor(), f.Confirmed, true
 	}
 	return f.MinPrefixes, "", false
+}
+
+// countsPart reports whether a node differs from the file only by a map or a family of its own.
+func (f *File) countsPart(node Unit) bool {
+	own := f.Units(node)[0]
+	return node.Within(own) && node.Bits4 == own.Bits4 && node.Bits6 == own.Bits6
 }
 
 // hasUnmoved reports whether the file tells of a move from a unit.
@@ -128,9 +176,9 @@ func (f *File) CheckCounted(unit Unit) error {
 	return nil
 }
 
-// DoubtMove returns the likely mistakes in the floors of a move, at a node that counts in a unit.
-func (f *File) DoubtMove(inForce *File, node Unit) error {
-	return errors.Join(f.doubtAbandoned(inForce), f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtUncounted(inForce, node))
+// DoubtMove returns the likely mistakes in the floors of a move that show without a count.
+func (f *File) DoubtMove(inForce *File) error {
+	return errors.Join(f.doubtAbandoned(inForce), f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtEarlier(inForce))
 }
 
 // doubtAbandoned finds fault with a file that has no floor of their own for the nodes which count as the file in force does,
@@ -148,15 +196,15 @@ func (f *File) doubtAbandoned(inForce *File) error {
 		"or write that as moved-min-prefixes beside min-prefixes = %d and unmoved-unit = %q", inForce.ownFloor(), f.nameOf(unit))
 }
 
-// doubtUncounted finds fault with taking the moved floor towards the other one, at a node that counts only for that. Its census does count each family.
-func (f *File) doubtUncounted(inForce *File, node Unit) error {
-	keys, rise := f.Differences(node), f.MovedMinPrefixes-inForce.MovedMinPrefixes
-	counts := len(keys) == 0 || node.Family == 0 && slices.Equal(keys, []string{"family"})
-	if counts || f.Unit() != inForce.Unit() || f.MovedMinPrefixes == 0 || inForce.MovedMinPrefixes == 0 || rise == 0 || rise > 0 != f.Narrows() {
-		return nil
+// doubtEarlier finds fault with a new move that keeps the family, by which alone releases before 0.8.0 tell whether they have moved.
+// A first map is let through, since it does not halt them, and they can follow it.
+func (f *File) doubtEarlier(inForce *File) error {
+	from := inForce.Unit()
+	firstMap := f.Unit().Mapped && f.differsOnlyByMap(from)
+	if keys := f.Differences(from); len(keys) > 0 && f.Counted == from.Family && f.MovedMinPrefixes != 0 && f.ownFloor() != inForce.ownFloor() && !firstMap && !inForce.hasUnmoved(f.Unit()) {
+		return fmt.Errorf("nodes before 0.8.0 would take the floor of its %s at once, and halt or be unfair: force it only once all are upgraded", strings.Join(keys, " and "))
 	}
-	return fmt.Errorf("it gives the floor %d to nodes that have moved, whose prefixes this node does not count: "+
-		"to set only the others', give moved-min-prefixes=%d too", f.MovedMinPrefixes, inForce.MovedMinPrefixes)
+	return nil
 }
 
 // doubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.
@@ -166,7 +214,7 @@ func (f *File) doubtWider(inForce *File) error {
 	callsOff := inForce.hasUnmoved(f.Unit()) && f.MovedMinPrefixes >= inForce.MinPrefixes
 	// The other family may have no prefixes, so a move that is written as one may keep the floor.
 	addsNone := slices.Equal(keys, []string{"family"}) && f.UnmovedUnit == f.nameOf(inForce.Unit()) && f.MovedMinPrefixes == before
-	if len(keys) == 0 || callsOff || addsNone || !inForce.Unit().within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
+	if len(keys) == 0 || callsOff || addsNone || !inForce.Unit().Within(f.Unit()) || f.MovedMinPrefixes == 0 || f.MovedMinPrefixes > before {
 		return nil
 	}
 	return fmt.Errorf("by its %s nodes count more prefixes, and yet their floor is only %d", strings.Join(keys, " and "), f.MovedMinPrefixes)
@@ -213,13 +261,16 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	if moves && !named && (given || onlyMaps || both && f.MovedMinPrefixes == 0) {
 		values["unmoved-unit"] = next.nameOf(f.Unit())
 	}
+	if _, dated := values["unmoved-confirmed"]; moves && !dated && (given || onlyMaps || both) {
+		values["unmoved-confirmed"] = f.Confirmed
+	}
 	switch {
 	case both && next.MovedMinPrefixes == 0:
 		values["unmoved-confirmed"], values["unmoved-unit"] = nil, nil
 	case onlyMaps:
 		// Both kinds of node keep the floor.
 		floor = f.ownFloor()
-		values["moved-min-prefixes"], values["min-prefixes"], values["unmoved-confirmed"] = floor, floor, f.Confirmed
+		values["moved-min-prefixes"], values["min-prefixes"] = floor, floor
 	case !given:
 	case both:
 		if values["confirmed"] != nil {
@@ -227,7 +278,6 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		}
 	case moves:
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, f.ownFloor()
-		values["unmoved-confirmed"] = f.Confirmed
 	case f.MovedMinPrefixes != 0:
 		// The others count more prefixes, so their floor rises with this one, and never falls.
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, max(floor, f.MinPrefixes)

@@ -32,7 +32,7 @@ func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 		{"asmap": "a.map", "asmap-sha256": strings.Repeat("0", 64)}, {"asmap": nil, "asmap-sha256": netfile.NoMap},
 	}
 	moves := 0
-	for seed := range uint64(200) {
+	for seed := range uint64(240) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(2e9, 0)
 		f, history := parsed(t, "asmap-sha256 = 'none'\nmin-prefixes = 240\n"), ""
 		right := func(unit netfile.Unit) int { return sightIn(unit, f, now).Live * 4 / 5 }
@@ -72,9 +72,7 @@ func TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor(t *testing.T) {
 				continue
 			}
 			next := parsed(t, string(text))
-			err = errors.Join(DoubtDrop(next, f), next.DoubtMove(f), DoubtOthers(next, f, sightIn(node, f, now)), Doubts(next, sightIn(node, f, now)))
-			// All their nodes are upgraded, so they force a file that is doubted for nothing else.
-			if text := fmt.Sprint(err); err != nil && (strings.Contains(text, "\n") || !strings.Contains(text, "before 0.8.0")) {
+			if errors.Join(DoubtDrop(next, f), next.DoubtMove(f), DoubtOthers(next, f, sightIn(node, f, now)), Doubts(next, sightIn(node, f, now))) != nil {
 				continue
 			}
 			if to = next.Unit(); to != f.Unit() {

@@ -158,7 +158,9 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *test
 	}
 	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), refusal(12_500, 3, 1500)
 	knownbug.Shows(t, "crowd-in-same-prefixes-halts", places > 0, "it refuses for %v", places)
-	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
+	if young > 0 {
+		t.Errorf("with a place for each host, it refuses for %v", young)
+	}
 }
 
 func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {

@@ -12,8 +12,8 @@ const (
 	listsLag = 25 * time.Second
 	// A reading has a list for each prefixesPerList, and so names each prefix about four times.
 	prefixesPerList = 64
-	// It takes one in listGap at most, which is one for each of the usual draws.
-	listGap = 50 * time.Millisecond
+	// It takes one in listGap at most. In haste it takes one for each of the usual draws.
+	listGap, hastyGap = 100 * time.Millisecond, 50 * time.Millisecond
 	// A renewal ends after renewalTime, read or not. Attackers can feign its cause, so they get one in renewalGap.
 	renewalTime = time.Minute
 	renewalGap  = 2 * time.Minute
@@ -37,7 +37,7 @@ type renewal struct {
 func (l *Learner) Renew(haste bool) {
 	r, now := &l.renewal, l.x.Now()
 	if now >= r.ends-renewalTime+renewalGap {
-		*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - spareTime}
+		*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second}
 	}
 	if haste && !r.hastened && now < r.reading {
 		r.hastened, r.owed = true, l.listsOfAReading()
@@ -67,7 +67,11 @@ func (l *Learner) Drawn(winner exchange.Contact) {
 		return
 	}
 	r.owed--
-	r.next = max(r.next, now-spareTime) + listGap
+	gap := hastyGap
+	if r.read {
+		gap = listGap
+	}
+	r.next = max(r.next, now-time.Second) + gap
 	// Keepers name the dead for minutes, so it asks for no sector.
 	l.pullFor(winner, wire.Crawl, exchange.Twice, func(SeedState) {})
 }

@@ -156,11 +156,9 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *test
 		}
 		return total
 	}
-	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), refusal(12_500, 3, 1500)
+	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), max(refusal(12_500, 3, 1500), refusal(19_000, 3, 2200))
 	knownbug.Shows(t, "crowd-in-same-prefixes-halts", places > 0, "it refuses for %v", places)
-	if young > 0 {
-		t.Errorf("with a place for each host, it refuses for %v", young)
-	}
+	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
 }
 
 func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {

@@ -30,8 +30,8 @@ const (
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
-	// Each turn waits for a step, so all that are left are asked at lastCall. Their answers then still fit in the firstNotice.
-	lastCall = 2250 * time.Millisecond
+	// Each turn waits for a step, and so does an answer. So all that are left are asked lastCall before the seat starts.
+	lastCall = 1750 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
 	// thinTries apply while the view is thin. They are as many as the slots can keep open.
@@ -202,7 +202,7 @@ func (v *View) tryHost(i int) {
 	s := v.slots[i]
 	a := s.search.attempt
 	v.askHost(i)
-	for a.understudy == nil && v.x.Now() >= s.drawn+lastCall && a.asked < a.count && s.search != nil && s.search.attempt == a {
+	for a.understudy == nil && v.x.Now() >= s.ends-lastCall && a.asked < a.count && s.search != nil && s.search.attempt == a {
 		v.askHost(i)
 	}
 }
@@ -212,7 +212,7 @@ func (v *View) askHost(i int) {
 	a := s.search.attempt
 	host, alarm := a.next(v.x.Now())
 	if alarm != never && a.understudy == nil {
-		alarm = min(alarm, s.drawn+lastCall)
+		alarm = min(alarm, s.ends-lastCall)
 	}
 	v.awaitHosts(i, alarm)
 	isOver := func() bool { return s.search == nil || s.search.attempt != a }

@@ -953,3 +953,9 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 | The three other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
 | The model of presence | Its peers set Unmet and Attests and give receipts, as the daemon does, unless they are of an earlier release |
 | The script field/neighbour-advertise | [Replaced](finds/neighbour-advertise.patch). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
+
+## Renewals, and the floors of other units
+
+`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` no longer stops on its seed, so a larger network stands beside it.
+
+`TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/own-map-lowers-all-floors.md). Its files now name the map.

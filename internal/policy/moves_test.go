@@ -149,3 +149,13 @@ func TestANodeWithAFamilyOfItsOwnTakesALowerFloorOfBoth(t *testing.T) {
 		t.Errorf("it has %d", got)
 	}
 }
+
+func TestAFirstMapFollowsAMoveOfFamilyUnforced(t *testing.T) {
+	f := parsed(t, "family = 'ipv4'\nmin-prefixes = 240\nmoved-min-prefixes = 160\n")
+	text, _ := f.Next(map[string]any{"asmap": "a.map", "min-prefixes": 80})
+	next := parsed(t, string(text))
+	sight := sightIn(next.Unit(), f, time.Unix(2e9, 0))
+	if err := errors.Join(next.DoubtMove(f), DoubtOthers(next, f, sight), Doubts(next, sight)); err != nil || next.MinPrefixes != 160 {
+		t.Errorf("%v:\n%s", err, text)
+	}
+}

@@ -1,29 +1,47 @@
 # A loss that also empties crowded prefixes is counted too low
 
-Open. Found by a tester of the new comparison of censuses.
+Fixed. Found by a tester of the new comparison of censuses.
 
 ## How it showed
 
-Of 3,000 prefixes with five hosts each, 40% went, and four hosts of each of the rest. Censuses said `split` for 5 minutes, and then suggested a floor of 1,317 where 1,440 is right. In a loss of 23%, nodes refused for up to 134 s while a newcomer served.
+Of 3,000 prefixes with five hosts each, 40% went, and four hosts of each of the rest. Censuses said `split` for 5 minutes, and then suggested a floor of 1,317 where 1,440 is right. In a loss of 23% with a crowd in 6% of the prefixes, nodes refused for 82 to 130 s while a newcomer served.
 
 ## Cause
 
-A live prefix is silent to a node whose four hosts there have gone, and each node has other such prefixes. A node shed those dead only if it could then have met its floor. The low count is old. The false `split` came with [the comparison by prefix](partial-split-called-loss.md), which sees that the nodes differ.
+There were three.
+
+- A live prefix is silent to a node whose four hosts there have gone. Lists name the one that stayed, but it had lost to those four by rank, and went on losing until a draw found them dead. [A fresh start](crowd-in-same-prefixes-halts.md) ended that only for a crowd in most prefixes.
+- A prefix's hosts are asked in turn, and each turn waited for a step. In a halt the fourth host's answer often came after the 4 s that it had. The model's even steps hid that, and daemons counted 6% too few for it.
+- A census kept the draws from before the node had found the hosts that stayed.
 
 ## Fix
 
-A node now [starts afresh whenever the prefixes that answer have been thinned out](crowd-in-same-prefixes-halts.md). The tester's daemons then said no `split` after the first minute, and suggested 1,431 to 1,448. In the smaller loss they refused for 9 to 13 s.
+A *renewal* (`learn/renew.go`) begins when clearly more draws than usual find a full prefix silent, or are answered by a host that was not asked first. For a minute any listed host then gets a prefix's last place. After 25 s, when lists no longer name the dead, the node pulls a list from the winners of its draws, one for each 64 prefixes. On the second sign it does so at once too. It forgets nothing else and needs no new proof, so it can do this in a real split, or while it serves. It replaces the fresh start for silent full prefixes.
+
+All hosts that are left are asked 1.75 s before their seat starts.
+
+A census counts only from the end of a renewal or a fresh start. Until then its interval reaches up to all that the node remembers, and a comparison says `unsure`.
+
+In the model, on six seeds each, so many of the live prefixes were hidden a minute after 20 guests had left each crowded one of 12,000:
+
+| Crowded | Prefixes lost | Before | After |
+|---|---|---|---|
+| A thirteenth | 22% | 3.2 to 4.0% | 0.0% |
+| A quarter | 40% | 11% | 0.0% |
+| A third | None | 19 to 20% | Up to 0.2% |
+
+Eight daemons, with 12 guests in a third of 3,000 prefixes, counted 1,771 to 1,829 for 1,800, and said no `split`. In the loss of 23% they refused for 22 to 35 s, and a newcomer for 24.
 
 ## Tests
 
-`TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` for that rule, and `TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` for what is left.
+`TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, `TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime`, `TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes`, and `TestAttackersWhoFeignALeavingCrowdCastDoubtOnlyOnTheStartOfAHalt`.
 
 ## Cost
 
-None more.
+Any cut of crowded prefixes costs 190 lists among 12,000, which is three minutes of gossip, and its censuses are firm up to a minute later. Attackers can feign the sign once in 2 minutes. For half of the time, one of a full prefix's four places then goes to the host that was named last. That moves no sample between prefixes.
 
-## What failed, and what is left
+## What failed
 
-One daemon of eight missed the sign, and counted 1,690 ± 48 for 1,800, so the script still fails. A crowd in only some of the prefixes gives no such sign. The count is then low for minutes, and near a loss of a quarter the node can refuse for as long. A census also keeps its draws from before a fresh start, and so can be a few percent low, or say `split`, just after one.
+With renewals alone, a crowd in every prefix halted nodes for 18 to 33 s, where a fresh start takes 14. So that stays, for a node that is cut off all the same.
 
-Shedding the dead of crowded prefixes in every halt was not tried. It would also happen in each real split, whose heal must be measured first.
+At first each loss was found again after 2 minutes, and censuses never became firm. Attackers could do that on purpose, and so keep a halted network from its cure. So nothing starts a census afresh after the first 5 minutes of a halt. A crowd that leaves later lowers the draws of under a minute, of the five that a census counts.

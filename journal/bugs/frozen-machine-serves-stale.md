@@ -24,4 +24,12 @@ Setting a clock forward by over 8 s costs a new proof, which is some seconds of 
 
 ## What failed, and what is left
 
-Until one of its clocks is set, a frozen machine has no sign of the gap.
+No fix can be whole. Freeze a machine with both clocks, just after `Sample` has made its last check. The caller then gets that round, however long the freeze was, and even if the node had asked its peers first. Likewise, until a packet comes the node is in the very state that it would have without the freeze, in which it must serve.
+
+Peers could only shorten the 26 s, and today's packets do not allow that:
+
+- None has a time. A cookie is opaque, and this implementation's shows only whether the date is in an odd or an even period of 2 minutes. That would miss five of eight freezes of 45 s, and half of the long ones.
+- The replies that were due in the freeze are lost, or wait in a queue. The first looks like a link that drops out for a second, through which a node must serve, and the second like nothing.
+- That many seated peers have died shows only to one who challenges them again, which is the cost of halving the 30 s. It does not show that one has.
+
+A date in each Answer would bring it down to about a second, once most peers have upgraded. That is a new field of the protocol, and would let peers' clocks stop a node. Some hypervisors also keep an emulated hardware clock running. Neither was built, and no hypervisor was at hand.

@@ -12,7 +12,7 @@ A capped provider's weight is spread over its dead prefixes too, and a node that
 
 ## Fix
 
-The view keeps the share of tries that were silent at a capped provider, or in a prefix with all places taken. If a node has been cut off for 15 s, and the first kind is a twentieth of what it needs, or both would make up what it lacks, it sets its memory aside and joins as a newcomer does. That needs a new proof, so it can't make a sample unfair.
+The view keeps the share of tries that were silent at a capped provider, or in a prefix with all places taken. If a node has been cut off for 15 s, and the first kind is a twentieth of what it needs, or both would make up what it lacks, it sets its memory aside and joins as a newcomer does. That needs a new proof, so it can't make a sample unfair. The second kind now starts [a renewal](crowd-loss-called-split.md) instead.
 
 ## Tests
 

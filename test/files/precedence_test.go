@@ -245,10 +245,13 @@ func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
 		m.Crowd(0, 10)
 		m.Crowd(130, 64) // in one AS
 		alice := harness.NewPublisher(t, 1)
-		n := m.Start(harness.Address(10), peersample.Config{NetworkFile: alice.File(1, 200, 0), ASMap: upperLoopback})
+		mapped := func(serial, floor int) []byte {
+			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\n", upperLoopback)
+		}
+		n := m.Start(harness.Address(10), peersample.Config{NetworkFile: mapped(1, 200), ASMap: upperLoopback})
 		harness.Await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })
-		harness.WantText(t, n.Publish(alice.Sign(t, alice.File(2, 12, 0)), peersample.PublishOptions{}), "over the 11 live prefixes")
-		harness.WantNoError(t, n.Publish(alice.Sign(t, alice.File(2, 9, 0)), peersample.PublishOptions{}))
+		harness.WantText(t, n.Publish(alice.Sign(t, mapped(2, 12)), peersample.PublishOptions{}), "over the 11 live prefixes")
+		harness.WantNoError(t, n.Publish(alice.Sign(t, mapped(2, 9)), peersample.PublishOptions{}))
 		harness.WaitReady(t, n.Node, time.Minute)
 	})
 }

@@ -959,3 +959,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 `TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` no longer stops on its seed, so a larger network stands beside it.
 
 `TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/own-map-lowers-all-floors.md). Its files now name the map.
+
+## A besieged host
+
+`TestWhatManyPrefixesLeaveIdleCostsOthersNothing` was expected to fail with up to 256 prefixes that hold handshakes. It now passes with 1,220, and each of five things to hold. The honest caller in it and in its sibling opens one more stream.

@@ -30,6 +30,8 @@ const (
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
+	// Each turn waits for a step, and so does an answer. So all that are left are asked lastCall before the seat starts.
+	lastCall = 1750 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
 	// thinTries apply while the view is thin. They are as many as the slots can keep open.
@@ -40,7 +42,9 @@ const (
 type attempt struct {
 	hosts                [memory.Places + 1]prefix.Host
 	count, asked, failed uint8
-	try                  reach.Try
+	// replies is the view's count of those when it began.
+	replies uint32
+	try     reach.Try
 	// understudy is set if the first host has won such a contest.
 	understudy *understudy
 	// idle is the first answer, if that was on standby. It wins only if no other host votes.
@@ -182,7 +186,7 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	a := new(attempt)
+	a := &attempt{replies: uint32(v.replies())}
 	if !isExtra(i) {
 		a.try = v.gate.Meter.Try(v.x.Now(), v.memory.Population())
 	} else if v.isForNeed() {
@@ -198,7 +202,19 @@ func (v *View) tryPrefix(i int) {
 func (v *View) tryHost(i int) {
 	s := v.slots[i]
 	a := s.search.attempt
+	v.askHost(i)
+	for a.understudy == nil && v.x.Now() >= s.ends-lastCall && a.asked < a.count && s.search != nil && s.search.attempt == a {
+		v.askHost(i)
+	}
+}
+
+func (v *View) askHost(i int) {
+	s := v.slots[i]
+	a := s.search.attempt
 	host, alarm := a.next(v.x.Now())
+	if alarm != never && a.understudy == nil {
+		alarm = min(alarm, s.ends-lastCall)
+	}
 	v.awaitHosts(i, alarm)
 	isOver := func() bool { return s.search == nil || s.search.attempt != a }
 	// Insisting keeps a lossy prefix its share. That takes no more once one of its hosts has answered.
@@ -302,7 +318,7 @@ func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 		v.noteTook(r.Took)
 	}
 	v.gate.Meter.Heard(a.try, r.Flags&wire.Warning != 0)
-	v.detours.note(r.Host != a.hosts[0])
+	v.detours.note(r.Host != a.hosts[0], lateAnswers)
 	if a.try.Braced && r.Flags&wire.Warning != 0 {
 		v.checkWarning(a.try, r.Contact)
 	}

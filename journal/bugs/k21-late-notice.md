@@ -1,6 +1,6 @@
 # A shallow cut can take over 20 s to notice
 
-Open on a link that is slow or full, and by rare chance where two thirds of the remembered hosts are dead. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
+Open on a link that is slow or full, and in one or two cuts of 100 where half of the remembered hosts or more are dead. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
 
 ## How it showed
 
@@ -39,6 +39,8 @@ A try took 4 s to count as lost, so soundings began 5 s or more into a cut. Trie
 | Half dead | 15; 23.5; 3 | 11.5; 17.75; 0 |
 | Two thirds dead | 16.5; 23.75; 16 | 12.5; 21.5; 1 |
 | A second more on each round trip | 21; 39.5; 57 | 17.75; 31; 30 |
+
+With half dead among 3,000 prefixes, 3 of 192 other cuts took over 20 s. So `TestCutOfThreeTenthsIsUsuallyNoticedSoonThoughHalfOfTheMemoryIsDead` bounds the mean, and allows one cut 30 s, where it first allowed 20.
 
 Twice as many soundings, twice as fast, left 7 over 20 s among two thirds dead, at half as much traffic again. Twice as many that began sooner filled small routers. To count a quarter second without any answer (530b2c4d) stopped a node whose link had hiccups.
 

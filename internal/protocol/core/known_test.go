@@ -52,3 +52,15 @@ func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
 	most := slices.Max(counts)
 	knownbug.Shows(t, "k12-wrong-counts", most > left*7/5, "a refusal quotes %d live prefixes of %d", most, left)
 }
+
+func TestCrowdThatHasLeftCanStopANodeInABearableLoss(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 1000, 1)
+	o.settle(Config{MinPrefixes: 720, Confirmed: today, WallClock: today})
+	o.blocked = 100
+	o.during(40 * time.Second)
+	o.blocked += 900 * 22 / 100
+	o.during(time.Minute)
+	got := o.during(time.Minute)
+	knownbug.Shows(t, "passed-crowd-halts-in-loss", !got.isFilled(1), "it serves %.0f of %.0f samples", got.all, got.asked)
+}

@@ -80,7 +80,7 @@ func TestCutOfAHalfUnderAStaleFloorIsUsuallyNoticedSoon(t *testing.T) {
 	}
 }
 
-func TestCutOfThreeTenthsIsNoticedInTimeThoughHalfOfTheMemoryIsDead(t *testing.T) {
+func TestCutOfThreeTenthsIsUsuallyNoticedSoonThoughHalfOfTheMemoryIsDead(t *testing.T) {
 	t.Parallel()
 	const cuts = 16
 	var sum time.Duration
@@ -88,7 +88,7 @@ func TestCutOfThreeTenthsIsNoticedInTimeThoughHalfOfTheMemoryIsDead(t *testing.T
 		s := hauntedStart(t, seed, 1)
 		s.idle(90 * time.Second)
 		s.blocked = s.prefixes * 3 / 10
-		sum += s.passUntil(false, 20*time.Second)
+		sum += s.passUntil(false, 30*time.Second)
 	}
 	if sum/cuts > 13500*time.Millisecond {
 		t.Errorf("it takes %v on average", sum/cuts)

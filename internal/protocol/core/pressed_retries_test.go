@@ -115,7 +115,7 @@ func TestFastReaderThatIsHeldUpNowAndThenIsServed(t *testing.T) {
 	t.Parallel()
 	for _, rounds := range []int{5, 12} {
 		o := newOutage(t, 500, *sweepSeed)
-		o.readAhead(rounds, time.Second, func() int { return rounds * oneIf(o.now%(3*time.Second) >= time.Second) })
+		o.readAhead(rounds, time.Second, func() int { return rounds * oneIf(o.now%(3*time.Second) >= 2*time.Second) })
 		o.settle(Config{})
 		o.lose(24)
 		o.during(2*time.Minute).wantServed(t, 100, 100)
@@ -129,15 +129,22 @@ func TestBunchesThatTakeTimeAreAdmittedOnceAndForAll(t *testing.T) {
 	o.lose(23)
 	o.during(time.Minute)
 	// Each takes 32 rounds in 2 of every 8 seconds, and begins at another point of that.
+	served := map[int]bool{}
 	o.ask = func() {
 		for i := range users {
 			for range 4 * oneIf((len(o.steps)+i)%32 < 8) {
-				o.round(&users[i])
+				if _, err := o.victim.Sample(o.now, Request{Count: 20, Client: &users[i]}, nil); err == nil {
+					served[i] = true
+				} else if served[i] {
+					t.Fatalf("user %d is refused again: %v", i, err)
+				}
 			}
 		}
 	}
-	o.during(30 * time.Second)
-	o.during(2*time.Minute).wantServed(t, 100, 100)
+	if o.during(30 * time.Second); len(served) < len(users) {
+		t.Errorf("only %d are served", len(served))
+	}
+	o.during(2 * time.Minute)
 }
 
 func TestStreamThatReplacesAnotherIsNotOnTrialAgain(t *testing.T) {

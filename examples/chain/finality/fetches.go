@@ -34,6 +34,8 @@ type Fetches struct {
 	// A candidate has only a peer's word, and liars can name any number. So once one has been too slow,
 	// the next gets MaxFetchTime, but only one at a time.
 	candidateWasSlow, waitsForCandidate bool
+	// nextQuick paces the other candidates while needed blocks are slow too. Those tries would all fail, and fill the link.
+	nextQuick time.Time
 }
 
 // Begin returns how long a block may take, and what to call when it has come or failed. That is nil
@@ -45,6 +47,13 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 	if coming && now.Sub(last) < retryGap || len(f.tried) >= maxFetches {
 		return 0, nil
 	}
+	long := !w.needed && !coming && f.candidateWasSlow && !f.waitsForCandidate
+	if !w.needed && !long && f.candidateWasSlow && f.slowness > 0 {
+		if now.Before(f.nextQuick) {
+			return 0, nil
+		}
+		f.nextQuick = now.Add(usualTime << f.slowness)
+	}
 	if f.tried == nil {
 		f.tried = map[block.Ref]time.Time{}
 	}
@@ -53,7 +62,6 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 	if limit = usualTime; patient {
 		limit <<= f.slowness
 	}
-	long := !w.needed && !coming && f.candidateWasSlow && !f.waitsForCandidate
 	if long {
 		limit, f.waitsForCandidate = MaxFetchTime, true
 	}

@@ -58,3 +58,26 @@ func TestOtherPeersGetQuickTriesWhileABlockIsHeldUp(t *testing.T) {
 		t.Errorf("they have shared the link for %v", spent)
 	}
 }
+
+func TestRivalCandidatesLeaveASlowLinkToTheBlockThatCanCome(t *testing.T) {
+	f, now := Fetches{slowness: 2, candidateWasSlow: true}, time.Now()
+	rival := func(n time.Duration) Want { return Want{Ref: block.Ref{ID: block.ID{byte(n)}}} }
+	f.Begin(now, rival(0))
+	var spent time.Duration
+	for waited := tick; waited < MaxFetchTime; waited += tick {
+		if limit, end := f.Begin(now.Add(waited), rival(waited/tick)); end != nil {
+			spent += limit
+			end(limit, context.DeadlineExceeded)
+		}
+	}
+	if spent == 0 || spent > MaxFetchTime/4 {
+		t.Errorf("they have shared the link for %v", spent)
+	}
+	for range 3 {
+		_, end := f.Begin(now.Add(time.Minute), rival(1))
+		if end == nil {
+			t.Fatal("they are still paced after one has come quickly")
+		}
+		end(tick, nil)
+	}
+}

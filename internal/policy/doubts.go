@@ -95,6 +95,9 @@ const clocksDiffer = time.Hour
 func doubtDate(f *netfile.File, s Sight) error {
 	latest, date := s.Now.Add(clocksDiffer), f.Confirmed.Time()
 	isNews, live := f.Confirmed != s.Confirmed, min(s.Live-s.Stale, cmp.Or(s.Quiet, s.Live))
+	if 2*f.MinPrefixes < s.Live-s.Stale { // no daily swing explains that
+		live = s.Live - s.Stale
+	}
 	switch v := floor.Judge(f.MinPrefixes, live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)

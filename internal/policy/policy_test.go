@@ -74,6 +74,8 @@ func TestDoubts(t *testing.T) {
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2072-01-04T03:00:00Z"}, ""},
 		{600, confirmed, Sight{Floor: 600, Live: 1000, Now: now}, "floor alone"},
 		{600, confirmed, Sight{Floor: 600, Live: 1000, Quiet: 750, Now: now}, ""},
+		{600, confirmed, Sight{Floor: 600, Live: 1200, Quiet: 750, Now: now}, ""},
+		{600, confirmed, Sight{Floor: 600, Live: 1300, Quiet: 750, Now: now}, "floor alone"},
 		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "floor alone"},
 		{600, confirmed, Sight{Floor: 590, Live: 1000, Now: now, Confirmed: today}, ""},
 		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},

@@ -36,9 +36,9 @@ func linksTrial() *trial {
 		script += fmt.Sprintf(policerScript, outer.Addr(), outer.Port()+1)
 		t.during(5, trialDuration, record.Shaped, i)
 	}
-	t.add(90, upload(3, 5*roomy), slow[0])
-	t.add(200, upload(20, 2*roomy), slow[0], slow[1])
-	t.add(300, upload(45, 5*roomy), slow[1])
+	t.add(90, upload(3, 5*roomy, roomy), slow[0])
+	t.add(200, upload(20, 2*roomy, roomy), slow[0], slow[1])
+	t.add(300, upload(45, 5*roomy, roomy), slow[1])
 	t.restart(120, syscall.SIGKILL, "empty", slow[2])
 	t.restart(140, syscall.SIGKILL, "good", policed[1])
 	t.freeze(240, 280, slow[2])
@@ -73,12 +73,12 @@ done
 const uploadPort = 9
 
 // upload is another program that sends through a daemon's modem, to a port of its host that is closed.
-func upload(seconds, kbits int) action {
+func upload(seconds, kbits, modemKbits int) action {
 	const size, tick = 1200, 10 * time.Millisecond
 	return func(ctx context.Context, d *daemon) error {
 		p := d.link.ports[d.index]
 		sink, packet := netip.AddrPortFrom(p.inner.Addr(), uploadPort), make([]byte, size)
-		d.trace.Write(record.Event{Kind: record.Begin, Node: d.address, Reason: record.Congested})
+		d.trace.Write(record.Event{Kind: record.Begin, Node: d.address, Reason: record.Congested, Share: 1 - float64(modemKbits)/float64(kbits)})
 		for began, sent := time.Now(), 0; time.Since(began).Seconds() < float64(seconds) && sleep(ctx, tick); {
 			for ; float64(sent) < time.Since(began).Seconds()*float64(kbits)*1000/8; sent += size {
 				_, _ = p.outer.WriteToUDPAddrPort(packet, sink) // the modem drops most

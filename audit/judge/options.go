@@ -193,6 +193,7 @@ func (r *run) statedReach() *Verdict {
 			if high-low < reachTolerance {
 				low, high = reachRange(n.seconds[max(0, now-reachLag) : now+1])
 			}
+			low *= n.unhindered(e.T)
 			v.Checked++
 			stated := e.Call.Answer.Reach
 			miss := max(low-stated, stated-high)
@@ -203,6 +204,16 @@ func (r *run) statedReach() *Verdict {
 	}
 	v.notef("off by %.2f at worst", worst)
 	return v
+}
+
+// unhindered returns the share of its peers that a node could lately reach through its modem, at two tries for each.
+func (n *node) unhindered(t float64) float64 {
+	for i, s := range n.conditions[record.Congested] {
+		if s.from <= t && t < s.to+reachLag {
+			return 1 - n.dropped[i]*n.dropped[i]
+		}
+	}
+	return 1
 }
 
 func reachRange(seconds []second) (low, high float64) {

@@ -90,6 +90,7 @@ type node struct {
 	bars       []span            // the times at which it must refuse
 	severed    map[string][]span // the times at which no packet passed between it and an address
 	conditions map[string][]span
+	dropped    []float64 // the least share of its packets that its modem drops, in each congestion
 }
 
 func (n *node) addresses() []string {
@@ -209,6 +210,9 @@ func (n *node) add(e *record.Event) error {
 	case record.Begin:
 		closeLast(n.conditions[e.Reason], e.T)
 		n.conditions[e.Reason] = append(n.conditions[e.Reason], span{e.T, forever})
+		if e.Reason == record.Congested {
+			n.dropped = append(n.dropped, e.Share)
+		}
 	case record.End:
 		closeLast(n.conditions[e.Reason], e.T)
 	case record.Reset:

@@ -33,7 +33,7 @@ func votingWorld(trial string) *world {
 	}
 	during := func(from, to float64, condition string, node int) {
 		begin := w.add(from, record.Begin, node)
-		begin.Reason, begin.Rate = condition, 4
+		begin.Reason, begin.Rate, begin.Share = condition, 4, 0.5
 		w.add(to, record.End, node).Reason = condition
 	}
 	for node, condition := range []string{
@@ -50,6 +50,10 @@ func votingWorld(trial string) *world {
 		crowd.Callers, crowd.Rate = callers, 1000
 	}
 	random := rand.New(rand.NewPCG(1, 1))
+	for t, reach := range map[float64]float64{72: 0.7, 78.5: 1} {
+		w.round(t, shaped, draw(rand.New(rand.NewPCG(2, 2)), shaped, idle))
+		w.last().Call.Answer.Reach = reach
+	}
 	for t := 2.0; t < votingEnd; t += pollInterval {
 		query := fmt.Sprint("asked at ", t)
 		w.add(t-0.01, record.Ask, 1).Query = query
@@ -114,10 +118,16 @@ func dealTwice(w *world) {
 
 func noBottleneck(a *record.Answer) { a.Polling.Bottleneck = "" }
 
+func congestedRound(t, reach float64) spoiler {
+	return edit(record.Round, shaped, t, t+0.1, func(e *record.Event) { e.Call.Answer.Reach = reach })
+}
+
 var votingFaults = map[string][]fault{
 	record.LinksTrial: {
 		{"a link that stays lossy", "links recover", "crossed its link", lose(shaped, 5, 70, 150)},
 		{"a refusal 30 s after a congestion", "links recover", "refused", func(w *world) { w.refusal(105, shaped) }},
+		{"a lower reach than a congestion explains", "stated reach", "0.73 to", congestedRound(72, 0.55)},
+		{"a low reach after a congestion", "stated reach", "0.97 to", congestedRound(78.5, 0.7)},
 		{"a full uplink not named", "status names the bottleneck", "uplink", statuses(thin, 0, 150, noBottleneck)},
 	},
 	record.BusyTrial: {

@@ -59,6 +59,8 @@ type Puppets struct {
 	Uplink func(size int) (wait time.Duration, lost bool)
 	// Detour is the longest that a packet takes to reach the uplink, by where it goes.
 	Detour time.Duration
+	// Regrouped is the share of the node's batches that reach it sorted by where they go, as through a queue for each flow.
+	Regrouped float64
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
@@ -150,6 +152,9 @@ func (p puppetPort) ReadBatch(packets []peersample.Packet) (count int, _ error) 
 func (p puppetPort) WriteBatch(packets []peersample.Packet) (int, error) {
 	time.Sleep(time.Duration(p.PacketCost.Load() * int64(len(packets))))
 	p.Locked(func() {
+		if p.Regrouped > 0 && p.Random.Float64() < p.Regrouped {
+			packets = slices.SortedStableFunc(slices.Values(packets), func(a, b peersample.Packet) int { return a.Remote.Compare(b.Remote) })
+		}
 		for _, packet := range packets {
 			to, data := prefix.From(packet.Remote), bytes.Clone(packet.Data)
 			_, _ = fmt.Fprintln(p.trace, p.Now.UnixNano(), to.Lo, len(data)) // it never fails

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -101,7 +100,7 @@ func TestALinkWithADeepQueueCarriesWhatFits(t *testing.T) {
 }
 
 // A busy voter's own packets take so much of the link that its full queue drains little during a trial. It needs 1 Mbit/s.
-func TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue(t *testing.T) {
+func TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue(t *testing.T) {
 	for _, detour := range []time.Duration{0, 140 * time.Millisecond} {
 		for _, link := range []modem{{bitsPerSecond: 0.6e6, queue: 1100 * time.Millisecond}, {bitsPerSecond: 0.45e6, queue: 2 * time.Second}} {
 			t.Run(fmt.Sprint(detour, ", ", link.bitsPerSecond, " bit"), func(t *testing.T) {
@@ -118,11 +117,8 @@ func TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue(t *testing.T) {
 					time.Sleep(20 * time.Second)
 					fits := (link.bitsPerSecond - ownBits) / (8 * (97 + reply + 42) * rate)
 					used := p.ShareIn(time.Minute) / fits
-					const format = "%.0f%% of the votes that fit come in time"
-					if detour > 0 {
-						knownbug.Shows(t, "reordering-hides-a-full-link", used < 0.7, format, 100*used)
-					} else if used < 0.7 {
-						t.Errorf(format, 100*used)
+					if t.Logf("%.0f%% of the votes that fit come in time", 100*used); used < 0.7 {
+						t.Error("that is under 70%")
 					}
 				})
 			})

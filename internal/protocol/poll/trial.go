@@ -2,6 +2,7 @@ package poll
 
 import (
 	"bytes"
+	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -41,6 +42,11 @@ type trial struct {
 	blur time.Duration
 	// known is how much of the queue that it has met is in the node's own count.
 	known time.Duration
+	// A slow one has taken so many steps, and the node has sent so many bytes since the volley ahead.
+	slow    bool
+	steps   int
+	between float64
+	middle  *volley
 }
 
 type letter struct {
@@ -66,33 +72,30 @@ func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 
 // send lets the gathered replies go: the burst between the volleys, and then the rest.
 func (t *trial) send(now time.Duration, config *Config) {
-	burst := t.burst
-	next := func() float64 {
-		l := t.gathered[0]
-		t.gathered = t.gathered[1:]
-		config.Outbox.Send(l.from, l.to, l.packet)
-		return float64(len(l.packet) + headers)
-	}
-	t.ahead, t.burst = sendVolley(now, config, t.witnesses, trialPatience), volleySize
-	for len(t.gathered) > 0 && t.burst < burst {
-		t.burst += next()
-	}
+	t.ahead = sendVolley(now, config, t.witnesses, trialPatience)
+	t.burst = volleySize + t.release(config, t.burst-volleySize)
 	t.behind = sendVolley(now, config, t.witnesses, trialPatience)
-	for len(t.gathered) > 0 {
-		next()
+	t.release(config, math.Inf(1))
+}
+
+// release sends gathered replies until they come to so many bytes.
+func (t *trial) release(config *Config, size float64) (sent float64) {
+	for ; len(t.gathered) > 0 && sent < size; t.gathered = t.gathered[1:] {
+		l := t.gathered[0]
+		config.Outbox.Send(l.from, l.to, l.packet)
+		sent += float64(len(l.packet) + headers)
 	}
-	t.gathered = nil
+	return sent
 }
 
 // over reports whether the answers have had their time.
 func (t *trial) over(now time.Duration) bool {
-	return t.ahead.answers+t.behind.answers == 2*Witnesses || now-t.ahead.sent-verdictTime >= t.ahead.until(Witnesses/3)
+	return t.ahead.answers+t.behind.answers == 2*Witnesses || now-t.behind.sent-verdictTime >= t.ahead.until(Witnesses/3)
 }
 
-// drained reports whether the pause has shortened a queue, or ended its overflow. A delay that fell by more than the pause was not the node's.
+// drained reports whether the pause has shortened a queue, or ended its overflow.
 func (t *trial) drained() bool {
-	by, agreed := t.before.behind(t.ahead)
-	return t.ahead.answers-t.before.answers >= majority || agreed && by >= leastDrain && by < t.ahead.sent-t.before.sent+scatter
+	return t.ahead.answers-t.before.answers >= majority || t.ahead.gained(t.before, leastDrain)
 }
 
 // overflowed reports whether the burst was more than the queue had room for.

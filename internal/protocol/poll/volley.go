@@ -63,3 +63,9 @@ func (v *volley) behind(other *volley) (by time.Duration, agreed bool) {
 	}
 	return by, len(gaps) >= majority
 }
+
+// gained reports whether it was quicker than an earlier one by so much. A delay that fell by more than the time between them was no queue.
+func (v *volley) gained(earlier *volley, least time.Duration) bool {
+	by, agreed := earlier.behind(v)
+	return agreed && by >= least && by < v.sent-earlier.sent+scatter
+}

@@ -957,3 +957,11 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 ## A besieged host
 
 `TestWhatManyPrefixesLeaveIdleCostsOthersNothing` was expected to fail with up to 256 prefixes that hold handshakes. It now passes with 1,220, and each of five things to hold. The honest caller in it and in its sibling opens one more stream.
+
+## The stated reach behind a full modem
+
+The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that two tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
+
+## Reordering before a queue
+
+`TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue` has "Though" for "Unless", and now demands what was an expected failure. Its limits are the same.

@@ -950,7 +950,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 | Test | Change |
 |---|---|
 | `TestForgedPingsDoNotMoveAHome` | Its "forger" was every peer itself, which has the request and so its secret. It now forges a ping for each request, at the right moment, without the secret |
-| The three other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
+| The two other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
 | The model of presence | Its peers set Unmet and Attests and give receipts, as the daemon does, unless they are of an earlier release |
 | The script field/neighbour-advertise | [Replaced](finds/neighbour-advertise.patch). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
 

@@ -24,6 +24,8 @@ About 30 small packets in 5 minutes, for a node of a small network that is behin
 
 0e999c03 said "not known" of every home of a small network until a real stranger had come, and 4 tests of presence failed for it.
 
+The probe first asked for both knocks by a flag that 0.7.1 ignores, and a tester showed that among such peers it cleared every router. The first is now asked for by a Check, so among them a router that lets in everybody stays unknown. A probe without any reply says nothing.
+
 A router that opens *all* of a host's ports to whomever one of them has called looks like one that lets in everybody. No peer that the node has called can show the difference.
 
 ## Tests

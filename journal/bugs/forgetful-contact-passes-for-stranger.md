@@ -1,6 +1,6 @@
 # A contact that does not say so passes for a stranger after a restart
 
-Fixed. It was what remained of [restart-opens-closed-nat](restart-opens-closed-nat.md), and was shown only in a model.
+Open for announcements, and fixed for `status`. It is what remains of [restart-opens-closed-nat](restart-opens-closed-nat.md).
 
 ## How it showed
 
@@ -12,18 +12,18 @@ A peer's silence was taken for its word. It does not say that it has met the nod
 
 ## Fix
 
-A peer now says when it is *sure* that it has not met the node. While the last run's holes may be open, a ping counts only with that flag. A challenge still counts without: it shows that the node was announced before, so an open home loses no time among busy peers.
-
-In its first five minutes a node of a large network says reachable only after such a sure stranger. Where most peers know the flag, that holds with an empty disk too.
+A peer now says when it is *sure* that it has not met the node. In its first five minutes a node of a large network says reachable only after such a stranger. Where most peers know the flag, that holds with an empty disk too.
 
 ## Cost
 
-If no peer is sure, as in a flood of pings or among earlier releases, a home that restarts with a newly forwarded port or a new address waits for up to 2 minutes before it announces itself. In such a flood a newcomer's `status` says unknown for five minutes. A restarted node among calm peers no longer does.
+If no peer is sure, as in a flood of pings, a newcomer's `status` says unknown for five minutes. A restarted node among calm peers no longer does.
 
-## What no rule can tell
+## What failed
 
-A node with an emptied disk can't tell itself from a newcomer, which must not wait. So it may announce itself while its old contacts get in, as may one whose router keeps flows for over 2 minutes. Every peer that returns it has reached it.
+65bcce8f also wanted a sure ping before it announced the node, until 2 minutes after its last run. In the model no closed home was then announced. But a tester showed that an open home which restarts at a new address then waits as long, which breaks the promised two minutes, and that after a kill the time of the last save says too little. `TestAHomeThatJoinsNodesWhichCannotKnockIsSampled` failed too. So it was taken out.
+
+Among peers that are not sure, the two homes get the same packets until the holes have closed. A needless announcement costs some draws, and every peer that returns the node has reached it.
 
 ## Tests
 
-`TestAForgetfulContactDoesNotMakeANodeAnnounceItself`, `TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied`, `TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce` and `TestOnlyANodeThatHasNotedEveryCallerIsSureOfAStranger`.
+`TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied`, `TestOnlyANodeThatHasNotedEveryCallerIsSureOfAStranger` and `TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce`. `TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself` shows what is left.

@@ -20,6 +20,10 @@ Peers grant only a ping in 50 s to another IP address than they see, which would
 
 A ping in 5 s, and "reachable" comes twelve round trips later. Over a round trip of 2 s it stays unknown. For an address with another IP, one who forges most peers' addresses can still mislead `status`.
 
+## What failed
+
+A tester showed that the test never passed behind a router with random ports and the manual's short timeout, since a holder's cookie was for a port that had gone. A guess had the same fault. Behind such a router the node now pings the peer first.
+
 ## Tests
 
-`TestALiarMakesNoClosedAddressReachable` and `TestAnAddressElsewhereStaysReachableThoughPeersGrantNoMoreVisits`.
+`TestAPortIsFoundBehindARouterThatSoonGivesEachFlowAnother`, `TestALiarMakesNoClosedAddressReachable` and `TestAnAddressElsewhereStaysReachableThoughPeersGrantNoMoreVisits`.

@@ -17,25 +17,32 @@ import (
 // probeWait is how long a probe waits for a reply, or for a knock.
 const probeWait = 3 * time.Second
 
+// findings say whether a probe's ports have had a reply, a knock from a peer that they have called, and one from another.
+type findings struct{ replied, called, uncalled atomic.Bool }
+
 // probe is a presence.Probe. It tries the peers in pairs, side by side.
 func (d *Driver) probe(peers []prefix.Host) {
 	d.Go(func(ctx context.Context) {
-		var called, uncalled atomic.Bool
+		var found findings
 		var pairs sync.WaitGroup
 		for i := 1; i < len(peers); i += 2 {
 			pairs.Go(func() {
-				if d.probePair(ctx, peers[i-1], peers[i], &called, &uncalled) != nil {
+				if d.probePair(ctx, peers[i-1], peers[i], &found) != nil {
 					d.TransportErrors.Add(1)
 				}
 			})
 		}
 		pairs.Wait()
-		d.Do(func(c *core.Core, _ core.Instant) { c.NoteProbe(peers[0], called.Load() && !uncalled.Load()) })
+		if found.replied.Load() {
+			d.Do(func(c *core.Core, _ core.Instant) {
+				c.NoteProbe(peers[0], found.called.Load() && !found.uncalled.Load())
+			})
+		}
 	})
 }
 
 // probePair has two peers knock at a port that has called only the first, and notes whose knock gets in.
-func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, called, uncalled *atomic.Bool) error {
+func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, found *findings) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var ports [2]passingPort
@@ -51,18 +58,19 @@ func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, calle
 	if !ok {
 		return nil
 	}
+	found.replied.Store(true)
 	other, ok := ports[1].ping(second)
 	if ok {
 		ports[1].send(second, &wire.Packet{Kind: wire.Push, Flags: wire.Knocks, Cookie: other.Cookie, Host: reply.Host})
 	}
-	ports[0].send(first, &wire.Packet{Kind: wire.Push, Flags: wire.Knocks, Cookie: reply.Cookie, Host: reply.Host})
+	ports[0].send(first, &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: reply.Cookie})
 	ports[0].await(func(from prefix.Host, _ *wire.Packet) bool {
 		if from.AnyPort() == second.AnyPort() {
-			uncalled.Store(true)
+			found.uncalled.Store(true)
 		} else if from.AnyPort() == first.AnyPort() && from != first {
-			called.Store(true)
+			found.called.Store(true)
 		}
-		return uncalled.Load()
+		return found.uncalled.Load()
 	})
 	return nil
 }

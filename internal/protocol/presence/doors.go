@@ -124,7 +124,8 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 	}
 	stranger, otherPort := p.classify(from)
 	knock := otherPort && packet.Kind == wire.Ping && packet.Nonce == wire.Nonce{}
-	stranger = stranger && !p.mayUseOldHole(local, packet)
+	// Only the caller knows whether the node's last run has left a hole open for it.
+	stranger = stranger && (packet.Flags&wire.Met == 0 || p.x.Now() >= p.started+contactPeriod/2)
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():
@@ -140,21 +141,6 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 		p.enter(withPort(from, p.port+1), packet.Flags, knock, false)
 	}
 	p.noteVisit(from, packet)
-}
-
-// mayUseOldHole reports whether the node's last run may have left a hole open for a caller. Only the caller
-// can know. One that is not sure is believed if it challenges, since nobody remembers a closed port.
-func (p *Presence) mayUseOldHole(local prefix.Host, packet *wire.Packet) bool {
-	now := p.x.Now()
-	if packet.Flags&wire.Met != 0 {
-		return now < p.started+contactPeriod/2
-	}
-	// A network that waits for its homes can't wait for their holes to close.
-	if p.firstRun || now >= p.holesEnd || packet.Flags&wire.Unmet != 0 || packet.Kind == wire.Challenge || p.local(local) != nil || p.waitsForVote() {
-		return false
-	}
-	p.doubted = now
-	return true
 }
 
 // couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but

@@ -17,7 +17,7 @@ const (
 )
 
 // Probe begins to find out whether a passing port lets in the knocks of the peers that it has called, and not
-// those of the others. It must not block, and ends in a call of NoteProbe.
+// those of the others. It must not block, and calls NoteProbe if any has replied.
 type Probe func(peers []prefix.Host)
 
 // filter is what the probes of one family have shown.

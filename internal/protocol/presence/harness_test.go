@@ -15,6 +15,8 @@ const (
 	// The node draws a peer at each step, and keeps the latest slots of them.
 	step  = 50 * time.Millisecond
 	slots = 420
+	// holeTime is how long Linux keeps a UDP flow that has had a reply.
+	holeTime = 2 * time.Minute
 	// promised is how soon a reachable node is sampled.
 	promised = 2 * time.Minute
 	port     = 7946
@@ -57,6 +59,8 @@ type line struct {
 	forwarded prefix.Host
 	// byAddress has the router let in every port of a peer that the node has called.
 	byAddress bool
+	// fleeting has the router forget a flow at once, so that a cookie is good only in its step.
+	fleeting bool
 	// diverted sends what peers send there from their own ports to another machine. It spares the first newcomers of them.
 	diverted  bool
 	newcomers int
@@ -70,6 +74,7 @@ type line struct {
 	holders []exchange.Reply
 	// sent holds the pushes that peers have yet to act on, while pushes counts them all, and flags joins their flags.
 	sent           []push
+	pings          []push
 	pushes, checks int
 	flags          wire.Flags
 	// known holds the addresses that the node has had announced, and named all that it has told.
@@ -119,11 +124,21 @@ func (l *line) Send(_, to prefix.Host, packet []byte) {
 		l.t.Fatal(err)
 	}
 	l.holes[to] = l.now
-	if sent.Kind == wire.Push {
+	if sent.Kind == wire.Ping && sent.Nonce != (wire.Nonce{}) {
+		l.pings = append(l.pings, sent)
+	}
+	if sent.Kind == wire.Push && (!l.fleeting || sent.Cookie == l.cookie(to)) {
 		l.sent = append(l.sent, sent)
 		l.pushes++
 		l.flags |= sent.Flags
 	}
+}
+
+func (l *line) cookie(peer prefix.Host) uint64 {
+	if l.fleeting {
+		return uint64(l.now)
+	}
+	return peer.Lo
 }
 
 func (l *line) anyPeer() prefix.Host { return peerAt(l.random.IntN(l.peers)) }
@@ -156,7 +171,7 @@ func (l *line) draw() {
 	i := l.random.IntN(l.peers)
 	peer := peerAt(i)
 	l.x.Call(peer, &wire.Packet{Kind: wire.Challenge})
-	contact := exchange.Contact{Host: peer, Cookie: peer.Lo, Observed: l.seenBy(peer), Direct: l.direct}
+	contact := exchange.Contact{Host: peer, Cookie: l.cookie(peer), Observed: l.seenBy(peer), Direct: l.direct}
 	if i < l.liars {
 		contact.Observed, contact.Direct = other, false
 	}
@@ -200,7 +215,7 @@ func (l *line) visit(peer, subject prefix.Host) {
 		ping.Nonce[0] = 1
 	}
 	if l.attests(peer) {
-		ping.Cookie = wire.Receipt(peer.Lo)
+		ping.Cookie = wire.Receipt(l.cookie(peer))
 	}
 	l.NoteArrival(peer, l.localAddress(), &ping)
 	l.NoteCaller(peer)
@@ -271,6 +286,10 @@ func (l *line) run(duration time.Duration) {
 			flags |= wire.OnePort
 		}
 		l.NoteList(flags)
+		for _, p := range l.pings {
+			l.x.OnReply(p.to, l.localAddress(), &wire.Packet{Kind: wire.Cookie, Cookie: l.cookie(p.to), Nonce: p.Nonce, Host: l.seenBy(p.to)})
+		}
+		l.pings = l.pings[:0]
 		for _, p := range l.sent {
 			l.obey(p)
 		}

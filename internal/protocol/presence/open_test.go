@@ -12,3 +12,20 @@ func TestAMovedHomeIsSampledByAMinorityOfOlderPeers(t *testing.T) {
 	l.run(2 * promised)
 	knownbug.Shows(t, "moved-home-among-newcomers", !l.Owns(l.outside, none), "it signs for the only port that 6 of 40 peers can reach: %v", l.Owns(l.outside, none))
 }
+
+func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) {
+	l := restarted(t, 2000)
+	l.knocksUnder = tinyNetwork
+	l.run(promised)
+	knownbug.Shows(t, "forgetful-contact-passes-for-stranger", len(l.known) > 0, "it is announced at %v", l.known)
+}
+
+func TestAContactThatHoldsItsHoleOpenUnseenStaysAContact(t *testing.T) {
+	l := newLine(t, 12_000, none)
+	l.NoteCall(other)
+	l.run(contactPeriod + step)
+	l.holes[other] = l.now
+	l.arrive(other, home, none)
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable, "it is %v", verdict)
+}

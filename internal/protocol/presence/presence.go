@@ -45,8 +45,6 @@ type Config struct {
 	OnePort bool
 	// FirstRun says that it has no memory of an earlier run.
 	FirstRun bool
-	// Downtime is how long ago that run ended.
-	Downtime time.Duration
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.
@@ -99,7 +97,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		claimed:    now,
 		seated:     never,
 		address:    newAddress(now, config),
-		trial:      newTrial(now, config),
+		trial:      newTrial(now, config.FirstRun),
 		doors:      newDoors(),
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config),

@@ -107,13 +107,12 @@ func TestAHomeFindsItsForwardedPortAtEveryStageOfAnUpgrade(t *testing.T) {
 	}
 }
 
-func TestAForgetfulContactDoesNotMakeANodeAnnounceItself(t *testing.T) {
-	for _, peers := range []int{2000, 5000, 12_000} {
-		for _, knocksUnder := range []int{tinyNetwork, knockNetwork} {
-			l := restarted(t, peers)
-			l.knocksUnder, l.forgetful = knocksUnder, true
-			l.wantNeverReachable(l.wantUnannounced)
-		}
+func TestAPortIsFoundBehindARouterThatSoonGivesEachFlowAnother(t *testing.T) {
+	for _, advertise := range []prefix.Host{none, home} {
+		l := newLine(t, 12_000, advertise)
+		l.scattering, l.fleeting, l.forwarded = true, true, home
+		l.run(time.Minute)
+		l.wantSampled(home)
 	}
 }
 
@@ -124,15 +123,10 @@ func TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied(t *testing.T) {
 }
 
 func TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce(t *testing.T) {
-	for _, remembered := range []bool{false, true} {
-		l := newLine(t, 12_000, none)
-		l.firstRun, l.forwarded, l.forgetful = false, home, remembered
-		if remembered {
-			l.known[home] = true
-		}
-		if l.run(15 * time.Second); !l.announces() {
-			t.Errorf("remembered is %t, and it does not", remembered)
-		}
+	l := newLine(t, 12_000, none)
+	l.firstRun, l.forwarded, l.forgetful = false, home, true
+	if l.run(15 * time.Second); !l.announces() {
+		t.Error("it waits for a peer that is sure")
 	}
 }
 

@@ -41,8 +41,6 @@ const (
 	notedStrangers = 20
 	// The share of peers that knock is taken over the last knockLists lists.
 	knockLists = 32
-	// holeTime is how long Linux keeps a UDP flow that has had a reply.
-	holeTime = 2 * time.Minute
 	// spareTime is enough to ask a seed twice for a stranger, though both rest before they read a request.
 	spareTime = 4 * time.Second
 )
@@ -52,8 +50,6 @@ type trial struct {
 	// remembered is the number of prefixes in the memory.
 	remembered int
 	firstRun   bool
-	// A NAT may keep the holes of the last run until holesEnd. Doubted is when a ping last came that may have used one.
-	holesEnd, doubted time.Duration
 	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
 	forgot time.Duration
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
@@ -82,11 +78,9 @@ func (s sighting) of(h prefix.Host) time.Duration {
 	return s.at
 }
 
-func newTrial(now time.Duration, config Config) trial {
+func newTrial(now time.Duration, firstRun bool) trial {
 	return trial{
-		firstRun: config.FirstRun,
-		holesEnd: now + holeTime - config.Downtime,
-		doubted:  longAgo,
+		firstRun: firstRun,
 		forgot:   now,
 		began:    now,
 		asking:   limit.NewBucket(now, eagerRate, eagerBurst),

@@ -84,7 +84,7 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 }
 
 func (p *Presence) judgeUnconfirmed() Reachability {
-	if !p.answered || p.x.Now() < p.trialEnds(p.doubted) {
+	if !p.answered || p.x.Now() < p.trialEnds(longAgo) {
 		return Unknown
 	}
 	return Unreachable

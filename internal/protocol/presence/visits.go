@@ -95,6 +95,20 @@ func (p *Presence) askForVisit(family int) {
 		p.scoreVisit(family, 1)
 		return
 	}
+	if p.scattered.IsZero() {
+		p.invite(peer, target)
+		return
+	}
+	// A cookie is for one source port, and such a router gives another once it has forgotten the flow.
+	p.x.Ask(exchange.Request{Kind: wire.Ping, Flags: wire.Seat, To: peer.Host, Tries: exchange.Once, Aside: true, Done: func(r *exchange.Reply) {
+		if r != nil && v.awaited == peer && sameIP(r.Observed, peer.Observed) {
+			v.awaited, v.askedAt = r.Contact, p.x.Now()
+			p.invite(r.Contact, target)
+		}
+	}})
+}
+
+func (p *Presence) invite(peer exchange.Contact, target prefix.Host) {
 	p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: p.visitFlags(target), Cookie: peer.Cookie, Host: target})
 }
 

@@ -128,7 +128,7 @@ func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *schedu
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
 	schedule.Query = slices.Clone(schedule.Query)
-	user := c.reader(ctx, &c.schedules)
+	user := c.reader(ctx, &c.schedules, schedule.Count, schedule.Interval)
 	c.node.driver.Miss(user, schedule.Missed)
 	now := c.node.driver.Now()
 	return &scheduler{

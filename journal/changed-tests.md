@@ -950,10 +950,38 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 | Test | Change |
 |---|---|
 | `TestForgedPingsDoNotMoveAHome` | Its "forger" was every peer itself, which has the request and so its secret. It now forges a ping for each request, at the right moment, without the secret |
-| The three other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
+| The two other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
 | The model of presence | Its peers set Unmet and Attests and give receipts, as the daemon does, unless they are of an earlier release |
 | The script field/neighbour-advertise | [Replaced](finds/neighbour-advertise.patch). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
+
+## Renewals, and the floors of other units
+
+`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` no longer stops on its seed, so a larger network stands beside it.
+
+`TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/own-map-lowers-all-floors.md). Its files now name the map.
 
 ## A besieged host
 
 `TestWhatManyPrefixesLeaveIdleCostsOthersNothing` was expected to fail with up to 256 prefixes that hold handshakes. It now passes with 1,220, and each of five things to hold. The honest caller in it and in its sibling opens one more stream.
+
+## The stated reach behind a full modem
+
+The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that two tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
+
+## Reordering before a queue
+
+`TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue` has "Though" for "Unless", and now demands what was an expected failure. Its limits are the same.
+
+## Tests that passed only on their own seed
+
+`go test ./internal/protocol/core -reseed N` moves the seed of every modelled network. These are failures in 21 seeds, before any change.
+
+| Test | Failures | Whose fault | Now |
+|---|---|---|---|
+| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | 7 | [The product's](bugs/outgrown-floor-less-margin.md) for the margin. It also demanded every round at 25.5% lost, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md) | Every round and the margin at 22 and 24%. **At 25.5% only the margin** |
+| `TestSlowLinkInALossIsNotTakenForAFullOne` | 1 | [The product's](bugs/slow-link-late-in-loss.md) | That seed is added |
+| `TestVainHopeCostsNoMoreDrawsThanServing` | 5 | The test's: one node's 5 minutes stray up to 34.5 draws a second | The same limit for the mean of 12 |
+| `TestFirstViewPassesOverAsManyAsTheFloorCanSpare` | 3 | The test's: 13% was about one standard error over the 12.5 that are due | The same limit for 200 views, for 20 |
+| `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end |
+
+`TestFirstRefusalsOfACutCanQuoteTooMany` no longer showed its bug with 20 of 60 prefixes left, and now demands that. It shows it with 45 of 300.

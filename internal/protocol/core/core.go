@@ -81,7 +81,7 @@ func New(cfg Config, now Instant) *Core {
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, Probe: cfg.Probe, OnePort: cfg.OnePort,
-		FirstRun: len(cfg.Saved.Hosts) == 0, Downtime: cfg.Downtime,
+		FirstRun: len(cfg.Saved.Hosts) == 0,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)
@@ -111,6 +111,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	}
 	c.notePast()
 	c.shedDead(now)
+	c.uncover(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
@@ -130,6 +131,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
 	c.spread.Drawn(r)
+	c.learn.Drawn(r.Contact)
 	c.lendDraw(r)
 	c.self.Greet(r.Contact, r.Flags&wire.Wanted != 0)
 	if c.observer != nil {

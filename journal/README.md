@@ -93,6 +93,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [cost-of-fixes.md](cost-of-fixes.md) | What the fixes of 0.8.0 cost in CPU and traffic |
 | [knocks.md](knocks.md) | How a node of a small network tests its port |
 | [gossip-sessions.md](gossip-sessions.md) | Which connection gossip travels on, and why its two streams end together |
+| [files-and-gossip-leads.md](files-and-gossip-leads.md) | Leads that were run: downgrades, packet loss, dead neighbours and wrong ports |
 | [libp2p-limits.md](libp2p-limits.md) | The limits of a libp2p host that cost votes |
 | [settings-and-package.md](settings-and-package.md) | A network's file, and upgrades that ask nothing |
 | [port-mapping.md](port-mapping.md) | Asking the home router, and trusting only the gateway |

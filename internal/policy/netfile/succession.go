@@ -134,8 +134,9 @@ func (f *File) doubtUnmoved(inForce *File, values map[string]any) error {
 // Nobody has moved then, so the thief's floor need not stay for them.
 func (f *File) DisownsMove(inForce *File, node Unit) bool {
 	replaced := func(key string) bool { return !slices.Contains(f.Publishers, key) && !slices.Contains(f.Timers, key) }
-	return slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced) &&
-		f.MovedMinPrefixes == 0 && len(f.Differences(node)) == 0 && len(inForce.Differences(node)) > 0
+	_, _, meant := f.FloorFor(node)
+	leaves := len(inForce.Differences(f.Unit())) > 0 && !f.hasUnmoved(inForce.Unit())
+	return slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced) && meant && leaves && len(inForce.Differences(node)) > 0
 }
 
 // IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key

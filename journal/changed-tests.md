@@ -950,7 +950,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 | Test | Change |
 |---|---|
 | `TestForgedPingsDoNotMoveAHome` | Its "forger" was every peer itself, which has the request and so its secret. It now forges a ping for each request, at the right moment, without the secret |
-| The three other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
+| The two other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
 | The model of presence | Its peers set Unmet and Attests and give receipts, as the daemon does, unless they are of an earlier release |
 | The script field/neighbour-advertise | [Replaced](finds/neighbour-advertise.patch). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
 
@@ -963,6 +963,14 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 ## A besieged host
 
 `TestWhatManyPrefixesLeaveIdleCostsOthersNothing` was expected to fail with up to 256 prefixes that hold handshakes. It now passes with 1,220, and each of five things to hold. The honest caller in it and in its sibling opens one more stream.
+
+## The stated reach behind a full modem
+
+The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that two tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
+
+## Reordering before a queue
+
+`TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue` has "Though" for "Unless", and now demands what was an expected failure. Its limits are the same.
 
 ## Tests that passed only on their own seed
 

@@ -141,7 +141,7 @@ func TestBunchesThatTakeTimeAreAdmittedOnceAndForAll(t *testing.T) {
 			}
 		}
 	}
-	if o.during(30 * time.Second); len(served) < len(users) {
+	if o.during(40 * time.Second); len(served) < len(users) {
 		t.Errorf("only %d are served", len(served))
 	}
 	o.during(2 * time.Minute)

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 
 	"github.com/gofrs/flock"
 
@@ -80,7 +79,8 @@ func removeStale(path string) error {
 	if info.Mode().Type() != fs.ModeSocket {
 		return errors.New("the path exists and is not a socket; choose another")
 	}
-	conn, err := net.DialTimeout("unix", path, time.Second)
+	// Such a dial never waits for the listener, so a timeout could only catch a stall of this process.
+	conn, err := net.Dial("unix", path)
 	if err == nil {
 		return errors.Join(errors.New("another program is listening on this socket"), conn.Close())
 	}

@@ -10,13 +10,17 @@ import (
 	"testing"
 )
 
-func TestStaleSocketIsReplaced(t *testing.T) {
-	path := socketPath(t)
+// leaveStale leaves a socket as a killed daemon does.
+func leaveStale(t *testing.T, path string) {
 	crashed, err := net.ListenUnix("unix", &net.UnixAddr{Name: path})
 	check(t, err)
 	crashed.SetUnlinkOnClose(false)
 	crashed.Close()
+}
 
+func TestStaleSocketIsReplaced(t *testing.T) {
+	path := socketPath(t)
+	leaveStale(t, path)
 	listener, err := listenUnix(path)
 	check(t, err)
 	defer listener.Close()

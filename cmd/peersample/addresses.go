@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
-	"time"
 )
 
 // packagedSocket is where the systemd unit puts the API.
@@ -46,7 +45,7 @@ func ownOrPackaged(own, packaged string) string {
 	if _, err := os.Stat(packaged); errors.Is(err, os.ErrNotExist) {
 		return own
 	}
-	conn, err := net.DialTimeout("unix", own, time.Second)
+	conn, err := net.Dial("unix", own)
 	if errors.Is(err, syscall.ECONNREFUSED) {
 		return packaged
 	}

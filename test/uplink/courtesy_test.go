@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
@@ -50,7 +51,7 @@ func TestALinkIsNotForRequestsWithoutCookiesToTake(t *testing.T) {
 					voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue})
 					time.Sleep(5 * time.Second)
 					flood.start(p)
-					time.Sleep(25 * time.Second)
+					time.Sleep(15 * time.Second)
 					refusals := countRefusals(p, 70*time.Second)
 					share := p.ShareIn(70 * time.Second)
 					if t.Logf("it gives %.1f%% of its votes, and refuses %d rounds", 100*share, refusals.Load()); share < 0.95 || refusals.Load() > 0 {
@@ -92,7 +93,7 @@ func TestAVoterThatNobodyAsksKeepsItsSamplesInAFloodOfPings(t *testing.T) {
 
 // Votes alone would fill the link, and one address floods it too.
 func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
-	for _, rate := range []int{20, 100, 130} {
+	for _, rate := range []int{20, 100, 130, 200} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 				behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
@@ -105,7 +106,10 @@ func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
 					}
 				})
 				time.Sleep(32 * time.Second)
-				if p.Locked(func() {}); answers < challenges*99/100 {
+				p.Locked(func() {})
+				if short := answers < challenges*99/100; rate == 200 && answers >= challenges*3/4 {
+					knownbug.Shows(t, "full-link-sheds-answers", short, "%d of %d are answered", answers, challenges)
+				} else if short {
 					t.Errorf("%d of %d are answered", answers, challenges)
 				}
 			})

@@ -45,8 +45,8 @@ func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 					time.Sleep(12 * time.Second)
 					p.Locked(func() { p.Down = false })
 					refused := refusedIn(p, 2*time.Minute)
-					if t.Logf("samples are refused for %v", refused); refused > 45*time.Second {
-						t.Error("that is over 45 s")
+					if t.Logf("samples are refused for %v", refused); refused > 30*time.Second {
+						t.Error("that is over 30 s")
 					}
 				})
 			})

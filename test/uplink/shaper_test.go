@@ -71,13 +71,13 @@ func TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong(t *testing.T) {
 				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 					flooder := voteBesideAFlooder(p, &modem{bitsPerSecond: 1e6, queue: queue, saved: saved})
 					askInPulses(p, flooder, pulses{900, 50 * time.Millisecond, 4 * time.Second}, 0)
-					if time.Sleep(15 * time.Second); 10*saved <= queue {
+					if time.Sleep(15 * time.Second); 3*saved < queue {
 						wantVotes(p, 2*time.Minute)
 						return
 					}
 					share := p.ShareIn(2 * time.Minute)
-					if t.Logf("the others get %.1f%% of its votes", 100*share); share < 0.85 {
-						t.Error("that is under 85%")
+					if t.Logf("the others get %.1f%% of its votes", 100*share); share < 0.9 {
+						t.Error("that is under 90%")
 					}
 					if share < 0.99 {
 						loses.Store(true)

@@ -38,7 +38,7 @@ func TestFiveSignersHandOverThoughOneTakesNoCallsForBlocks(t *testing.T) {
 
 func TestFiveSignersHandOverThoughSeveralShareAFirewall(t *testing.T) {
 	simulation(t)
-	for seed := range 9 * *seeds {
+	for seed := range 20 * *seeds {
 		n := newNetwork(t, seed, 16, 16, 2, silent)
 		n.warm()
 		for _, h := range n.some(2+int(seed%3), n.hosts[:honestSigners]) {

@@ -10,7 +10,7 @@ import (
 func TestLoneAttackersBesideProvidersAtTheirCapHaveATenthOfTheNeighbours(t *testing.T) {
 	t.Parallel()
 	var got share
-	for seed := range uint64(60) {
+	for seed := range uint64(240) {
 		s := newSiege(t, 1000, seed)
 		s.join(Config{Rules: prefix.Rules{AS: byIndex(func(i int) int {
 			if i < s.hostile {
@@ -27,5 +27,5 @@ func TestLoneAttackersBesideProvidersAtTheirCapHaveATenthOfTheNeighbours(t *test
 			got.add([]*Peer{&p}, s.isHostile)
 		}
 	}
-	got.wantAtMost(t, 12.7) // 500 nodes have 10.6%, and these few a standard error of 0.5
+	got.wantAtMost(t, 11.5)
 }

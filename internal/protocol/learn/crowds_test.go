@@ -107,7 +107,7 @@ func TestHostileCrowdsLeaveAGreatCrowdItsShareOfTheMarks(t *testing.T) {
 				marks++
 			}
 		}
-		if due := lists * mostMarks / crowds; marks < due*4/5 {
+		if due := lists * mostMarks / crowds; marks < due*9/10 {
 			t.Errorf("among %d crowds the honest one has %d marks, and is due %d", crowds, marks, due)
 		}
 	}

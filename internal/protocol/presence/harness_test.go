@@ -94,7 +94,7 @@ func newLine(t *testing.T, peers int, advertise prefix.Host) *line {
 	x := exchange.New(exchange.Config{
 		Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(h prefix.Host) { l.NoteCall(h) },
 	}, l.random, l.now)
-	l.Presence = New(x, l, Config{FirstRun: peers >= smallNetwork, Advertise: advertise, Port: port, Knock: func(h prefix.Host) { l.knocks = append(l.knocks, h) }})
+	l.Presence = New(x, l, Config{Advertise: advertise, Port: port, Knock: func(h prefix.Host) { l.knocks = append(l.knocks, h) }})
 	x.Begin(l.now, l)
 	return l
 }

@@ -98,7 +98,6 @@ func TestAHelperThatKnocksSendsNoContactInAStrangersPlace(t *testing.T) {
 // restarted returns a node whose router still lets in all the peers of its last run.
 func restarted(t *testing.T, peers int) *line {
 	l := newLine(t, peers, none)
-	l.firstRun = false
 	for i := range l.peers {
 		l.holes[peerAt(i)] = l.now
 	}
@@ -226,9 +225,9 @@ func TestAForgetfulContactMakesNoClosedPortReachable(t *testing.T) {
 }
 
 func TestAStrangerAtTheForwardedPortMakesNoOtherReachable(t *testing.T) {
-	for _, peers := range []int{30, 2000, 12_000} {
+	for nth, peers := range []int{30, 2000, 12_000, 30, 2000, 12_000} {
 		l := newLine(t, peers, none)
-		l.outside, l.forwarded = withPort(home, 41_000), home
+		l.outside, l.forwarded, l.firstRun = withPort(home, 41_000), home, nth >= 3
 		for range 1200 {
 			l.arrive(other, l.outside, none)
 			l.run(100 * time.Millisecond)

@@ -13,26 +13,26 @@ import (
 // watchLoad writes, for each second of the run, the load average and how late a
 // sleeper woke at worst, and how long any thread of a daemon waited for a core.
 // A reader can then tell a daemon's stall from the machine's.
-func watchLoad(ctx context.Context, path string, began time.Time, duration int, pids *sync.Map) error {
+func watchLoad(ctx context.Context, path string, began time.Time, duration int, longestWait func() time.Duration) error {
 	const nap = 20 * time.Millisecond
 	var text strings.Builder
 	text.WriteString("second load stall_ms wait_ms\n")
-	waited := map[string]time.Duration{}
+	woke := time.Now()
 	for second := range duration {
-		var stall time.Duration
+		// The readings take time too, and on a starved host nearly all of it.
+		stall := time.Since(woke)
 		for time.Since(began) < time.Duration(second+1)*time.Second {
-			asleep := time.Now()
 			if !sleep(ctx, nap) {
 				return nil
 			}
-			stall = max(stall, time.Since(asleep)-nap)
+			stall, woke = max(stall, time.Since(woke)-nap), time.Now()
 		}
 		averages, err := os.ReadFile("/proc/loadavg")
 		if err != nil {
 			return err
 		}
 		load, _, _ := strings.Cut(string(averages), " ")
-		fmt.Fprintln(&text, second, load, stall.Milliseconds(), longestWait(pids, waited).Milliseconds())
+		fmt.Fprintln(&text, second, load, stall.Milliseconds(), longestWait().Milliseconds())
 	}
 	return os.WriteFile(path, []byte(text.String()), 0o644)
 }

@@ -100,7 +100,9 @@ func (n *network) run(ctx context.Context, binary, dir string) error {
 		}
 		return nil
 	})
-	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began, n.duration, &pids)
+	waited := map[string]time.Duration{}
+	wait := func() time.Duration { return longestWait(&pids, waited) }
+	err := watchLoad(ctx, filepath.Join(dir, "load.txt"), began, n.duration, wait)
 	wg.Wait()
 	return errors.Join(err, context.Cause(ctx))
 }

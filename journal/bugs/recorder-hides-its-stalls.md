@@ -1,6 +1,6 @@
 # The audit's recorder hid its own stalls
 
-Fixed. Found by [the trials on a starved core](../judged-again.md).
+Fixed. Found by two trials on one starved core.
 
 ## How it showed
 

@@ -985,3 +985,27 @@ The audit's `stated reach` took a node to reach every live peer while the trial'
 | `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end |
 
 `TestFirstRefusalsOfACutCanQuoteTooMany` no longer showed its bug with 20 of 60 prefixes left, and now demands that. It shows it with 45 of 300.
+
+## A second reading, from cf9de476 to 9a9f63f6
+
+A model reader that wrote none of them read the entries since the last reading up to "Proofs of an address", [that reader's own changes](bugs/k106-loosened-again.md), and every changed or removed line of the tests. It read `audit` and `test/uplink` from 7507e34d on. A test that was added and then loosened does not show between two releases, so it also listed, commit by commit, each line in which only a number changed. Those that are not in the table are as strict or stricter.
+
+| Test | Verdict |
+|---|---|
+| `TestALinkIsNotForRequestsWithoutCookiesToTake` | **Loosened, and not listed:** 25 s to settle, for 15. Put back |
+| `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage` | **The same:** 45 s of refusals, for 30. Put back |
+| `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` | **The same:** 85% for 90, and one more shaper was excused. Put back |
+| `TestOnAFullLinkEveryRealChallengerIsAnswered` | **The same:** 130 challenges a second, for 200. That fails, and is back as [an expected failure](bugs/full-link-sheds-answers.md) |
+| `TestHostileCrowdsLeaveAGreatCrowdItsShareOfTheMarks` | **The same:** four fifths of its share, for nine tenths. Put back. The expected failure before it was wrong, as its entry says |
+| `TestFiveSignersHandOverThoughSeveralShareAFirewall` | **The same:** 9 seeds, for 20. Put back |
+| A lone attacker among neighbours | **Loosened.** Its 11.5% is back. Sixty nodes were too few for that bound, so it has 240, those among them. They have 10.8% |
+| The model of presence: a first run from 4,096 prefixes | **Loosened,** since it hid what a restart then cost. Put back, and every test passes since peers attest. One test that was written under it now runs both ways |
+| `TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode`, `TestMissedSampleCostsFewDrawsWheneverItComes` | Not listed: 800 marks for 900, and 4 draws a missed sample for 3, within 13 minutes of their writing. The first figures were guesses, which the code failed then and fails now (881 and 3.4). No promise sets either, and they stay |
+| `TestSlowCallerThatRetriesFast…` | Its callers and losses were narrowed twice. A slower caller is [an expected failure](bugs/retrying-slow-caller-unfair.md). The first ranges were not run again |
+| A count after a crowd has left | Stricter: the bug now ends only when all eight nodes are right |
+| The audit's stream, at four rounds a second for two | **Follows the product,** which can't keep a slower caller's samples fair in a loss. `80 samples a second` counts no stream, so it is as strict. One round a second must be refused, and two have no check |
+| The audit's marks | **Weaker than they say.** They excuse any one node of `links`, by a bug whose file does not mention that trial |
+| K106: `votes are true` until the next `SetReply` returns | Agreed: the old check was wrong |
+| K112: the median minute | It allows 1% over the old bounds, which its entry does not say |
+| K144: the ideal sampler under `drip` | Stricter. It goes by the node's own hostile share, but only at shunned nodes, and never under the honest prefixes |
+| `TestFourNodesAreToldThatEightAreNeeded` | It became seeded, with the same assertions. The rare step at which it failed is [explained](bugs/tests-still-by-chance.md), and not mended |

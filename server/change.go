@@ -14,8 +14,8 @@ type subject struct {
 	turn     chan struct{}
 	revision uint64
 	topic    topic
-	// keptUntil is when the last kept turn was to end. A call that came before then keeps none, so nobody waits behind two.
-	keptUntil time.Time
+	// wasted is when a kept turn last ended unused. A call that came before then keeps none, so nobody waits behind two such.
+	wasted time.Time
 }
 
 // topic is a kind of subject. One connection may carry calls for all of them at once.
@@ -89,9 +89,11 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 	}
 	if s.revision != *ifRevision {
 		told := &refusal{subject: s, revision: s.revision, at: time.Now()}
-		if retries && came.After(s.keptUntil) {
-			keep := min(2*came.Sub(last.at), longestKept)
-			told.kept, s.keptUntil = time.AfterFunc(keep, func() { <-s.turn }), told.at.Add(keep)
+		if retries && came.After(s.wasted) {
+			told.kept = time.AfterFunc(min(2*came.Sub(last.at), longestKept), func() {
+				s.wasted = time.Now()
+				<-s.turn
+			})
 		} else {
 			<-s.turn
 		}

@@ -304,7 +304,32 @@ func TestFarCallersThatShareAConnectionGetTheirChangesIn(t *testing.T) {
 	}
 }
 
-func TestNoCallWaitsBehindTwoKeptTurns(t *testing.T) {
+func TestEachOfManyFarCallersGetsItsChangeInAtTheThirdTry(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	socket := openConn(t).Conn
+	for range 20 {
+		synctest.Test(t, func(t *testing.T) {
+			reply := newSubject(replyTopic)
+			var all sync.WaitGroup
+			for range 2 + random.IntN(12) {
+				try, roundTrip := changer(t, &conn{Conn: socket}, reply), time.Duration(1+random.IntN(400))*time.Millisecond
+				all.Go(func() {
+					for failed, i := 0, 0; i < 30 || failed > 0; i++ {
+						if failed++; try() {
+							failed = 0
+						} else if failed == 3 {
+							t.Errorf("a caller %v away has failed three times", roundTrip)
+						}
+						time.Sleep(roundTrip)
+					}
+				})
+			}
+			all.Wait()
+		})
+	}
+}
+
+func TestNoCallWaitsBehindTwoWastedTurns(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	socket := openConn(t).Conn
 	for range 20 {
@@ -312,9 +337,9 @@ func TestNoCallWaitsBehindTwoKeptTurns(t *testing.T) {
 			reply, farthest := newSubject(replyTopic), time.Duration(1+random.IntN(1500))*time.Millisecond
 			var rivals sync.WaitGroup
 			for range 2 + random.IntN(60) {
-				try, tries, apart := changer(t, &conn{Conn: socket}, reply), 2+random.IntN(3), time.Duration(random.Int64N(int64(farthest)))
+				try, apart := changer(t, &conn{Conn: socket}, reply), time.Duration(random.Int64N(int64(farthest)))
 				rivals.Go(func() {
-					for ; tries > 0 && !try(); tries-- {
+					for tries := 2; tries > 0 && !try(); tries-- {
 						time.Sleep(apart)
 					}
 				})

@@ -12,7 +12,7 @@ Nothing kept a refused caller its place.
 
 ## Fix
 
-A connection that comes back with the revision that it was told, and is still too late, keeps the turn for two of its round trips, up to 2 s. So its third try succeeds, [unless another has just kept it](kept-turns-add-up.md). To keep the turn at every refusal was not built: each call that had been given up would hold the others up.
+A connection that comes back with the revision that it was told, and is still too late, keeps the turn for two of its round trips, up to 2 s. So its third try succeeds, [unless another has just kept it in vain](kept-turns-add-up.md). To keep the turn at every refusal was not built: each call that had been given up would hold the others up.
 
 ## Tests
 

@@ -12,12 +12,16 @@ Each loser kept the turn for two of its round trips. That time included its own 
 
 ## Fix
 
-A round trip ends when the call arrives. A call that arrives before the last kept turn was to end keeps none. Calls take the turn in order, so none waits behind two.
+A round trip ends when the call arrives. A call that has waited behind a turn that was kept in vain keeps none. Calls take the turn in order, so none waits behind two such.
 
 ## Tests
 
-`TestNoCallWaitsBehindTwoKeptTurns` draws 20 crowds of up to 61 callers, which give up after two to four tries.
+`TestNoCallWaitsBehindTwoWastedTurns` draws 20 crowds of up to 61 callers, which give up after two tries. `TestEachOfManyFarCallersGetsItsChangeInAtTheThirdTry`.
 
 ## Cost
 
-Several far callers that compete with a near one can need more than three tries.
+Beside callers that keep giving up, a far one can need more than three tries. A near one still waits for a round trip of each far one that makes its change.
+
+## What failed
+
+At 220666c8 nobody kept a turn who had waited behind any kept one. That made it a lottery, which the quickest won: a second tester's caller at 300 ms needed up to 46 tries beside a dozen at 60 ms.

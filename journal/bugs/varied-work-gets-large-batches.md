@@ -12,12 +12,22 @@ The node took an application's cost for each batch from the time of one lone que
 
 ## Fix
 
-A fixed cost is in every batch, so it is at most the least of their times. The node goes by the quickest of the last 16 lone queries.
+The time of a lone query, and what each further one adds, are means of the last 32 samples, or of the last 5 s. And no batch counts as quicker than a lone query is on average, so one lucky query no longer brings a batch of eight.
 
 ## Tests
 
-`TestWorkThatVariesDoesNotPassForAFixedCost` draws 20 applications. Without the fix, 10 to 52% of the batches of each were too large. It allows 1%.
+`TestWorkThatVariesDoesNotPassForAFixedCost` and `TestAFixedCostThatSomeBatchesSkipShrinksNoBatch` each draw 20 applications.
 
 ## Cost
 
-An application that moves far away answers up to 16 queries singly before its batches grow.
+An application that becomes quick answers some dozens of queries singly before its batches grow.
+
+## What failed
+
+At 80aa0dda the fixed cost was the least of 16 lone times. A second tester broke that with an application that skips one sync in ten: it gave 61% of its votes. The first test had looked only at the sizes of batches, and the means fail its limit of 1%. Its successors count the votes. These are the shares in time, in a model:
+
+| | 0.8.0 | The least of 16 | Means |
+|---|---|---|---|
+| Eight workers of 100 ms | 78.6% | 85.7% | 98.9% |
+| Four of 150 ms | 27.6% | 31.7% | 41.5% |
+| A sync of 60 ms, skipped once in ten | 99.9% | 53.5% | 99.9% |

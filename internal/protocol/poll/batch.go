@@ -1,9 +1,6 @@
 package poll
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // The answers to a batch are sent together, so a batch has as many queries as the application answers in batchTime.
 // But part of that time may be spent once for each batch, on a round trip or a sync, and smaller batches would then
@@ -17,8 +14,6 @@ const (
 	mostTaken = 8
 	// A lone query may have met a stall, so its time counts only for loneMemory.
 	loneMemory = 30 * time.Second
-	// A fixed cost is in every batch, so it is no more than the quickest of so many lone queries took. Work that varies is not.
-	lonesKept = 16
 	// An application that falls behind with lone queries is tried with two, once in trialGap.
 	trialGap = 5 * time.Second
 )
@@ -26,16 +21,28 @@ const (
 // batching decides how many queries the application is handed at a time.
 type batching struct {
 	batch int
-	// lones are how long the last batches of one took, up to loneAt. Each further query has last added further.
-	lones           []time.Duration
-	loneAt, further time.Duration
+	// lone is how long a batch of one takes, and further what each further query adds.
+	lone, further recentMean
 	// trial says that the next batch may have two, and severalAt is when one last had over one.
 	trial     bool
 	severalAt time.Duration
 }
 
+// recentMean is of the last samples, or of those of trialGap if they are fewer. One alone would mistake work that varies for a fixed cost.
+type recentMean struct {
+	mean, at time.Duration
+	samples  float64
+}
+
+const mostSamples = 32
+
+func (m *recentMean) add(now, sample time.Duration) {
+	m.samples = 1 + min(m.samples*max(1-float64(now-m.at)/float64(trialGap), 0), mostSamples)
+	m.mean, m.at = m.mean+time.Duration(float64(sample-m.mean)/m.samples), now
+}
+
 func newBatching(now time.Duration) batching {
-	return batching{batch: mostTaken, further: MaxTimeout, severalAt: now - trialGap}
+	return batching{batch: mostTaken, further: recentMean{mean: MaxTimeout}, severalAt: now - trialGap}
 }
 
 func (b *batching) nextSize() int {
@@ -47,6 +54,7 @@ func (b *batching) nextSize() int {
 
 // handed follows a batch, given its last query.
 func (b *batching) handed(now time.Duration, last *keptQuery) {
+	last.last = true
 	if last.alone = last.place == 1; !last.alone {
 		b.trial, b.severalAt = false, now
 	}
@@ -56,17 +64,17 @@ func (b *batching) handed(now time.Duration, last *keptQuery) {
 func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	took := max(1, now-q.taken)
 	if q.alone {
-		untried := now-b.severalAt >= trialGap || b.further == MaxTimeout && b.severalAt < q.taken
-		b.lones = append(slices.Delete(b.lones, 0, len(b.lones)/lonesKept), took)
-		b.loneAt, b.trial = now, untried && (shedding || q.taken-q.arrived > took)
+		untried := now-b.severalAt >= trialGap || b.further.samples == 0 && b.severalAt < q.taken
+		b.lone.add(now, took)
+		b.trial = untried && (shedding || q.taken-q.arrived > took)
 	}
 	allowed := batchTime
-	if len(b.lones) > 0 && now-b.loneAt < loneMemory {
-		lone := slices.Min(b.lones)
-		if q.place > 1 {
-			b.further = max(took-lone, 0) / time.Duration(q.place-1)
+	if b.lone.samples > 0 && now-b.lone.at < loneMemory {
+		if q.last && q.place > 1 {
+			b.further.add(now, (took-b.lone.mean)/time.Duration(q.place-1))
 		}
-		allowed = min(max(2*(lone-b.further), batchTime), longestBatch)
+		allowed = min(max(2*(b.lone.mean-max(b.further.mean, 0)), batchTime), longestBatch)
+		took = max(took, b.lone.mean)
 	}
 	fits := int(allowed * time.Duration(q.place) / took)
 	if allowed > max(took, batchTime) {

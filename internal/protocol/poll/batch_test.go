@@ -79,43 +79,60 @@ func TestAStallLengthensNoBatchForGood(t *testing.T) {
 	}
 }
 
-// A batch for which the application has no fixed cost is as large as fits in batchTime at the pace of the last.
+// shareInTime has workers answer 60 queries a second, which come in bursts. It returns the share that were answered within 650 ms.
+func shareInTime(t *testing.T, workers, burst int, takes func(queries int) time.Duration) float64 {
+	w := newWorld(t, hashScheme{})
+	n, _ := w.start(public(0)), w.capture()
+	end, asked, inTime := w.now+time.Minute, 0.0, 0.0
+	var work func(done []Query)
+	work = func(done []Query) {
+		for _, q := range done {
+			kept := n.application.inbox.taken[q.ID%maxWaiting]
+			inTime += oneIf(kept != nil && w.now-kept.arrived < 650*time.Millisecond)
+			n.Answer(w.now, q.ID, nil, false)
+		}
+		if taken := n.Take(w.now); len(taken) > 0 {
+			w.after(takes(len(taken)), func() { work(taken) })
+		} else if w.now < end {
+			w.after(5*time.Millisecond, func() { work(nil) })
+		}
+	}
+	for range workers {
+		work(nil)
+	}
+	for ; asked < 3600; asked++ {
+		w.after(time.Duration(int(asked)/burst*burst)*time.Second/60, func() { n.receive(n.queryFrom(public(1 + w.random.IntN(2000)))) })
+	}
+	w.finish()
+	return inTime / asked
+}
+
 func TestWorkThatVariesDoesNotPassForAFixedCost(t *testing.T) {
 	for seed := range uint64(20) {
-		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 2))
-		n, _ := w.start(public(0)), w.capture()
-		mean, end := 50*time.Millisecond+time.Duration(random.IntN(150))*time.Millisecond, w.now+time.Minute
-		batches, large := 0, 0
-		var work func(done []Query, took time.Duration)
-		work = func(done []Query, took time.Duration) {
-			for _, q := range done {
-				n.Answer(w.now, q.ID, nil, false)
+		random := rand.New(rand.NewPCG(seed, 2))
+		workers := 3 + random.IntN(6)
+		mean := time.Duration(workers) * time.Second / 80
+		share := shareInTime(t, workers, 15, func(queries int) (sum time.Duration) {
+			for range queries {
+				sum += time.Duration(random.ExpFloat64() * float64(mean))
 			}
-			if len(done) > 0 {
-				if batches++; n.application.batch > max(int(batchTime*time.Duration(len(done))/took), 1) {
-					large++
-				}
-			}
-			taken, takes := n.Take(w.now), time.Millisecond
-			for range taken {
-				takes += time.Duration(random.ExpFloat64() * float64(mean))
-			}
-			if w.now < end {
-				w.after(takes, func() { work(taken, takes) })
-			}
+			return sum
+		})
+		if share < 0.97 {
+			t.Errorf("%d workers of %v answered %.3f in time", workers, mean, share)
 		}
-		for range 2 + random.IntN(7) {
-			work(nil, 0)
-		}
-		for at := time.Duration(0); at < time.Minute; at += 250 * time.Millisecond {
-			w.after(at, func() {
-				for range 15 {
-					n.receive(n.queryFrom(public(1 + random.IntN(2000))))
-				}
-			})
-		}
-		if w.finish(); large > batches/100 {
-			t.Errorf("seed %d, %v a query: %d of %d batches were larger", seed, mean, large, batches)
+	}
+}
+
+func TestAFixedCostThatSomeBatchesSkipShrinksNoBatch(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		fixed, oneIn := time.Duration(30+random.IntN(70))*time.Millisecond, 2+random.IntN(15)
+		share := shareInTime(t, 1, 1+random.IntN(15), func(int) time.Duration {
+			return time.Millisecond + fixed*time.Duration(min(random.IntN(oneIn), 1))
+		})
+		if share < 0.97 {
+			t.Errorf("with %v for all but one batch in %d, it answered %.3f in time", fixed, oneIn, share)
 		}
 	}
 }

@@ -44,9 +44,9 @@ type keptQuery struct {
 	packet      wire.PollPacket
 	arrived     time.Duration
 	// taken is when it was handed to the application, and place how many its batch had up to it. It is alone if that had no other.
-	taken time.Duration
-	place int
-	alone bool
+	taken       time.Duration
+	place       int
+	alone, last bool
 }
 
 // newInbox starts at a random number, so that an answer that was meant for an earlier

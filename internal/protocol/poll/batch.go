@@ -21,8 +21,8 @@ const (
 // batching decides how many queries the application is handed at a time.
 type batching struct {
 	batch int
-	// lone is how long a batch of one takes, and further what each further query adds.
-	lone, further recentMean
+	// lone and several are how long batches of one and of more take, and more is how many more those have.
+	lone, several, more recentMean
 	// trial says that the next batch may have two, and severalAt is when one last had over one.
 	trial     bool
 	severalAt time.Duration
@@ -30,19 +30,19 @@ type batching struct {
 
 // recentMean is of the last samples, or of those of trialGap if they are fewer. One alone would mistake work that varies for a fixed cost.
 type recentMean struct {
-	mean, at time.Duration
-	samples  float64
+	mean, samples float64
+	at            time.Duration
 }
 
 const mostSamples = 32
 
-func (m *recentMean) add(now, sample time.Duration) {
+func (m *recentMean) add(now time.Duration, sample float64) {
 	m.samples = 1 + min(m.samples*max(1-float64(now-m.at)/float64(trialGap), 0), mostSamples)
-	m.mean, m.at = m.mean+time.Duration(float64(sample-m.mean)/m.samples), now
+	m.mean, m.at = m.mean+(sample-m.mean)/m.samples, now
 }
 
 func newBatching(now time.Duration) batching {
-	return batching{batch: mostTaken, further: recentMean{mean: MaxTimeout}, severalAt: now - trialGap}
+	return batching{batch: mostTaken, severalAt: now - trialGap}
 }
 
 func (b *batching) nextSize() int {
@@ -54,8 +54,7 @@ func (b *batching) nextSize() int {
 
 // handed follows a batch, given its last query.
 func (b *batching) handed(now time.Duration, last *keptQuery) {
-	last.last = true
-	if last.alone = last.place == 1; !last.alone {
+	if last.last = true; last.place > 1 {
 		b.trial, b.severalAt = false, now
 	}
 }
@@ -63,18 +62,21 @@ func (b *batching) handed(now time.Duration, last *keptQuery) {
 // fit follows an answer. The last of a batch has the last word. Shedding says that queries have lately waited in vain.
 func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	took := max(1, now-q.taken)
-	if q.alone {
-		untried := now-b.severalAt >= trialGap || b.further.samples == 0 && b.severalAt < q.taken
-		b.lone.add(now, took)
+	if q.last && q.place == 1 {
+		untried := now-b.severalAt >= trialGap || b.several.samples == 0 && b.severalAt < q.taken
+		b.lone.add(now, float64(took))
 		b.trial = untried && (shedding || q.taken-q.arrived > took)
+	} else if q.last {
+		b.several.add(now, float64(took))
+		b.more.add(now, float64(q.place-1))
 	}
 	allowed := batchTime
 	if b.lone.samples > 0 && now-b.lone.at < loneMemory {
-		if q.last && q.place > 1 {
-			b.further.add(now, (took-b.lone.mean)/time.Duration(q.place-1))
+		if b.several.samples > 0 {
+			further := max(b.several.mean-b.lone.mean, 0) / b.more.mean
+			allowed = min(max(time.Duration(2*(b.lone.mean-further)), batchTime), longestBatch)
 		}
-		allowed = min(max(2*(b.lone.mean-max(b.further.mean, 0)), batchTime), longestBatch)
-		took = max(took, b.lone.mean)
+		took = max(took, time.Duration(b.lone.mean))
 	}
 	fits := int(allowed * time.Duration(q.place) / took)
 	if allowed > max(took, batchTime) {

@@ -43,10 +43,10 @@ type keptQuery struct {
 	from, local prefix.Host
 	packet      wire.PollPacket
 	arrived     time.Duration
-	// taken is when it was handed to the application, and place how many its batch had up to it. It is alone if that had no other.
-	taken       time.Duration
-	place       int
-	alone, last bool
+	// taken is when it was handed to the application, and place how many its batch had up to it. It is last if that had no more.
+	taken time.Duration
+	place int
+	last  bool
 }
 
 // newInbox starts at a random number, so that an answer that was meant for an earlier

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/driver"
 )
@@ -44,11 +45,22 @@ func (c *Client) caller(own *driver.User) *driver.User {
 }
 
 // reader returns whom a stream or a schedule of the client is dealt to, until ctx ends.
-func (c *Client) reader(ctx context.Context, earlier *succession) *driver.User {
-	if c.anonymous {
-		return &driver.User{Nameless: true}
+func (c *Client) reader(ctx context.Context, earlier *succession, count int, interval time.Duration) *driver.User {
+	next := &paced{&driver.User{Nameless: true}, float64(count) / interval.Seconds()}
+	if !c.anonymous {
+		next.user = earlier.take(ctx)
 	}
-	return earlier.take(ctx)
+	// Under the floor, one that replaces another would else be on trial again.
+	if last := earlier.latest.Swap(next); last != nil && next.rate >= last.rate {
+		c.node.driver.CarryOn(next.user, last.user)
+	}
+	return next.user
+}
+
+// paced is a stream's user, and the samples a second that it has asked for.
+type paced struct {
+	user *driver.User
+	rate float64
 }
 
 // maxSucceeded is more streams than a program replaces at one time. Any more get newly drawn peers.
@@ -57,6 +69,8 @@ const maxSucceeded = 64
 // succession lets a new stream carry on from one that has ended. As a new user it would
 // be independent too, but would need as many draws again as the last one has just had.
 type succession struct {
+	latest atomic.Pointer[paced]
+
 	mu sync.Mutex
 	// streams are in the order of their starts.
 	streams []succeeded

@@ -156,9 +156,6 @@ func (s *Size) insisted() float64 {
 // But the floor of a loss that the publishers have accepted was counted afresh, so no size from before that counts.
 func (s *Size) known() float64 {
 	whole := s.Required() / FloorShare
-	if s.Fresh() {
-		return whole
-	}
 	for _, seen := range s.sizes {
 		if !s.beforeConfirmation(seen.Moment) || seen.at(s.wall).Unix() >= s.shrunk {
 			return max(whole, seen.Prefixes)

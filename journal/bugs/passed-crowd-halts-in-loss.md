@@ -1,19 +1,21 @@
-# After a crowd has come and gone, a node stops at its floor
+# After a crowd has passed, a loss that can be borne halts nodes
 
-Open. A tester who checked the record of real daemons found it.
+Open. Found by a tester who kept a record of faults.
 
-## How it shows
+## How it showed
 
-Young nodes among 900 prefixes had a confirmed floor of 720. Another 100 came for 100 s, and left. When 22% of the 900 were then lost, all ten nodes served under a sixth of their rounds. Older nodes need a longer visit.
+Young daemons ran among 900 prefixes, under a confirmed floor of 720. 100 more stayed for 100 s. Then 22% of the 900 were lost, and the daemons served 0 to 16% of their rounds. Without the crowd they served all.
 
 ## Cause
 
-Under its floor a node measures its reach against the largest size that it knows. That was 1,000, of which 702 are too few.
+A node goes under its floor only as far as the largest size that it has seen allows, even beside a confirmation. The 702 that are left are 78% of 900, and 70% of 1,000.
 
-## Why it stays
+## What was tried
 
-The node sees the same packets if the network has grown to 1,000 and is then cut in two steps. Attackers may then hold 100 of the 702, which is 14.2%, and leaves under half of the margin. To serve in the one case is to serve in the other, so fairness wins. The size fades over days, and goes once the publishers accept the loss.
+bef45791 went by a freshly confirmed floor alone. A modelled node then served every round. But let the crowd be a growth to 1,100 that the timer has yet to follow, with attackers in a tenth of that, and let its leaving be the first half of a cut. The node gets the same packets, served every round there too, and attackers had 16.5%. So it was taken back. This is [the passing crowd](k19-passing-crowd.md) again, between the floor and the least reach.
+
+The size fades by half in three days, and `network update` with censuses ends the halt.
 
 ## Test
 
-`TestCrowdThatHasLeftCanStopANodeInABearableLoss` is expected to fail. `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` holds the other side.
+`TestALossAfterACrowdHasPassedIsTakenForADeeperCutAfterAGrowth` has both sides.

@@ -17,8 +17,11 @@ import (
 const (
 	// A trial takes longTrial after a stay of under settledTime, since the user may ask only in bursts.
 	trialTime, longTrial, settledTime = 4 * time.Second, 45 * time.Second, time.Minute
-	// A stay is slack if the user slows down in it, or uses under fewSamples. One may be a stumble, so it takes slackStays in a row to show retries.
-	slackStays, fewSamples = 2, 8 * usualRound
+	// A stay is slack if the user slows down in it, or uses under fewSamples or half. Its host may be busy for a minute,
+	// so it takes slackStays in a row to show retries.
+	slackStays, fewSamples = 3, 8 * usualRound
+	// A pause clears them, unless it begins within lastWork, and so may be the work on the stay's last round. So does retriesTime.
+	lastWork, retriesTime = 10 * time.Second, time.Hour
 	// Retries for over steadyRetries samples a second come as unevenly as the machine runs, so the rest count twice.
 	steadyRetries = 200
 	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
@@ -45,11 +48,12 @@ type keepUp struct {
 	slack  int
 	// brief says that its last stay did not settle.
 	brief bool
-	// samples are those asked for in its trial or stay, and widest is the longest pause in that.
-	samples float64
-	widest  time.Duration
+	// samples are those asked for in its trial or stay, less the unused, and widest is the longest pause in that.
+	samples, unused float64
+	widest          time.Duration
 	// shown is how it asked in the last trial that it passed, and retries is the part of that which does not count.
 	shown, retries asking
+	judged         time.Duration
 	// keptUntil is paidUntil at keptPace, which does until keptEnd.
 	keptUntil, keptEnd time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
@@ -113,7 +117,8 @@ func (v *View) NoteUnused(c *Client, samples int) {
 	worth := lasting(float64(samples), pace)
 	back := max(worth-k.unpaid, 0)
 	k.paidUntil -= back
-	k.keptUntil -= lasting(back.Seconds()*pace, keptPace)
+	k.keptUntil -= lasting(float64(samples), keptPace)
+	k.unused += float64(samples)
 	// Reports come in lumps, so a little is kept for the next.
 	k.unpaid, k.samples = min(max(k.unpaid-worth, 0), mostAhead), max(k.samples-float64(samples), 0)
 }
@@ -134,8 +139,8 @@ func lasting(samples, pace float64) time.Duration {
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
 func (k *keepUp) review(now time.Duration, nodeServes bool) {
 	trial, pause := trialTime, now-k.last
-	if k.widest = max(k.widest, pause); k.retries.rate > 0 && pause > k.retries.pause+leastLag {
-		// Whoever retried has stopped.
+	k.widest = max(k.widest, pause)
+	if pause > k.retries.pause+leastLag && (k.last-k.judged > lastWork || pause > keptTime) || now-k.judged > retriesTime {
 		k.retries = asking{}
 	}
 	if k.brief && k.retries.rate == 0 {
@@ -182,19 +187,20 @@ func (k *keepUp) runs(now time.Duration) bool { return k.asked && now <= k.paidU
 
 // begin starts a stay or a trial. Refused requests have given no samples, so they pay for nothing ahead.
 func (k *keepUp) begin(now time.Duration, admitted bool) {
-	k.admitted, k.proven, k.since, k.paidUntil, k.unpaid, k.samples, k.widest = admitted, false, now, now, 0, 0, 0
+	k.admitted, k.proven, k.since, k.paidUntil = admitted, false, now, now
+	k.unpaid, k.samples, k.unused, k.widest = 0, 0, 0, 0
 }
 
 func (k *keepUp) rate(now time.Duration) float64 { return k.samples / (now - k.since).Seconds() }
 
 // judgeStay follows the end of one. A user that took its rounds and then paused has shown nothing about its trial.
 func (k *keepUp) judgeStay(now time.Duration) {
-	took, paused := k.proven && k.samples >= fewSamples, now-k.last > k.shown.pause+leastLag
+	took, paused := k.proven && k.samples >= max(fewSamples, k.unused), now-k.last > k.shown.pause+leastLag
 	if k.brief = !k.proven || k.last-k.since < settledTime; took && paused {
 		k.slack = 0
 	} else if k.slack++; k.slack >= slackStays {
 		untaken := max(k.shown.rate-k.rate(now), 0)
-		k.retries = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}
+		k.retries, k.judged = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}, now
 	}
 }
 

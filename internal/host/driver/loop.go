@@ -149,11 +149,6 @@ func (l *loop) step(now core.Instant) int {
 
 	requests := len(l.out.packets) - replies
 	l.finishStep(l.Now())
-	if samplerDue {
-		l.mu.Lock()
-		l.core.SentAfter(l.Now() - now)
-		l.mu.Unlock()
-	}
 	return max(received, requests, int(full*float64(l.capacity)))
 }
 

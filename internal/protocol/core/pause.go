@@ -28,13 +28,6 @@ func (c *Core) Pause() time.Duration {
 // SetLate says how long after it was due the coming step has begun. A node on a full host repeats less, and starts more slowly.
 func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 
-// SentAfter says how long the last step's packets took to leave. Challenges that had no time left say nothing of their peers.
-func (c *Core) SentAfter(took time.Duration) {
-	if took > 3*time.Second {
-		c.view.Redraw()
-	}
-}
-
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.
 const (

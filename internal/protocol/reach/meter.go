@@ -25,8 +25,6 @@ type Meter struct {
 	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
 	sounded   [soundedTicks]tally
 	withdrawn int64
-	// afterVoid follows the latest tick whose tries were all taken back.
-	afterVoid int64
 	// lastSounded is the tick of the latest.
 	lastSounded int64
 	// newest is the latest tick, settled the latest that the shortfall
@@ -144,7 +142,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.population > 0 && try.tick >= m.first() && try.tick+1 != m.afterVoid && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
@@ -163,13 +161,6 @@ func (m *Meter) Answered(try Try, ipv6 bool) {
 	if m.shortSince <= try.tick && try.tick <= m.settled {
 		// The answer is late, and has been counted as lacking.
 		m.fallBehind(-1)
-	}
-}
-
-// Void takes back the tries of the last step's tick, answered or not. That tick must have ended.
-func (m *Meter) Void(step time.Duration) {
-	if int64(step/tick) == m.newest { // or else a restart has forgotten them
-		m.afterVoid, *m.at(m.newest), *m.soundedAt(m.newest) = m.newest+1, tally{}, tally{}
 	}
 }
 

@@ -115,21 +115,6 @@ func (v *View) Advance() {
 	v.sound()
 }
 
-// Redraw gives up the open draws of the last step, before any of their answers is read, so the quick gain nothing.
-// It does so once in a tenure at most, or a node that always sends slowly would be blind.
-func (v *View) Redraw() {
-	if v.advanced < v.mayRedraw {
-		return
-	}
-	v.mayRedraw = v.advanced + tenure
-	v.gate.Meter.Void(v.advanced)
-	for i, s := range v.slots {
-		if s.search != nil && s.search.attempt != nil && s.drawn == v.advanced {
-			s.search.attempt, v.alarms[i] = nil, v.advanced
-		}
-	}
-}
-
 func (v *View) attendDue(from, to int) {
 	now := v.x.Now()
 	for i := from; i < to; i++ {

@@ -91,8 +91,6 @@ type View struct {
 	tries float64
 	// advanced is the last step, and until partial the node draws for a client of partial rounds.
 	advanced, partial time.Duration
-	// mayRedraw is when a step's draws may next be given up.
-	mayRedraw time.Duration
 	// ready is when enough of the first view is seated, and firstDrawn when all of it has been drawn.
 	ready, firstDrawn time.Duration
 	// thin is set while the view rests on too few draws.

@@ -81,7 +81,8 @@ func meanAndError(values []float64) (mean, standardError float64) {
 func (r *run) queriesChange() *Verdict {
 	v := newVerdict("a schedule's query changes")
 	for _, n := range r.nodes {
-		last, replaced := "", map[string]float64{}
+		last, replaced, set := "", map[string]float64{}, map[string]bool{}
+		n.each(record.Ask, func(e *record.Event) { set[e.Query] = true }) // a poll can end before the call that set its query
 		for _, e := range n.events {
 			switch {
 			case e.Kind == record.Ask:
@@ -91,7 +92,7 @@ func (r *run) queriesChange() *Verdict {
 				v.Checked++
 				if at, ok := replaced[e.Query]; ok && at < e.Call.Asked {
 					v.fail(n, e.T, "asked %q, which was replaced %.2f s before", e.Query, e.Call.Asked-at)
-				} else if !ok && e.Query != last {
+				} else if !ok && !set[e.Query] {
 					replaced[e.Query] = e.T // the one that it opened with
 				}
 			}

@@ -1,0 +1,42 @@
+# A node that waits seconds for its core can take that for a cut
+
+Open (K52). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow). It takes a deeper theft than theirs, which made no node refuse.
+
+## How it showed
+
+[A script](../finds/stolen-core.py) puts 120 of the lab's 200 nodes, in 4 of 93 prefixes, on a core that they keep 32% busy. Their peers and clients have another. Spinning processes then take most of that core. Each release ran once.
+
+| Stolen | The same, of a core 45% busy | Rounds that a node lost: 7507e34d; 9a9f63f6 | Nodes of 120 that refused afterwards |
+|---|---|---|---|
+| 99% for 1 s | 99% | 0; 0 | 0; 0 |
+| 93% for 3 s | 90% | 3; 3 | 0; 0 |
+| 74% for 10 s | 63% | 7; 4 | 0; 0 |
+| 84% for 10 s | 78% | 27; 31 | 10; 19 |
+| 91% for 10 s | 87% | 45; 41 | 49; 40 |
+
+- **The first three rows show no fault.** In the third the nodes lacked a fifth of their CPU, lost a tenth or a fifth of their rounds, and gave every round from the next second on. That is the depth of the theft on the two sound hosts.
+- **In the last two, nodes stay down after the theft.** They stop about when it ends, and refuse for some 8 s.
+- They also work more. Fifteen seconds after the fourth theft they made a quarter more handshakes than usual, which fits [the claim for missed rounds](k60-misses-double-draws.md). The core was as busy as usual within 10 s.
+
+## Cause
+
+A step draws and dates its challenges, and then sends them. If the node waits 4 s for its core in between, they have lapsed before they leave. The gate counts them as silent, and a step's worth disproves the floor. [The fix of short pauses](short-pause-cuts-off.md) had left this case.
+
+Thirteen of the 19 nodes said `cut_off`, and each had read nothing for 3.6 to 5.9 s. The other six said `catching_up`, as a node does whose step has taken over 8 s. In the model, stalls of up to 7 s between steps stop nobody, and cost at most 70 challenges.
+
+## What failed
+
+e618df90 had the driver say when a step took over 3 s to send. The node then gave up that step's draws before it read any answer, took them out of the gate's count, and drew anew. It did so once in a tenure at most, since the gate is blind meanwhile.
+
+| Nodes of 120 that refused after | 93% for 5 s | 85% for 6 s | For 7 s | For 10 s |
+|---|---|---|---|---|
+| Without it | 11 | 5 | 7 | 3, and 19 above |
+| With it | 6 | 2 | 3 | 7 |
+
+In the model no node of 12 stops for one such stall. But a real theft holds up several steps in a row, and two runs of one build differ by more than the gain. That did not seem worth an exception in the gate, so it was taken out.
+
+Theft by SIGSTOP and SIGCONT misleads. With 80% taken so for 10 s, some nodes never ran at all. And with a whole network of 80 on the stolen core, its peers are late too: 51 nodes of 7507e34d then refused, and about 60 of 9a9f63f6. Half of that core for 10 s cost neither release a round.
+
+## Test
+
+`TestStallsAreTakenForACutOnlyIfTheyHoldUpTheChallenges`, in virtual time. A stall before the sending is its expected failure.

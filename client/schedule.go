@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -221,7 +222,8 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (isFresh bool, _ error
 	if event.Arrived == nil {
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
-	if s.timeLeft(number) < 0 {
+	// The daemon's word that a poll has expired is late by its nature, and stays true.
+	if s.timeLeft(number) < 0 && !errors.Is(event.Refusal, ErrExpired) {
 		return false, nil
 	}
 	if !s.client.admit(votersOf(event.Votes, event.Arrived), s.started(number)) {

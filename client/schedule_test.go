@@ -352,3 +352,17 @@ func TestAFarReaderThatKeepsUpDoesNotWaitForItsQuery(t *testing.T) {
 	}
 	t.Error("it waited each time")
 }
+
+func TestADaemonsWordThatAPollExpiredIsPassedOnHoweverLate(t *testing.T) {
+	var got []peersample.PollEvent
+	s := &pollStream{client: new(eagerDaemon).client(t), schedule: quickPolls, yield: func(event peersample.PollEvent, _ error) bool {
+		got = append(got, event)
+		return true
+	}}
+	s.asked = clock.Now() - time.Minute
+	expired := new(apiconv.Encoder).PollEvent(peersample.PollEvent{Number: 2, Refusal: ErrExpired})
+	goesOn, err := s.deliver(pollMessage{StreamPollsResponse: expired, turn: new(pace).arrived(2, false)}, true)
+	if !goesOn || err != nil || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
+		t.Errorf("the reader got %v, and the error %v", got, err)
+	}
+}

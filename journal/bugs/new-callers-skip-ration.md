@@ -20,7 +20,7 @@ One rule replaces the first two. A caller has its own share once it has been ask
 
 ## Cost
 
-A voter that restarts beside such loops shares with them for a second or more. So does one that polls less often than every 8 s. The loops together can still have one share more than is theirs: a single one with a new name every 1.6 s got two thirds of the polls.
+A voter that restarts beside such loops shares with them for a second, or more among many shares: beside ten steady callers and one such loop, a tester's got no poll for 9 s. So does one that polls less often than every 8 s. The loops together can still have one share more than is theirs: a single one with a new name every 1.6 s got two thirds of the polls.
 
 ## What failed
 

@@ -22,7 +22,7 @@ That did nothing over TCP, where a second tester's 64 stopped readers kept their
 
 ## Cost
 
-A report can be 50 ms later. Each message of an unpaced stream over TCP costs eight more system calls. Over HTTP/2 only flow control shows a stall, for every kind of stream.
+A report can be 50 ms later. Each message of an unpaced stream over TCP costs eight more system calls: a tester measured 1.9 s of CPU for 3,000 rounds, where 0.8.0 took 0.9. Over HTTP/2 only flow control shows a stall, for every kind of stream.
 
 ## What is left
 

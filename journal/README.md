@@ -120,6 +120,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [voting.md](voting.md) | Judging consensus over polls |
 | [real-hosts.md](real-hosts.md) | Where a one-core host's time goes |
 | [late-rounds.md](late-rounds.md) | Why the judge found stale and unverified samples on a collapsed host |
+| [judged-again.md](judged-again.md) | Overloaded runs again: no stale sample and no wrong vote |
 | [host-cpu.md](host-cpu.md) | A host's CPU after the new core, and relaying |
 | [lab-at-full-size.md](lab-at-full-size.md) | What the lab costs a host and a client. It supersedes the relay's figures in host-cpu.md, and shared datagrams in testbed.md |
 | [thousand-hosts.md](thousand-hosts.md) | Two runs on 1,000 hosts, and who is still slow |

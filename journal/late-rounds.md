@@ -41,5 +41,5 @@ We did not let the lab's client drop a round that has expired by its own reading
 
 ## What is left
 
-- **The five runs were not judged again.** They kept no trace, and were not repeated at full size. Their figures fit this cause: a tenth of the clients call, and at most 171 of 3,900 nodes were blamed, in a run with 1,963 expired calls.
+- **The five runs were not judged again.** They kept no trace, and were [repeated](judged-again.md) only with up to 630 daemons. Their figures fit this cause: a tenth of the clients call, and at most 171 of 3,900 nodes were blamed, in a run with 1,963 expired calls.
 - A goroutine can stand still between the library's last reading of the clock and its caller's first. In a stream or `WhenDue` that includes taking a lock, which no holder keeps for long unless it is stopped too. The longest such gap above was 4.8 ms. No library can close it, so an application checks `ExpiresAt` when it uses a peer. The lab can't tell that gap from a stale return, and blames the node.

@@ -27,7 +27,7 @@ Misses are compared with at least a whole hand of samples. Their claim has a pea
 
 The draws had bought nothing. In the third row 146 samples came too soon, and 139 do now. They are flagged, as before.
 
-The 230 real voters meant to draw 31 to 36 seats a second through the minute after their start. With the first half of the fix that was 24 or 25, in one run. Nearly all still fell under 80 samples a second in both runs, whose cores were over 80% busy, and about as many polls were skipped. So this ends the loop, and does not raise the limit. The runs of 1,800 voters were not repeated, and no theft of the core was staged.
+The 230 real voters meant to draw 31 to 36 seats a second through the minute after their start. With the first half of the fix that was 24 or 25, in one run. Nearly all still fell under 80 samples a second in both runs, whose cores were over 80% busy, and about as many polls were skipped. So this ends the loop, and does not raise the limit. The runs of 1,800 voters were not repeated. [A stolen core](k52-stolen-core.md) has its own file.
 
 ## Test
 

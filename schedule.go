@@ -64,7 +64,7 @@ const longestSkip = 3 * time.Second
 // until a second after its timeout is dropped. So the reader never acts on old votes.
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
-// and [ErrExpired] if it has been too late with its results twice in a row.
+// and [ErrExpired] if a poll goes stale that began when an event was already overdue.
 func (n *Node) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[PollEvent, error] {
 	return n.own.Polls(ctx, schedule)
 }
@@ -108,8 +108,8 @@ type scheduler struct {
 	open []*scheduledPoll
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
-	// inVain says that a poll has gone stale while the reader waited. It hears of the next one, even if that does too.
-	inVain bool
+	// awaited is when the reader began to wait for the next event.
+	awaited core.Instant
 }
 
 // scheduledPoll is a poll, or the refusal of one.
@@ -120,7 +120,7 @@ type scheduledPoll struct {
 	staleAt core.Instant
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
-	// owed says that the reader gets its outcome even if it goes stale: it has seen a vote, or waited in vain before.
+	// owed says that the reader gets its outcome even if it goes stale: it has seen a vote, or had already waited too long when it began.
 	owed bool
 }
 
@@ -155,9 +155,9 @@ func (s *scheduler) stop() {
 
 // next waits for the next event, and starts the polls that fall due meanwhile.
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
+	s.awaited = s.node.driver.Now()
 	for waited := false; ctx.Err() == nil; waited = true {
 		s.dropStale()
-		s.inVain = s.inVain && waited
 		held := s.behind()
 		if !held {
 			if err := s.startDue(ctx, waited); err != nil {
@@ -204,7 +204,8 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 	if waited {
 		count = min(present-s.started, 1+mostMadeUp)
 	}
-	for number := present - count + 1; number <= present; number++ {
+	first := present - count + 1
+	for number := first; number <= present; number++ {
 		p := s.start(ctx, number)
 		if errors.Is(p.refusal, ErrClosed) {
 			return p.refusal
@@ -213,7 +214,7 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 		if errors.Is(p.refusal, ErrOverloaded) && now < s.skipUntil {
 			break
 		}
-		p.owed, s.inVain = s.inVain, false
+		p.owed = number == first && now > fresh.PollEnd(s.awaited, max(s.schedule.Interval, s.schedule.Timeout))
 		s.open, s.skipUntil = append(s.open, p), now+longestSkip
 		if s.slowQuery {
 			break
@@ -247,7 +248,7 @@ func (s *scheduler) dropStale() {
 		}
 		if p.refusal == nil {
 			p.end(false)
-			p.refusal, p.arrived, s.inVain = ErrExpired, nil, true
+			p.refusal, p.arrived = ErrExpired, nil
 		}
 		return !p.owed
 	})

@@ -12,9 +12,9 @@ Each of the node's first four steps took about 3 s, until the ration held the cl
 
 ## Fix
 
-Once a poll has gone stale while its reader waited, the next one has an event whatever becomes of it. One loss alone stays a gap, as it must after a pause.
+A poll that begins when its reader has already waited a second too long has an event whatever becomes of it. One loss alone stays a gap, as it must after a pause.
 
-A tester found that the Go client dropped that refusal for being late, and was silent for 21 s where a reader of JSON was for 7. It now passes it on.
+A tester found that the Go client dropped that refusal for being late, and was silent for 21 s where a reader of JSON was for 7. It now passes it on. The first version also waited for one poll to go stale, which took a step more if none was open.
 
 ## Test
 

@@ -1004,8 +1004,12 @@ A model reader that wrote none of them read the entries since the last reading u
 | `TestSlowCallerThatRetriesFast…` | Its callers and losses were narrowed twice. A slower caller is [an expected failure](bugs/retrying-slow-caller-unfair.md). The first ranges were not run again |
 | A count after a crowd has left | Stricter: the bug now ends only when all eight nodes are right |
 | The audit's stream, at four rounds a second for two | **Follows the product,** which can't keep a slower caller's samples fair in a loss. `80 samples a second` counts no stream, so it is as strict. One round a second must be refused, and two have no check |
-| The audit's marks | **Weaker than they say.** They excuse any one node of `links`, by a bug whose file does not mention that trial. They are deleted |
+| The audit's marks | **Weaker than they say.** They excuse any one node of `links`, by a bug whose file does not mention that trial. Three later runs held both checks, so they should go |
 | K106: `votes are true` until the next `SetReply` returns | Agreed: the old check was wrong |
 | K112: the median minute | It allows 1% over the old bounds, which its entry does not say |
 | K144: the ideal sampler under `drip` | Stricter. It goes by the node's own hostile share, but only at shunned nodes, and never under the honest prefixes |
 | `TestFourNodesAreToldThatEightAreNeeded` | It became seeded, with the same assertions. The rare step at which it failed is [explained](bugs/tests-still-by-chance.md), and not mended |
+
+## The audit's check of a schedule's query
+
+It [took a new query for a replaced one](bugs/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before.

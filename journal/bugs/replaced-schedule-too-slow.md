@@ -16,6 +16,10 @@ A new stream or schedule takes over the account of its client's latest one, if t
 
 A nameless stream is still on trial if another caller has just begun a faster one, or one that is refused.
 
+## What failed
+
+At first this held for streams that draw ahead too. But those report their last misses after their successor has begun, so a caller that opened one for each round was never refused. They now carry on only as in 0.8.0: under a name, from one that has ended.
+
 ## Test
 
 `TestStreamThatReplacesAnotherIsNotOnTrialAgain`.

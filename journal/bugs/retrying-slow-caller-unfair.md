@@ -14,7 +14,7 @@ Until its first round it sends the very calls of a usual caller, which must be s
 
 A user whose first sample comes under the floor may stay for 5 minutes on 18 samples a second, so its first window is full. On real daemons all 30 then had about 5,900 samples, and none over 15%.
 
-A user that has been served before must keep the whole pace. After two stays in a row in which it slowed down, the node knows how fast it asks when refused, and how fast when served. The difference is added to the pace that it must show, and that it is told. So it is served within seconds once a usual caller joins its name, once it does as it is told, or once the loss is shallow enough for its true pace. A pause clears the difference.
+A user that has been served before must keep the whole pace. After three stays in a row in which it slowed down, the node knows how fast it asks when refused, and how fast when served. The difference is added to the pace that it must show, and that it is told. So it is served within seconds once a usual caller joins its name, once it does as it is told, or once the loss is shallow enough for its true pace. A pause clears the difference, as does an hour.
 
 Only a stay that has kept up for 4 s earns room to lag. Before, a retrier at two thirds of the pace was served nearly throughout.
 
@@ -36,9 +36,11 @@ We first took the last. But it served slow callers for good, and a second tester
 
 Release 0.8.0 barred the name for an hour after three short stays. That kept out usual callers of the same name, told them a pace that would not do, and missed [slow readers of `WhenDue`](slow-whendue-never-barred.md).
 
+With two stays (cec5f733), a second tester's readers that were slow for 90 s were refused for the rest of the loss. The third stay makes our own new tests wait up to 90 s longer before they demand that nothing is served.
+
 ## What is left
 
-That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's two short stays are so few samples that they can pass 15%. A retrier that turns into a usual caller with no pause stays refused, until it pauses or asks as fast as it is told. One that retries until it is served, takes the usual pace for over 4 s and then rests, gets such a burst after each trial of 45 s.
+That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's three short stays are so few samples that they can pass 15%. A retrier that turns into a usual caller with no pause stays refused for up to an hour, unless it pauses or asks as fast as it is told. So does the reader of a stream or a schedule that was slow over its rounds, and quick over refusals, for about 2 minutes. One that retries until it is served, takes the usual pace for over 4 s and then rests, gets such a burst after each trial of 45 s.
 
 No rule ends all of that. Until its first round, a retrier sends the very calls of a usual caller, so whatever serves the one gives the other a round. From there the node can only stop, which leaves a short window, or go on at the caller's pace, which leaves less margin. To count what a window has been given decides nothing, since every caller's first window is short. And a rule that tries a refused caller again within a minute gives a retrier a short stay in every minute. Only a request that states its pace could tell them apart, and today's callers state none.
 

@@ -14,6 +14,10 @@ At 23% lost, 36 readers that worked for 2 s on each round went on getting 380 to
 
 A stay is judged by the rounds that were used, and one that falls behind with no pause shows [retries](retrying-slow-caller-unfair.md). None of the 36 now gets a sample in those minutes.
 
+## What failed
+
+A second tester broke the first fix twice. A reader that worked for 10 s stopped its stream after 5, and that pause cleared its retries. Now a pause in the first 10 s does not, nor is a stay excused in which most rounds were missed. And a newcomer's first 5 minutes were charged only for the misses that its surplus did not cover, so it was served at any pace. They are now charged for all.
+
 ## Test
 
-`TestSlowReaderOfAStreamThatRunsAheadSoonGetsNothing`.
+`TestSlowReaderOfAStreamThatRunsAheadSoonGetsNothing`, `TestReaderThatHangsOnEachRoundSoonGetsNothing` and `TestFirstWindowIsNotForAReaderThatMissesNearlyAll`.

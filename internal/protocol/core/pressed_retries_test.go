@@ -203,3 +203,13 @@ func TestReaderThatHangsOnEachRoundSoonGetsNothing(t *testing.T) {
 	o.during(4 * time.Minute)
 	o.during(3*time.Minute).wantServed(t, 0, 0)
 }
+
+func TestFirstWindowIsNotForAReaderThatMissesNearlyAll(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.readAhead(3, 3*time.Second, func() int { return oneIf(o.now%(10*time.Second) == 0) })
+	o.lose(23)
+	o.join(Config{})
+	o.passUntil(true, time.Minute)
+	o.during(3*time.Minute).wantServed(t, 0, 60)
+}

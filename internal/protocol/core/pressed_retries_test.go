@@ -211,5 +211,6 @@ func TestFirstWindowIsNotForAReaderThatMissesNearlyAll(t *testing.T) {
 	o.lose(23)
 	o.join(Config{})
 	o.passUntil(true, time.Minute)
-	o.during(3*time.Minute).wantServed(t, 0, 60)
+	o.during(4 * time.Minute)
+	o.during(2*time.Minute).wantServed(t, 0, 0)
 }

@@ -16,7 +16,7 @@ A stay is judged by the rounds that were used, and one that falls behind with no
 
 ## What failed
 
-A second tester broke the first fix twice. A reader that worked for 10 s stopped its stream after 5, and that pause cleared its retries. Now a pause in the first 10 s does not, nor is a stay excused in which most rounds were missed. And a newcomer's first 5 minutes were charged only for the misses that its surplus did not cover, so it was served at any pace. They are now charged for all.
+A second tester broke the first fix twice. A reader that worked for 10 s stopped its stream after 5, and that pause cleared its retries. Now a pause in the first 10 s does not, nor is a stay excused in which most rounds were missed. And a newcomer's first 5 minutes were charged only for the misses that its surplus did not cover, so it was served at any pace. They are now charged for all. That alone changed little: a report counted only up to the samples dealt since the one before, so the rounds that had been held were free (`TestMissesCountThoughTheyFollowAnotherReport`).
 
 ## Test
 

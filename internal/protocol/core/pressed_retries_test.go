@@ -214,3 +214,18 @@ func TestFirstWindowIsNotForAReaderThatMissesNearlyAll(t *testing.T) {
 	o.during(4 * time.Minute)
 	o.during(2*time.Minute).wantServed(t, 0, 0)
 }
+
+func TestMissesCountThoughTheyFollowAnotherReport(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.ask = func() {
+		if o.round(&o.victim.client); o.now%(3*time.Second) == 0 && o.steps[len(o.steps)-1].all > 0 {
+			o.victim.Discount(&o.victim.client, 20)
+			o.victim.Discount(&o.victim.client, 10*20)
+		}
+	}
+	o.settle(Config{})
+	o.lose(24)
+	o.during(4 * time.Minute)
+	o.during(2*time.Minute).wantServed(t, 0, 0)
+}

@@ -96,7 +96,7 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 		return Dealt{Distinct: len(r.peers)}
 	}
 	if client != nil {
-		client.keepUp.dealt += len(r.peers)
+		client.keepUp.dealt = min(client.keepUp.dealt+len(r.peers), mostDealt)
 	}
 	peers := buf[:0]
 	for len(peers) < count {

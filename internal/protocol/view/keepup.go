@@ -37,6 +37,7 @@ const (
 	mostAhead = 15 * time.Second
 	// Samples that go unused come first off those that paid for nothing, of up to mostUnpaid.
 	mostUnpaid = 5 * time.Minute
+	mostDealt  = 1 << 20
 )
 
 // keepUp is one user's account. The zero value is that of a user who has yet to ask.
@@ -64,7 +65,7 @@ type keepUp struct {
 	emptied time.Duration
 	// unpaid is what its requests have been worth beyond what they could pay.
 	unpaid time.Duration
-	// dealt counts its samples since it last reported any as missed.
+	// dealt counts the samples that it may yet report as missed, up to mostDealt.
 	dealt int
 }
 
@@ -124,11 +125,13 @@ func (v *View) NoteUnused(c *Client, samples int) {
 }
 
 // NoteMissed is NoteUnused for a user's own report. A client may count refusals
-// as missed, and repeat its count, so no more are taken back than were dealt meanwhile.
+// as missed, and repeat its count, so only its first report after a refusal counts.
 func (v *View) NoteMissed(c *Client, samples int) {
 	if c != nil && samples > 0 && c.keepUp.dealt > 0 {
 		v.NoteUnused(c, min(samples, c.keepUp.dealt))
-		c.keepUp.dealt = 0
+		if c.keepUp.dealt = max(c.keepUp.dealt-samples, 0); c.keepUp.refused {
+			c.keepUp.dealt = 0
+		}
 	}
 }
 

@@ -170,6 +170,7 @@ func TestALinkThatWasFastIsNotForPulsesToTake(t *testing.T) {
 		queue time.Duration
 	}{
 		{unproven{wire.Challenge, 1200, 2 * time.Second, false}, time.Second},
+		{unproven{wire.Challenge, 3000, 5 * time.Second, false}, time.Second},
 		{unproven{wire.Challenge, 1200, 2 * time.Second, false}, 2 * time.Second},
 		{unproven{wire.Ping, 1300, 1700 * time.Millisecond, true}, 650 * time.Millisecond},
 		{unproven{wire.Query, 1400, 4 * time.Second, false}, time.Second},

@@ -42,7 +42,7 @@ type capacity struct {
 }
 
 func newCapacity(now time.Duration) capacity {
-	return capacity{rate: firstRate, limitedUntil: now, lifted: now - confirmTime, liftable: now, burst: firstBurst}
+	return capacity{rate: firstRate, limitedUntil: now, lifted: now - confirmTime, liftable: now - limitTime, burst: firstBurst}
 }
 
 func (c *capacity) limited(now time.Duration) bool { return now < c.limitedUntil }
@@ -69,10 +69,18 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 		if c.rate = max(firstRate, rate); rate > c.unconfirmed {
 			c.unconfirmed = 0
 		}
+		if filled {
+			c.burst = min(c.burst, 2*firstBurst) // what suited the link before it shrank would overflow it
+		}
 		c.burst = max(c.burst, t.burst*2*least.Seconds()/max(took, least/3).Seconds())
 	}
 	if t.beyond && (agreed && took >= least || t.overflowed()) {
-		c.liftable = max(c.liftable, now+limitTime) // such a burst has cost votes
+		// Such a burst has cost votes. But the first may have met the end of a congestion.
+		if now-c.liftable < limitTime {
+			c.liftable = max(c.liftable, now+limitTime)
+		} else {
+			c.liftable = now + calmPause
+		}
 	}
 	if t.overflowed() {
 		c.burst = min(c.burst, burstCut*t.burst)

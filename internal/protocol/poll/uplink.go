@@ -243,7 +243,7 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 		wait = max(wait, min((now-u.trials[0].before.sent)/2, calmPause)) // the link is down, or its queue is deep
 	}
 	// One that fell between two pulses had little to time, and must not cost the next pulse its trial.
-	if now-u.tried < wait && (!loaded || u.loaded || u.limited(now) || !u.filled(now)) {
+	if now-u.tried < wait && (!loaded || u.loaded || u.limited(now) || now-u.drainedAt >= confirmTime) {
 		return
 	}
 	witnesses := c.config.Witnesses(Witnesses)

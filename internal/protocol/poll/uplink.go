@@ -48,8 +48,6 @@ type uplink struct {
 	callers             limit.Quotas[uint8]
 	// unheard is the queue, however long, of the replies since the last reading that was not high.
 	unheard float64
-	// alarm is the first high reading since then, until a trial is over.
-	alarm *volley
 	// replySize is the mean, since a reply is counted before it is made. Sampled is what the sampler had sent by the last step.
 	replySize float64
 	sampled   uint64
@@ -125,7 +123,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	limited, queue := u.limited(now), u.queue(now)
 	if !limited && u.overdrawn() {
 		t := u.gathering
-		return t != nil && t.admitted < t.burst && len(u.trials) < 3
+		return t != nil && t.admitted < t.burst
 	}
 	if queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
@@ -151,13 +149,10 @@ func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 // overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
 // A timing would come through the queue that is filling, and too late for the sampler.
 func (u *uplink) overdrawn() bool {
-	overdue := func(v *volley) bool {
-		return v != nil && v.answers < Witnesses/2 && u.stepped-v.sent > u.gauge.usual+overdueTime
-	}
-	return u.gauge.high && u.beyondTrust() && (overdue(u.alarm) || slices.ContainsFunc(u.trials, func(t *trial) bool { return overdue(t.before) }))
+	return u.gauge.high && u.unheard > u.rate*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
+		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
+	})
 }
-
-func (u *uplink) beyondTrust() bool { return u.unheard > u.rate*overdueTime.Seconds() }
 
 // spend counts a reply that is admitted, and returns when it will leave.
 func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
@@ -214,10 +209,7 @@ func (c *Core) watchUplink(now time.Duration) {
 
 	u.advanceTrials(now, &c.config)
 	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
-		if c.burstCut = true; !wasHigh {
-			u.alarm = open
-		}
-		if !wasHigh && u.holding(now) {
+		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
 		}
 	} else if open != u.gauge.open {
@@ -229,7 +221,7 @@ func (c *Core) watchUplink(now time.Duration) {
 	}
 	c.considerTrial(now, false)
 	// A reading would meet the queue that a trial has just left.
-	if now-u.released >= alertPause && u.gauge.due(now, now-u.gauge.highAt < strainTime && !u.holding(now) || u.beyondTrust()) {
+	if now-u.released >= alertPause && u.gauge.due(now, now-u.gauge.highAt < strainTime && !u.holding(now)) {
 		if witnesses := c.config.Witnesses(Witnesses); witnesses != nil {
 			u.gauge.begin(sendVolley(now, &c.config, witnesses, 0))
 		}
@@ -289,7 +281,7 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 // conclude sets the rate, the queue and the next trial's time by one that is over.
 func (u *uplink) conclude(now time.Duration, t *trial) {
 	drained, was := t.drained(), u.capacity
-	if u.alarm = nil; drained {
+	if drained {
 		u.drainedAt = now
 	}
 	if u.filled(now) {

@@ -28,6 +28,8 @@ type capacity struct {
 	// That goes by the last trial alone. If it stayed at its highest, pulses under it could fill a link that has shrunk, and never be timed.
 	rate               float64
 	limitedUntil, fell time.Duration
+	// proven is its highest since the last limit. Only a load beyond that is shed on overdue pings.
+	proven float64
 	// unconfirmed is a timing that waits for a second, or zero, and timed is when it was taken.
 	unconfirmed float64
 	timed       time.Duration
@@ -42,7 +44,7 @@ type capacity struct {
 }
 
 func newCapacity(now time.Duration) capacity {
-	return capacity{rate: firstRate, limitedUntil: now, lifted: now - confirmTime, liftable: now - limitTime, burst: firstBurst}
+	return capacity{rate: firstRate, proven: firstRate, limitedUntil: now, lifted: now - confirmTime, liftable: now - limitTime, burst: firstBurst}
 }
 
 func (c *capacity) limited(now time.Duration) bool { return now < c.limitedUntil }

@@ -101,7 +101,7 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 	}
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
 	left := u.rate * (now - u.counted).Seconds()
-	u.unheard, u.answers = max(u.unheard-left, 0), max(u.answers-answersShare*left, 0)
+	u.unheard, u.answers = max(u.unheard-left*u.proven/u.rate, 0), max(u.answers-answersShare*left, 0)
 	u.backlog, u.unchecked, u.counted = max(u.backlog-left, 0), max(u.unchecked-left*u.uncheckedShare(now), 0), now
 	return time.Duration(u.backlog / u.rate * float64(time.Second))
 }
@@ -149,7 +149,7 @@ func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 // overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
 // A timing would come through the queue that is filling, and too late for the sampler.
 func (u *uplink) overdrawn() bool {
-	return u.gauge.high && u.unheard > u.rate*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
+	return u.gauge.high && u.unheard > u.proven*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
 		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
 	})
 }
@@ -303,6 +303,9 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	// The limit rises neither for a flood alone, nor by a timing behind a queue, which may have dropped most of the burst.
 	if was.limited(now) && u.limited(now) && (now-u.shortAt > limitTime || delay > margin) {
 		u.rate = min(u.rate, was.rate)
+	}
+	if u.proven = max(u.proven, u.rate); u.limited(now) {
+		u.proven = u.rate
 	}
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()

@@ -968,6 +968,8 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 
 The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that two tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
 
+The audit's two marks for an open bug are gone, with their code and its test, so `links` is stricter by one node in two checks.
+
 ## Reordering before a queue
 
 `TestALinkIsFoundFullUnlessPacketsAreReorderedBeforeItsQueue` has "Though" for "Unless", and now demands what was an expected failure. Its limits are the same.

@@ -26,6 +26,15 @@ A review called it harmless, and another reader tried to refute that among 16 re
 - **Fast paces** (K84). The flooded node on 6 Mbit/s now gives every vote. A node whose every step is late still gives a crowd only its prefix's quotas, and where no drawn peer polls, the quotas stay low. In both the honest callers send just what a flood from their addresses would, so a rule that served them would serve that too.
 - **Floods of challenges** (K32). A forged first request is the same packet as an honest one. [Only a flood from few addresses](bugs/unproven-flood-fills-uplink.md) can be dropped first, and only once it has been read.
 
+### None of them breaks a promise
+
+| | What is promised | What was measured |
+|---|---|---|
+| K74 | A poll ends at its timeout, but only once every vote that came in time has been read. A result is handed over within a second of the timeout, or not at all | Results up to 0.7 s late, while the daemon had no core. The 100 ms was a goal of ours, and [the designs that came nearest](full-core.md#the-rest) ended polls early, against the promise |
+| K75 | Short of CPU a node shares fewer polls evenly, and at least one a second | At worst 70 good polls a second among 27 daemons, or 2.6 each. No share of the best rate is promised |
+| K84 | 1,000 queries a second from anyone. Beyond that 6 to 150 for an address, and four such quotas for a prefix | The crowd gets its four quotas, and the 60 voters get more than the 1,000. The 99% was a goal |
+| K32 | An honest node is sampled, except under a flood of challenges. No awaited reply is displaced, except by a flood that forges its address | The exceptions are K32 itself. Nor could we show the first: in a build with a stock Linux's buffer, under 220,000 challenges a second, an overflowing node had 96% of its share, and gave all its rounds |
+
 ## Tests
 
 - The lagging node of `TestVotesArriveAtAnyPaceInANetworkOfAnySize` now ends its steps (K110), and keeps the same limits.

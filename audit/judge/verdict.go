@@ -17,8 +17,6 @@ type Verdict struct {
 	Checked, Failures int
 	// Notes are measurements. Examples are the first failures of some nodes.
 	Notes, Examples []string
-	// Bug is the open bug with which the failures are marked, if any.
-	Bug string
 
 	failed      map[*node]bool
 	first, last float64
@@ -32,9 +30,7 @@ func Run(events []record.Event, attackers []netip.Prefix) ([]*Verdict, error) {
 		return nil, err
 	}
 	if i := slices.IndexFunc(events, func(e record.Event) bool { return e.Kind == record.Trial }); i >= 0 {
-		verdicts, err := r.trial(events[i].Reason)
-		markKnown(events[i].Reason, verdicts)
-		return verdicts, err
+		return r.trial(events[i].Reason)
 	}
 	verdicts := []*Verdict{
 		r.fair(), r.fairAtOnce(), r.departed(), r.identities(), r.rounds(),
@@ -74,9 +70,6 @@ func (v *Verdict) String() string {
 			v.Name, v.Failures, v.Checked, len(v.failed), v.first, v.last)
 	} else if v.Checked == 0 {
 		head = "NOT JUDGED  " + v.Name
-	}
-	if v.Bug != "" {
-		head = "KNOWN (" + v.Bug + ")" + strings.TrimPrefix(head, "FAIL")
 	}
 	return strings.Join(slices.Concat([]string{head}, v.Notes, v.Examples), "\n        ")
 }

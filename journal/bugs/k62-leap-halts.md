@@ -26,6 +26,10 @@ Seconds of refusal on 0.5 Mbit/s, which has room for 48 replies a second, before
 - On 10 or 12 kB/s behind a queue of 300 ms, a node that nobody asks refuses a third to over half of the time. The sampler alone needs three quarters of such a link, so no rule of the polls helps.
 - 64 neighbours on 28 packets a second, and a policer that allows under 16 packets at once, were not tried again.
 
+## A second attempt
+
+2edceced takes a reading as soon as the load passes what the link is trusted with, and stops replying when that reading is overdue, half a second before a trial would be. On three seeds of the nine cases above, it ended the halt in two runs, took up to 7 s off those at 120 and 200 queries a second, and at most 1 s off those at 400. Stopping the trials' bursts too gained a second more. It was reverted, since busy voters would ping eight times as often for that.
+
 ## Cost
 
 A busy voter whose round trip leaps by over 700 ms sheds queries until a trial has found room.

@@ -37,7 +37,7 @@ A voter that needs 1 Mbit/s, on 0.45 and 0.6: the share of the votes that fit, i
 | Paths that differ by 20 ms | None | 67% or more |
 | By 140 ms | None | 72 to 85% |
 
-No round is refused now. The last bound on the delay's fall was added after these runs.
+The audit's thin voter got 79% of its votes, for 29%. No round is refused now. The last bound on the delay's fall was added after these runs.
 
 ## What failed on the way
 
@@ -47,10 +47,10 @@ No round is refused now. The last bound on the delay's fall was added after thes
 
 ## Tests
 
-`TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue` was the expected failure. `TestALinkWithAQueueForEachFlowCarriesWhatFits` adds the renewal, and a link that gains room.
+`TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue` was the expected failure. It wants 70% from 20 s on, and one seed of six gives 66 and 68%. `TestALinkWithAQueueForEachFlowCarriesWhatFits` adds the renewal, and a link that gains room.
 
 ## Cost
 
 - Such a link is used less than one in order, and may stay limited for up to a minute after it gains room.
-- A voter whose round trips take over 700 ms delays 1.3 s of its replies now and then: at first after 3 s, and in the end every 10 minutes.
+- A voter whose round trips take over 700 ms delays 1.3 s of its replies now and then: at first after 3 s, and in the end every 10 minutes. Behind a queue of 30 ms, with a delay that swings by 600 ms, it gives 99.3% of its votes for 99.6%, and under 99% on two seeds of eight.
 - About 190 lines.

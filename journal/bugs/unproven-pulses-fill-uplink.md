@@ -14,11 +14,13 @@ An earlier try among puppets showed nothing, since their replies of 200 bytes ma
 
 ## Fix
 
-The trust goes by the last trial alone, so one with a small burst makes the next begin early in a pulse. On a link that is not limited it sheds no query.
+The trust goes by the last trial alone, so one with a small burst makes the next begin early in a pulse.
 
-Trials after high readings could still fall just before each pulse, which then had to do without. While the node fills its link, a pulse no longer waits for such a trial's half second to pass.
+Trials after high readings could still fall just before each pulse, which then had to do without. For 15 s after the node has filled its link, a pulse no longer waits for such a trial's half second to pass.
 
 The limit then lapsed each minute, at a cost of up to 17% of the votes, since it left too little of a pulse for a burst. In the second half of that minute a trial may now take 80 ms' worth.
+
+Another tester's pulses, 5 s apart, still took a fifth of the votes for a minute. They came too late for the first version of the exemption above, and their trials' bursts, sized for the fast link, overflowed the queue. A filled link's bursts now begin small again. That daemon gave every vote in two runs.
 
 ## Test
 
@@ -31,3 +33,5 @@ For a minute after a high reading, a link with room may have more of its pulses 
 ## What failed
 
 Lowering the trust only after a trial that had drained a queue left under 98% in 7 runs of 54, and 85% at worst.
+
+At first the lower trust also decided when [overdue pings stop replies](k62-leap-halts.md), and a link with room shed four queries. That rule now keeps the highest rate, as it did before.

@@ -76,7 +76,7 @@ func check(dir, layoutPath string) error {
 	}
 	for _, v := range verdicts {
 		fmt.Println(v)
-		if !v.Held() && v.Bug == "" {
+		if !v.Held() {
 			err = errNotHeld
 		}
 	}

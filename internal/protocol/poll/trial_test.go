@@ -119,3 +119,24 @@ func TestAStallInATrialCostsNoReply(t *testing.T) {
 		t.Errorf("it sends %d replies, and times %.0f bytes", w.replies, burst)
 	}
 }
+
+func TestOnlyASecondFailedTryBarsLiftingALimitForLong(t *testing.T) {
+	beyond := func(gap time.Duration) *trial {
+		tried := &trial{ahead: &volley{answers: Witnesses}, behind: &volley{answers: Witnesses}, burst: firstRate * roomTime.Seconds(), beyond: true}
+		for i := range Witnesses {
+			tried.behind.took[i] = gap
+		}
+		return tried
+	}
+	for failures, wantLimited := range map[int]bool{1: false, 2: true} {
+		c, now := newCapacity(0), time.Second
+		c.limit(now, firstRate)
+		for range failures {
+			c.weigh(now, beyond(roomTime), true)
+			now += 2 * calmPause
+		}
+		if c.weigh(now, beyond(0), false); c.limited(now) != wantLimited {
+			t.Errorf("after %d failures and a try that found room, limited is %v", failures, !wantLimited)
+		}
+	}
+}

@@ -31,8 +31,8 @@ A review called it harmless, and another reader tried to refute that among 16 re
 | | What is promised | What was measured |
 |---|---|---|
 | K74 | A poll ends at its timeout, but only once every vote that came in time has been read. A result is handed over within a second of the timeout, or not at all | Results up to 0.7 s late, while the daemon had no core. The 100 ms was a goal of ours, and [the designs that came nearest](full-core.md#the-rest) ended polls early, against the promise |
-| K75 | Short of CPU a node shares fewer polls evenly, and at least one a second | At worst 70 good polls a second among 27 daemons, or 2.6 each. No share of the best rate is promised |
-| K84 | 1,000 queries a second from anyone. Beyond that 6 to 150 for an address, and four such quotas for a prefix | The crowd gets its four quotas, and the 60 voters get more than the 1,000. The 99% was a goal |
+| K75 | Short of CPU a node shares fewer polls evenly, and at least one a second | At worst 70 good polls a second among 27 daemons, or 2.6 each on average. No share of the best rate is promised |
+| K84 | 1,000 queries a second from anyone. Beyond that 6 to 150 for an address, and four such quotas for a prefix | The crowd gets its four quotas, and by arithmetic the 60 voters get more than the 1,000. The 99% was a goal |
 | K32 | An honest node is sampled, except under a flood of challenges. No awaited reply is displaced, except by a flood that forges its address | The exceptions are K32 itself. Nor could we show the first: in a build with a stock Linux's buffer, under 220,000 challenges a second, an overflowing node had 96% of its share, and gave all its rounds |
 
 ## Tests

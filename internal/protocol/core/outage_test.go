@@ -195,11 +195,13 @@ func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 		o.lose(0)
 		o.during(time.Minute)
 		o.lose(depth)
-		// Beyond a quarter a node may stop by chance, and then has no full window.
-		if got := o.during(6 * time.Minute); depth < 25 || got.isFilled(1) {
-			got.wantServed(t, 100, 100)
-			o.wantMargin()
+		// Beyond a quarter a node may stop by chance, so there it has until it has served one full window.
+		got := o.during(6 * time.Minute)
+		for tries := 0; depth > 25 && !got.isFilled(1) && tries < 8; tries++ {
+			got = o.during(6 * time.Minute)
 		}
+		got.wantServed(t, 100, 100)
+		o.wantMargin()
 	}
 }
 
@@ -355,5 +357,22 @@ func TestSecondLossIsBorneSoonAfterTheFirstIsAccepted(t *testing.T) {
 		o.victim.SetFloors(o.now, floors)
 		o.during(time.Minute)
 		o.during(time.Minute).wantServed(t, want, want)
+	}
+}
+
+func TestCrowdThatHasLeftDoesNotStopAThinLinkOverItsFloor(t *testing.T) {
+	t.Parallel()
+	for _, packets := range []int{70, 110} {
+		var sum odds
+		for seed := range uint64(4) {
+			o := newOutage(t, 2250, seed)
+			o.settle(Config{MinPrefixes: 1600, Confirmed: today, WallClock: today})
+			o.police(packets)
+			o.blocked = 250
+			o.during(40 * time.Second)
+			o.blocked += 340
+			sum = sum.plus(o.during(5*time.Minute), 1)
+		}
+		sum.wantServed(t, 90, 100)
 	}
 }

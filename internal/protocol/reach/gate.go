@@ -63,6 +63,8 @@ type Gate struct {
 	joining time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
 	chokedUntil time.Duration
+	// narrowUntil is narrowTime after more draws last seemed to fill its link or router.
+	narrowUntil time.Duration
 	// soundings are due at this step, and spent is how many have yet to be earned back.
 	soundings int
 	spent     float64
@@ -80,7 +82,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, narrowUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
 	g.Meter.moveTo(now)
 	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)

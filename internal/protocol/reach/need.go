@@ -197,10 +197,10 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 }
 
 // fair returns the fewest live prefixes with which the usual draws will do. That is over the requirement if the node has clearly known a network
-// that has outgrown it. Such a size may have been a crowd's, so it stops no node over its floor, and presses none that is well over it.
+// that has outgrown it. Such a size may have been a crowd's, so it presses no node that is well over its floor, or that more draws would stop.
 func (g *Gate) fair() float64 {
 	required, right := g.Size.Required(), FloorShare*g.Size.known()
-	if g.Choked() || right < required*(1+aimUnder/FloorShare) {
+	if g.advanced < g.narrowUntil || right < required*(1+aimUnder/FloorShare) {
 		return required
 	}
 	return min(right, required*FloorShare/LeastShare)

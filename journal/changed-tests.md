@@ -1014,4 +1014,4 @@ A model reader that wrote none of them read the entries since the last reading u
 
 ## The audit's check of a schedule's query
 
-It [took a new query for a replaced one](bugs/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before.
+It [took a new query for a replaced one](bugs/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before. A second reader agreed.

@@ -45,7 +45,7 @@ type refusal struct {
 	kept *time.Timer
 }
 
-// longestKept bounds what one caller can so cost the others.
+// longestKept bounds what one caller can so cost the others. A slower one could not use a kept turn, and gets none.
 const longestKept = 2 * time.Second
 
 // subjects are apart, so that a slow disk holds up no vote. Each named stream's query is one too.
@@ -89,7 +89,7 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 	}
 	if s.revision != *ifRevision {
 		told := &refusal{subject: s, revision: s.revision, at: time.Now()}
-		if retries && came.After(s.wasted) {
+		if retries && came.After(s.wasted) && came.Sub(last.at) < longestKept {
 			told.kept = time.AfterFunc(min(2*came.Sub(last.at), longestKept), func() {
 				s.wasted = time.Now()
 				<-s.turn

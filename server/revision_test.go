@@ -311,6 +311,15 @@ func TestEachOfManyFarCallersGetsItsChangeInAtTheThirdTry(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			reply := newSubject(replyTopic)
 			var all sync.WaitGroup
+			for range random.IntN(4) {
+				try, tooSlow := changer(t, &conn{Conn: socket}, reply), longestKept+time.Duration(1+random.IntN(500))*time.Millisecond
+				all.Go(func() {
+					for range 20 {
+						try()
+						time.Sleep(tooSlow)
+					}
+				})
+			}
 			for range 2 + random.IntN(12) {
 				try, roundTrip := changer(t, &conn{Conn: socket}, reply), time.Duration(1+random.IntN(400))*time.Millisecond
 				all.Go(func() {

@@ -28,7 +28,7 @@ We read the declarations of under 64 bits in the protocol, the driver and the re
 | A user's count of samples | 1.7 years at 80 a second | Signed differences, tested across the wrap |
 | A user's round | 255 rounds | It is meant to, and skips zero |
 
-`TestNodeServesAsWellAfterAYear`, under the build tag `manual`, runs one core among 200 modelled prefixes for 366 days, in about an hour. **We had time for only 103 days of it.** The node never refused, its daily challenges stayed within 0.01%, and its heap never doubled.
+`TestNodeServesAsWellAfterAYear`, under the build tag `manual`, runs one core among 200 modelled prefixes for 366 days, in about an hour. At 8e228f5f the node never refused, its daily challenges stayed within 1%, and its heap ended no larger than it began. An earlier run failed on day 93, since the model kept 6 KB of its own packets each day. It now drops them, and the limits are the same.
 
 ## Cost
 

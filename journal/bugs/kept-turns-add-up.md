@@ -25,3 +25,5 @@ Beside callers that keep giving up, a far one can need more than three tries. A 
 ## What failed
 
 At 220666c8 nobody kept a turn who had waited behind any kept one. That made it a lottery, which the quickest won: a second tester's caller at 300 ms needed up to 46 tries beside a dozen at 60 ms.
+
+A third tester broke the next version with a script that retries every 2.1 s. It wasted one turn after another, so a far voter never kept one. A caller that is too slow to use a turn now keeps none.

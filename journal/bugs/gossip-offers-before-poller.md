@@ -1,23 +1,21 @@
 # Gossip has a daemon sampled before its poller attaches
 
-Fixed. Found by a tester of the clients.
+Open in networks without `votes`, after a fix that was undone. Found by a tester of the clients.
 
 ## How it showed
 
-Two of 16 hosts started gossip first, to sync. Peers missed 982 of 7,569 votes there until their pollers attached. Now they miss none.
+Two of 16 hosts started gossip first, to sync. Peers missed 982 of 7,569 votes there until their pollers attached.
 
 ## Cause
 
 Gossip [must offer its daemon](gossip-daemon-not-serving.md), and offered it as a voter.
 
-## Fix
+## What failed
 
-It offers it on standby, where it counts for the floor and can be a neighbour. A poller's lease ends that. If the network has `votes`, the daemon sees to its own standby.
+At 75f13cbc gossip put a daemon that it found not offered on standby, until a poller's lease. No vote was missed. But a daemon that its application has left looks the same. A second tester's application called `Leave` and restarted, had no poller, and was never sampled again. That is worse.
 
-## Tests
+Gossip can't know whether a poller will come. The network's `votes` says so, and the daemon then sees to its own standby.
 
-`TestADaemonThatAwaitsAPollerIsOfferedOnlyOnStandby`.
+## Test
 
-## Cost
-
-An application that wants to be sampled, and has neither a poller, a lease nor `votes`, must start its daemon without `--not-serving`.
+`TestADaemonThatAwaitsAPollerIsNotOfferedAsAVoter`, expected to fail.

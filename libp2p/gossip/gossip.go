@@ -30,10 +30,6 @@ const DefaultCount = 8
 // heartbeat is the longest that an announcement waits.
 const heartbeat = 100 * time.Millisecond
 
-// queueSize is how many messages may wait for a peer, or to be validated. Each is sent or announced
-// only once, so what a queue drops can be lost for good. Gossipsub's own 32 are too few for a burst.
-const queueSize = 512
-
 // Options may all be left out.
 type Options struct {
 	// Count is the number of neighbours, up to peersample.MaxNeighbours. The default is DefaultCount.
@@ -48,7 +44,7 @@ type Options struct {
 
 // New is pubsub.NewGossipSub for a host that keeps connected to the neighbours from source, until ctx ends.
 // The source is a node or a daemon's client, which must publish h: see poller.Service.
-// A daemon that starts with --not-serving is put on standby instead, unless h has had a poller.
+// A daemon is offered to others' samples each time that it starts, which undoes --not-serving, unless h has had a poller.
 // While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
@@ -67,8 +63,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
 	trace, isNeighbour := tracer{l.sessions, map[string]bool{}}, l.sessions.isNeighbour
-	roomy := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(queueSize), pubsub.WithValidateQueueSize(queueSize)}
-	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Concat(roomy, more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
+	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Clone(more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
 	if err != nil {
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"github.com/marcopolo/simnet"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 const burst = 200
@@ -106,11 +107,12 @@ func TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole(t *testing.T) {
 		a.tell(hoodOf(t, b))
 		c.tell(hoodOf(t, b))
 		for range burst {
-			must(t, c.topic.Publish(t.Context(), make([]byte, 8)))
+			must(t, c.topic.Publish(t.Context(), make([]byte, 2048)))
 		}
 		settle()
-		b.expect(burst)
-		a.expect(burst, b)
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		knownbug.Shows(t, "gossip-burst-lost", len(b.delays) < burst, "%d of %d arrived", len(b.delays), burst)
 	})
 }
 

@@ -26,7 +26,6 @@ const nodeProtocol protocol.ID = "/peersample/node/1"
 type daemon interface {
 	Status(context.Context) (*pb.StatusResponse, error)
 	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
-	SetStandby(ctx context.Context, standby bool, expiry time.Duration) error
 }
 
 type embedded interface{ ID() peersample.ID }
@@ -67,8 +66,8 @@ func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
 	return n
 }
 
-// meet learns a daemon's ID, and offers it. With poller.DaemonFlags it starts outside others' samples, where it
-// counts as lost, and enough of those halt a network. On standby it counts and can be a neighbour, and yet waits for its poller.
+// meet learns a daemon's ID, and puts it into others' samples. With poller.DaemonFlags it
+// starts outside them, where it counts as lost, and enough of those halt a network.
 func (n *ownNode) meet(ctx context.Context) error {
 	if n.daemon == nil {
 		return nil
@@ -84,11 +83,6 @@ func (n *ownNode) meet(ctx context.Context) error {
 	}
 	n.id.Store(&id)
 	if !leased.Is(n.host) && status.GetServiceKey() == hex.EncodeToString([]byte(n.host.ID())) && status.GetUptime().AsDuration() < now.Sub(n.seen) {
-		if !status.GetOffered() && !status.GetPolling().GetNetworkVotes() { // with votes the daemon sees to that
-			if err := n.daemon.SetStandby(ctx, true, 0); err != nil {
-				return err
-			}
-		}
 		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
 			return err
 		}

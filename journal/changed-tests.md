@@ -980,11 +980,13 @@ The audit's two marks for an open bug are gone, with their code and its test, so
 
 | Test | Failures | Whose fault | Now |
 |---|---|---|---|
-| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | 7 | [The product's](bugs/outgrown-floor-less-margin.md) for the margin. It also demanded every round at 25.5% lost, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md) | Every round and the margin at 22 and 24%. **At 25.5% only the margin** |
+| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | 7 | [The product's](bugs/outgrown-floor-less-margin.md) for the margin. It also demanded every round at 25.5% lost, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md) | Every round and the margin at 22 and 24%. **At 25.5% those of the first 6 minutes without a stop, of up to nine** |
 | `TestSlowLinkInALossIsNotTakenForAFullOne` | 1 | [The product's](bugs/slow-link-late-in-loss.md) | That seed is added |
 | `TestVainHopeCostsNoMoreDrawsThanServing` | 5 | The test's: one node's 5 minutes stray up to 34.5 draws a second | The same limit for the mean of 12 |
 | `TestFirstViewPassesOverAsManyAsTheFloorCanSpare` | 3 | The test's: 13% was about one standard error over the 12.5 that are due | The same limit for 200 views, for 20 |
-| `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end |
+| `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end, in `TestSeatsOfARoundDoNotMeetAgainManyTurnsLater` too |
+
+A second reader accepted these, but for a first form of the top row, which asserted nothing at 25.5% after a refusal. Its present form has had no second reading.
 
 `TestFirstRefusalsOfACutCanQuoteTooMany` no longer showed its bug with 20 of 60 prefixes left, and now demands that. It shows it with 45 of 300.
 

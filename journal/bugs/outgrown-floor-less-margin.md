@@ -12,7 +12,7 @@ We had blamed a low count of the usual size, but after two minutes its median is
 
 ## Fix
 
-A node is also pressed once its tries show under four fifths of the largest size that it knows, if that is clearly over its floor. That size may have been a crowd, so it stops no node that meets its floor, and presses none that is over 8% above it.
+A node is also pressed once its tries show under four fifths of the largest size that it knows, if that is clearly over its floor. That size may have been a crowd, so the node still needs only its floor, and is not pressed if it is over 8% above that.
 
 ## What failed
 
@@ -20,8 +20,10 @@ More draws alone, or pressing by the measure that sets their rate, left margins 
 
 ## Cost
 
-After a crowd has left, a loss of over 14% presses a node, which then draws more and refuses slow callers.
+After a crowd has left, a loss of about an eighth can press a node, which then draws more and refuses slow callers.
+
+A tester showed that those draws stopped nodes on thin links again and again: they served 55 to 93% of their rounds, for 100%. So a node whose link or router seems full is not pressed over its floor for an hour. It can still stop once, for about 20 s, and in that hour has only the old margin under an outgrown floor.
 
 ## Test
 
-`TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` has three depths, and passes on 30 seeds of 30.
+`TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` has three depths, and passes on 12 seeds of 12. `TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst` bounds the cost.

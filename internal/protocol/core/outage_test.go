@@ -360,7 +360,7 @@ func TestSecondLossIsBorneSoonAfterTheFirstIsAccepted(t *testing.T) {
 	}
 }
 
-func TestCrowdThatHasLeftDoesNotStopAThinLinkOverItsFloor(t *testing.T) {
+func TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst(t *testing.T) {
 	t.Parallel()
 	for _, packets := range []int{70, 110} {
 		var sum odds
@@ -371,8 +371,9 @@ func TestCrowdThatHasLeftDoesNotStopAThinLinkOverItsFloor(t *testing.T) {
 			o.blocked = 250
 			o.during(40 * time.Second)
 			o.blocked += 340
+			o.during(2 * time.Minute)
 			sum = sum.plus(o.during(5*time.Minute), 1)
 		}
-		sum.wantServed(t, 90, 100)
+		sum.wantServed(t, 95, 100)
 	}
 }

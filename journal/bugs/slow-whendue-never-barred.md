@@ -12,7 +12,9 @@ At 23% lost, 36 readers that worked for 2 s on each round went on getting 380 to
 
 ## Fix
 
-A stay is judged by the rounds that were used, and one that falls behind with no pause shows [retries](retrying-slow-caller-unfair.md). None of the 36 now gets a sample in those minutes.
+A stay is judged by the rounds that were used, and one that falls behind with no pause shows [retries](retrying-slow-caller-unfair.md). In the last run 3 of the 36 still got samples in those minutes, and none passed 15%.
+
+Such a reader still gets the three short stays of that open bug. A second tester's readers that work for 10 s got one round from 150 s into the loss on, for five, and 6 of those 24 rounds passed 15%.
 
 ## What failed
 

@@ -19,6 +19,9 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
+	// Gossip names at least gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix.
+	gossipNames, youth = 80, Window + time.Minute
+
 	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
 	ampleDraws, sureDraws = 8, 14
 	// mostCounted prefixes get ampleDraws each in 2 minutes. Over a longer time churn would spoil a count.
@@ -57,6 +60,20 @@ func (p present) afterRelearning(node *core.Status, now core.Instant) present {
 		return presentIn(after, now)
 	}
 	p.start, p.liveError, p.counted, p.doubted = node.Relearned, max(p.liveError, node.Remembered-p.live), false, true
+	return p
+}
+
+// whileYoung widens the error by the prefixes that a newcomer's draws could not find. Its memory has gained some since, and
+// the pace at which it still gains them tells how many are left, since gossip names so many a second at random.
+func (p present) whileYoung(age time.Duration) present {
+	if age > youth || p.counted || len(p.winners) < shortestRun {
+		return p
+	}
+	middle, last := p.winners[len(p.winners)/2], p.winners[len(p.winners)-1]
+	known, all := float64(last.population), sum(p.winners)
+	pace := (known - float64(middle.population)) / max(last.began-middle.began, time.Second).Seconds()
+	whole := known * (1 + min(max(pace, 0)/gossipNames, 1))
+	p.liveError += round(float64(p.live) * max(whole/all.mean()-1, 0))
 	return p
 }
 

@@ -214,3 +214,18 @@ func TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf(t *testing.T) {
+	for seed, size := range []int{3000, 12_000, 20_000} {
+		unknown := scattered(0, size)
+		w := newIdeal(uint64(seed), nil, nil)
+		hear := func(n int) { w.live, unknown = append(w.live, unknown[:n]...), unknown[n:] }
+		hear(size * 93 / 100)
+		for range 12 {
+			w.run(20*time.Second, func() { hear((len(unknown)*100 + w.random.IntN(size)) / size) })
+			if r := w.report(); r.LivePrefixes+r.LiveError < size {
+				t.Fatalf("after %d s it counts %d ± %d of %d", r.WindowSeconds, r.LivePrefixes, r.LiveError, size)
+			}
+		}
+	}
+}

@@ -48,6 +48,8 @@ type Recorder struct {
 	claims   limit.Ring[claim]
 	arrivals arrivals
 	trend    trend
+	// joined is when its first answered draw began.
+	joined core.Instant
 
 	largest   holding
 	largestAt core.Instant
@@ -86,6 +88,7 @@ func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float6
 		d.as = r.lookup(host.Addr())
 	}
 	d.fresh = r.arrivals.weight(began, d.prefix)
+	r.joined = cmp.Or(r.joined, began)
 	r.draws.Add(d)
 }
 

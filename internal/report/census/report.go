@@ -115,17 +115,18 @@ type Snapshot struct {
 	claims  []claim
 	points  []point
 	quiet   int
+	joined  core.Instant
 }
 
 // Snapshot is the quick half of a census, for a caller that holds the node's lock.
 func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
-	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.All(), r.claims.All(), r.trend.points.All(), r.trend.quietest()}
+	return &Snapshot{now, *subject, r.rules, r.lookup, r.draws.All(), r.claims.All(), r.trend.points.All(), r.trend.quietest(), r.joined}
 }
 
 // Report is the other half, and needs no lock.
 func (s *Snapshot) Report() Report {
 	node := &s.subject
-	p := presentOf(s.draws, s.now).afterCut(&node.Status, s.now).afterRelearning(&node.Status, s.now)
+	p := presentOf(s.draws, s.now).whileYoung(s.now-s.joined).afterCut(&node.Status, s.now).afterRelearning(&node.Status, s.now)
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, Pressed: node.Pressed, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,

@@ -42,9 +42,14 @@ func doubtMove(f *netfile.File, s Sight) error {
 	case s.Rules.Family != 0:
 		return nil // the node does not count what the file will
 	}
-	live := s.ByFamily[f.Counted]
-	if v := floor.Judge(f.MovedMinPrefixes, live, live); v.TooLow || v.Action == floor.Lower || v.Floor > live {
-		return fmt.Errorf("with family = %q, as this node sees it, %s", f.Counted, v.Finding())
+	return doubtFamily(f.Counted, f.MovedMinPrefixes, s)
+}
+
+// doubtFamily judges the floor of one family, at a node that counts both.
+func doubtFamily(family prefix.Family, minPrefixes int, s Sight) error {
+	live := s.ByFamily[family]
+	if v := floor.Judge(minPrefixes, live, live); v.TooLow || v.Action == floor.Lower || v.Floor > live {
+		return fmt.Errorf("with family = %q, as this node sees it, %s", family, v.Finding())
 	}
 	return nil
 }

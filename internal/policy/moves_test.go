@@ -159,3 +159,14 @@ func TestAFirstMapFollowsAMoveOfFamilyUnforced(t *testing.T) {
 		t.Errorf("%v:\n%s", err, text)
 	}
 }
+
+func TestOnTheWayBackToBothFamiliesAMovedNodeJudgesTheOthersFloor(t *testing.T) {
+	text, _ := parsed(t, "family = 'ipv4'\nmin-prefixes = 160\n").Next(map[string]any{"family": "both", "min-prefixes": 240})
+	f := parsed(t, string(text))
+	for floor, sound := range map[int]bool{8: false, 130: false, 155: true, 165: true, 230: false} {
+		text, _ = f.Next(map[string]any{"min-prefixes": floor, "moved-min-prefixes": 240})
+		if err := DoubtOthers(parsed(t, string(text)), f, sightIn(f.Unit(), f, time.Unix(2e9, 0))); (err == nil) != sound {
+			t.Errorf("the floor %d gives %v", floor, err)
+		}
+	}
+}

@@ -22,7 +22,12 @@ func DoubtOthers(f, inForce *netfile.File, s Sight) error {
 		case unit == node:
 		case had && takesBack(date, dateBefore, s.Now):
 			return fmt.Errorf("it takes back the confirmation of %s from nodes that count %v, so a halt that this has ended could return", dateBefore, unit)
-		case node.Counts(unit): // see doubtMove
+		case date != dateBefore && date.Time().After(s.Now.Add(clocksDiffer)):
+			return fmt.Errorf("for nodes that count %v it is confirmed at %s, which by this node's clock is in the future", unit, date)
+		case node.Counts(unit):
+			if err := doubtFamily(unit.Family, floor, s); err != nil && (floor > before || floor < min(before, own)) {
+				return err
+			}
 		case floor < before && (!narrower || floor < own), had && floor > before && (!wider || floor > own):
 			return fmt.Errorf("it gives the floor %d to nodes that count %v, and this node counts %v: %s", floor, unit, node, adviseOthers(f, inForce, node))
 		case had && !narrower && date.Time().After(dateBefore.Time()):

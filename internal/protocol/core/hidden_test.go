@@ -325,3 +325,19 @@ func TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) 
 		t.Errorf("it counts %d of %d", live, s.prefixes)
 	}
 }
+
+func TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt(t *testing.T) {
+	t.Parallel()
+	for seed, gap := range []time.Duration{45 * time.Second, 80 * time.Second} {
+		s := newSiege(t, 3000, uint64(seed))
+		s.neighbours = func(i int) int { return 12 * (i % 6 / 5) }
+		s.settle(Config{})
+		s.prefixes = 1800
+		s.pass(gap)
+		s.neighbours = nil
+		// Attackers' other addresses still answer.
+		if s.pass(40 * time.Second); s.known() < s.prefixes*99/100-s.hostile/6 {
+			t.Errorf("after a gap of %v it knows %d hosts of %d", gap, s.known(), s.prefixes)
+		}
+	}
+}

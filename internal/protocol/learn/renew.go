@@ -31,6 +31,8 @@ type renewal struct {
 	next time.Duration
 	// These say which readings have begun.
 	hastened, read bool
+	// open says that any listed host gets a place.
+	open bool
 }
 
 // Renew begins a renewal, unless one is recent. In haste the node also reads at once, while lists may still name the dead.
@@ -54,7 +56,9 @@ func (l *Learner) Renewing() bool {
 
 func (l *Learner) advanceRenewal() {
 	r, now := &l.renewal, l.x.Now()
-	l.memory.SetRenewing(now < r.ends)
+	// More may leave in a halt, whose silent prefixes hide the signs of that.
+	r.open = now < r.ends || r.open && !l.need.Met
+	l.memory.SetRenewing(r.open)
 	if !r.read && now >= r.reading {
 		r.read, r.owed = true, l.listsOfAReading()
 	}

@@ -16,7 +16,7 @@ There were three.
 
 ## Fix
 
-A *renewal* (`learn/renew.go`) begins when clearly more draws than usual find a full prefix silent, or are answered by a host that was not asked first. For a minute any listed host then gets a prefix's last place. After 25 s, when lists no longer name the dead, the node pulls a list from the winners of its draws, one for each 64 prefixes. On the second sign it does so at once too. It forgets nothing else and needs no new proof, so it can do this in a real split, or while it serves. It replaces the fresh start for silent full prefixes.
+A *renewal* (`learn/renew.go`) begins when clearly more draws than usual find a full prefix silent, or are answered by a host that was not asked first. For a minute, or to the end of a halt, any listed host then gets a prefix's last place. After 25 s, when lists no longer name the dead, the node pulls a list from the winners of its draws, one for each 64 prefixes. On the second sign it does so at once too. It forgets nothing else and needs no new proof, so it can do this in a real split, or while it serves. It replaces the fresh start for silent full prefixes.
 
 All hosts that are left are asked 1.75 s before their seat starts.
 
@@ -30,7 +30,7 @@ In the model, on six seeds each, so many of the live prefixes were hidden a minu
 | A quarter | 40% | 11% | 0.0% |
 | A third | None | 19 to 20% | Up to 0.2% |
 
-Eight daemons, with 12 guests in a third of 3,000 prefixes, counted 1,771 to 1,829 for 1,800, and said no `split`. In the loss of 23% they refused for 22 to 35 s, and a newcomer for 24.
+Eight daemons, with 12 guests in a third of 3,000 prefixes, counted 1,771 to 1,829 for 1,800, and said no `split`. Those of 0.8.0 counted about 1,530, and said it for 4 minutes. In the loss of 23% they refused for up to 47 s, and a newcomer for 24.
 
 ## Tests
 
@@ -43,5 +43,7 @@ Any cut of crowded prefixes costs 190 lists among 12,000, which is three minutes
 ## What failed
 
 With renewals alone, a crowd in every prefix halted nodes for 18 to 33 s, where a fresh start takes 14. So that stays, for a node that is cut off all the same.
+
+A tester of the fix had the crowd leave just after a renewal, which no other may follow for a minute. So the last places stay open through a halt, and gossip fills them (`TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt`). That takes 11 s for each two thirds among 1,800 live prefixes, and by arithmetic 45 s among 7,200. The census does not start afresh for it.
 
 At first each loss was found again after 2 minutes, and censuses never became firm. Attackers could do that on purpose, and so keep a halted network from its cure. So nothing starts a census afresh after the first 5 minutes of a halt. A crowd that leaves later lowers the draws of under a minute, of the five that a census counts.

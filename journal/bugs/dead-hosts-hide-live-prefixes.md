@@ -1,6 +1,6 @@
 # When three quarters of all hosts leave, live prefixes count as lost
 
-Open. The tester's script passes, but in the model a refusal of about 12 s remains, which is the time of a join. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Open. A refusal of about 12 s remains, which is the time of a join. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The tester read it as the fourth host being asked too late. More likely the node
 
 ## Fix
 
-A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one. It now [sets its memory aside at once](crowd-in-same-prefixes-halts.md) if the prefixes that answer have been thinned out. The tester's daemons refused for 11 to 13 s, for 28 to 40. With [a renewal](crowd-loss-called-split.md) none of eight does. In the model, whose lists go on naming a lost eighth of the prefixes, 25 of 40 nodes still stop, where all did.
+A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one. It now [sets its memory aside at once](crowd-in-same-prefixes-halts.md) if the prefixes that answer have been thinned out. The tester's daemons refused for 11 to 13 s, for 28 to 40. With [a renewal](crowd-loss-called-split.md) none of eight did in one run, but seven did in the next, for 11 to 13 s. Asking the last hosts sooner while they thin out spared no more. In the model, whose lists go on naming a lost eighth of the prefixes, 25 of 40 nodes still stop, where all did.
 
 That misses prefixes whose only host has moved. With seven tenths of 19,000 at new addresses, a modelled node refused for 98 s, since it made no crawl in the first 2 minutes of a cut. It now does once lists have brought new hosts for a tenth of the prefixes that it needs, and is back after 51 s.
 

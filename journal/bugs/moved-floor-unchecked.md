@@ -14,6 +14,8 @@ A node judged its own floor. Three separate doubts covered some changes to the o
 
 One rule, `policy.DoubtOthers`, goes through each unit for which the file has a floor. A node knows of another unit only whether it counts more or fewer. So a floor there may fall only if that unit counts fewer, and no further than the node's own, and rise only in the opposite case. No date may be taken back, nor one of a wider unit renewed. It replaces two of the doubts. The least floor of 8 holds for both floors, and `sign` prints both.
 
+A node that counts both families judges the floor of one by its census. At first it did so only for the moved floor, and a tester of the fix published 8 for the unmoved on the way back to both (`TestOnTheWayBackToBothFamiliesAMovedNodeJudgesTheOthersFloor`).
+
 ## Tests
 
 `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate`. The tester's script passes once its set-up, a first map's floor from a node without the map, is forced.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -215,17 +216,27 @@ func TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes(t *testing.T) {
 	}
 }
 
-func TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf(t *testing.T) {
-	for seed, size := range []int{3000, 12_000, 20_000} {
-		unknown := scattered(0, size)
-		w := newIdeal(uint64(seed), nil, nil)
-		hear := func(n int) { w.live, unknown = append(w.live, unknown[:n]...), unknown[n:] }
-		hear(size * 93 / 100)
-		for range 12 {
-			w.run(20*time.Second, func() { hear((len(unknown)*100 + w.random.IntN(size)) / size) })
-			if r := w.report(); r.LivePrefixes+r.LiveError < size {
-				t.Fatalf("after %d s it counts %d ± %d of %d", r.WindowSeconds, r.LivePrefixes, r.LiveError, size)
-			}
+// youngMisses counts the intervals that end under the truth, at a newcomer to which gossip names so many peers a second.
+func youngMisses(size, names int) (misses int) {
+	unknown := scattered(0, size)
+	w := newIdeal(uint64(size), nil, nil)
+	hear := func(n int) { w.live, unknown = append(w.live, unknown[:n]...), unknown[n:] }
+	hear(size * 93 / 100)
+	for range 12 {
+		w.run(20*time.Second, func() { hear((len(unknown)*names + w.random.IntN(size)) / size) })
+		if r := w.report(); r.LivePrefixes+r.LiveError < size {
+			misses++
 		}
 	}
+	return misses
+}
+
+func TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf(t *testing.T) {
+	for _, size := range []int{3000, 12_000, 20_000} {
+		if misses := youngMisses(size, 100); misses > 0 {
+			t.Errorf("among %d, %d of 12 miss the truth", size, misses)
+		}
+	}
+	misses := youngMisses(12_000, 20)
+	knownbug.Shows(t, "young-census-too-low", misses > 0, "where gossip is slow, %d of 12 miss the truth", misses)
 }

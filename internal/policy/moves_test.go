@@ -163,6 +163,12 @@ func TestAFirstMapFollowsAMoveOfFamilyUnforced(t *testing.T) {
 func TestOnTheWayBackToBothFamiliesAMovedNodeJudgesTheOthersFloor(t *testing.T) {
 	text, _ := parsed(t, "family = 'ipv4'\nmin-prefixes = 160\n").Next(map[string]any{"family": "both", "min-prefixes": 240})
 	f := parsed(t, string(text))
+	for key, value := range map[string]any{"unmoved-unit": "x", "unmoved-confirmed": netfile.DateOf(time.Unix(3e9, 0))} {
+		text, _ = f.Next(map[string]any{key: value})
+		if next := parsed(t, string(text)); errors.Join(next.DoubtMove(f), DoubtOthers(next, f, sightIn(f.Unit(), f, time.Unix(2e9, 0)))) == nil {
+			t.Errorf("%s=%v passes", key, value)
+		}
+	}
 	for floor, sound := range map[int]bool{8: false, 130: false, 155: true, 165: true, 230: false} {
 		text, _ = f.Next(map[string]any{"min-prefixes": floor, "moved-min-prefixes": 240})
 		if err := DoubtOthers(parsed(t, string(text)), f, sightIn(f.Unit(), f, time.Unix(2e9, 0))); (err == nil) != sound {

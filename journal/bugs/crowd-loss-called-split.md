@@ -44,6 +44,6 @@ Any cut of crowded prefixes costs 190 lists among 12,000, which is three minutes
 
 With renewals alone, a crowd in every prefix halted nodes for 18 to 33 s, where a fresh start takes 14. So that stays, for a node that is cut off all the same.
 
-A tester of the fix had the crowd leave just after a renewal, which no other may follow for a minute. So the last places stay open through a halt, and gossip fills them (`TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt`). That takes 11 s for each two thirds among 1,800 live prefixes, and by arithmetic 45 s among 7,200. The census does not start afresh for it.
+A tester of the fix had the crowd leave just after a renewal, which no other may follow for a minute, or over 90 s. Daemons then counted 1,610 for 1,800. So the last places stay open through a halt, and gossip fills them (`TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt`). That takes 11 s for each two thirds among 1,800 live prefixes, and by arithmetic 45 s among 7,200. The census does not start afresh for it. Both of that tester's scripts pass.
 
 At first each loss was found again after 2 minutes, and censuses never became firm. Attackers could do that on purpose, and so keep a halted network from its cure. So nothing starts a census afresh after the first 5 minutes of a halt. A crowd that leaves later lowers the draws of under a minute, of the five that a census counts.

@@ -14,9 +14,9 @@ Its usual size was counted without the map, and the map looks like a cut.
 
 32f5efc converted the size by the ratio that the remembered hosts gave. That ratio is wrong [in a cut](map-in-a-cut.md) and [after a visit](map-after-visit-lowers-size.md), and a size that is too low lets a node serve unfair samples. The conversion went with [the buckets](../as-quota.md).
 
-## Why no conversion is safe
+## Why no conversion of a stored size is safe
 
-Take a node with a usual size of 300, which reaches 150 homes and 150 prefixes of one cloud when it gets its first map. In one world that is the whole network. In another the network has 300 homes, and attackers have hidden half of them bit by bit, and made up the count from the cloud. That is just what a map is for. The node has the same size, hosts and file in both, and gets the same packets. If it serves in the first, it serves in the second, among half of the network, where a hostile tenth has 20%. So it refuses in both until the publishers or its operator give their word. Only a record of which prefixes made up each size could part them, and no node that has yet to get a map has kept one.
+Take a node with a usual size of 300, which reaches 150 homes and 150 prefixes of one cloud when it gets its first map. In one world that is the whole network. In another the network has 300 homes, and attackers have hidden half of them bit by bit, and made up the count from the cloud. That is just what a map is for. The node has the same size, hosts and file in both, and gets the same packets. If it serves in the first, it serves in the second, among half of the network, where a hostile tenth has 20%. So it refuses in both until the publishers or its operator give their word. Only a record of which prefixes made up each size could part them. No release keeps one, so this holds for today's stored state. A later format could, and that was not built.
 
 ## Test
 

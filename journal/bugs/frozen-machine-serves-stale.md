@@ -24,7 +24,7 @@ Setting a clock forward by over 8 s costs a new proof, which is some seconds of 
 
 ## What failed, and what is left
 
-No fix can be whole. Freeze a machine with both clocks, just after `Sample` has made its last check. The caller then gets that round, however long the freeze was, and even if the node had asked its peers first. Likewise, until a packet comes the node is in the very state that it would have without the freeze, in which it must serve.
+No fix can be whole, though the stale time could be shortened. Freeze a machine with both clocks, just after `Sample` has made its last check. The caller then gets that round, however long the freeze was, and even if the node had asked its peers first. Likewise, until a packet comes the node is in the very state that it would have without the freeze, in which it must serve.
 
 Peers could only shorten the 26 s, and today's packets do not allow that:
 

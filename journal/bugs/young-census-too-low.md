@@ -24,4 +24,4 @@ A young node's count is firm up to 80 s later.
 
 ## What is left
 
-Of four daemons' 24 intervals, 19 held the truth. The others were all of one, which counted 11,600 ± 250, and so suggested 77.5% for 80%. It gained prefixes more slowly than the rule assumes, which was not traced. A comparison takes the median, and so outvotes such a node.
+Of four daemons' 24 intervals, 19 held the truth. The others were all of one, which counted 11,600 ± 250, and so suggested 77.5% for 80%. The rule assumes 80 names a second, and those stand-ins' gossip has 24. A real list has 56 to 169 seated peers, but as few as 4 in a flood. Real peers were not measured. A comparison takes the median, and so outvotes such a node.

@@ -189,6 +189,9 @@ func (f *File) doubtAbandoned(inForce *File) error {
 	if stays && inForce.MovedMinPrefixes != 0 && f.MovedMinPrefixes == 0 {
 		return errors.New("it drops moved-min-prefixes, so nodes that count in two ways would have one floor: force it only once every node has moved")
 	}
+	if stays && inForce.UnmovedUnit != "" && f.UnmovedUnit != "" && inForce.MovedMinPrefixes != 0 && f.UnmovedUnit != inForce.UnmovedUnit {
+		return fmt.Errorf("it takes the floor from nodes that have not moved: keep unmoved-unit = %q", inForce.UnmovedUnit)
+	}
 	if inForce.MinPrefixes == 0 || stays || f.hasUnmoved(unit) {
 		return nil
 	}

@@ -19,7 +19,7 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// Gossip names at least gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix.
+	// Gossip names about gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix.
 	gossipNames, youth = 80, Window + time.Minute
 
 	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.

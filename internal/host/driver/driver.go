@@ -117,7 +117,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 func (d *Driver) NewCore(config core.Config) {
 	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.knocker(), d.entropy()
 	if config.OnePort = config.Knock == nil; !config.OnePort {
-		config.Probe = d.probe
+		config.Probe, config.Summon = d.probe, d.summon
 	}
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }

@@ -47,12 +47,10 @@ func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, found
 	defer cancel()
 	var ports [2]passingPort
 	for i := range ports {
-		socket, err := net.ListenUDP("udp", anyPortOf(d.LocalAddr().Addr()))
-		if err != nil {
+		var err error
+		if ports[i], err = d.openPassingPort(ctx); err != nil {
 			return err
 		}
-		context.AfterFunc(ctx, func() { _ = socket.Close() })
-		ports[i] = passingPort{socket, wire.NewNetwork(d.network)}
 	}
 	reply, ok := ports[0].ping(first)
 	if !ok {
@@ -80,17 +78,32 @@ type passingPort struct {
 	network *wire.Network
 }
 
+// openPassingPort opens one until ctx ends.
+func (d *Driver) openPassingPort(ctx context.Context) (passingPort, error) {
+	socket, err := net.ListenUDP("udp", anyPortOf(d.LocalAddr().Addr()))
+	if err != nil {
+		return passingPort{}, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return passingPort{socket, wire.NewNetwork(d.network)}, nil
+}
+
 // send takes a packet that can't be sent for a lost one.
 func (p passingPort) send(to prefix.Host, packet *wire.Packet) {
 	_, _ = p.socket.WriteToUDPAddrPort(p.network.AppendMarshal(nil, packet), to.AddrPort())
 }
 
-func (p passingPort) ping(to prefix.Host) (wire.Packet, bool) {
+func (p passingPort) sendPing(to prefix.Host) wire.Nonce {
 	ping := wire.Packet{Kind: wire.Ping, Flags: wire.Seat | wire.Met, Host: to}
 	rand.Read(ping.Nonce[:])
 	p.send(to, &ping)
+	return ping.Nonce
+}
+
+func (p passingPort) ping(to prefix.Host) (wire.Packet, bool) {
+	nonce := p.sendPing(to)
 	return p.await(func(from prefix.Host, reply *wire.Packet) bool {
-		return from == to && reply.Kind == wire.Cookie && reply.Nonce == ping.Nonce
+		return from == to && reply.Kind == wire.Cookie && reply.Nonce == nonce
 	})
 }
 

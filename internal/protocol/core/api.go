@@ -68,6 +68,8 @@ type Config struct {
 	Knock func(prefix.Host)
 	// Probe, if set, tries the NAT from another port.
 	Probe presence.Probe
+	// Summon, if set, asks peers from another port to ping the node.
+	Summon presence.Summon
 	// OnePort says that the node can never knock. Among such peers a home is announced untested.
 	OnePort bool
 	// Advertise is the node's outside address. If zero, it is learned.

@@ -81,6 +81,7 @@ func New(cfg Config, now Instant) *Core {
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, Probe: cfg.Probe, OnePort: cfg.OnePort,
+		Summon: cfg.Summon, AnyHost: c.anyHost,
 		FirstRun: len(cfg.Saved.Hosts) == 0,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)

@@ -30,6 +30,8 @@ type door struct {
 	knocked, surely time.Duration
 	// attested is when such a stranger was sure that it is one.
 	attested time.Duration
+	// doubted says that summoned peers have stayed out, or that none has come since the door was shut.
+	doubted bool
 }
 
 func shutDoor(due time.Duration) door {
@@ -141,6 +143,7 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 		p.enter(withPort(from, p.port+1), packet.Flags, knock, false)
 	}
 	p.noteVisit(from, packet)
+	p.summons.notePing(from)
 }
 
 // couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but
@@ -157,6 +160,7 @@ func (p *Presence) enter(target prefix.Host, flags wire.Flags, knock, sure bool)
 	}
 	if !p.stands(d.entered) {
 		*d = shutDoor(longAgo)
+		d.doubted = p.canSummon(target)
 	}
 	d.entered, d.due = now, now+restTime
 	if sure && knock {

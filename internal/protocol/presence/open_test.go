@@ -21,11 +21,11 @@ func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) 
 }
 
 func TestAContactThatHoldsItsHoleOpenUnseenStaysAContact(t *testing.T) {
-	l := newLine(t, 12_000, none)
+	l := newSummoning(t, 12_000)
 	l.NoteCall(other)
 	l.run(contactPeriod + step)
 	l.holes[other] = l.now
 	l.arrive(other, home, none)
-	_, verdict := l.Verdict()
-	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable, "it is %v", verdict)
+	l.second()
+	knownbug.Shows(t, "patient-liar-opens-closed-home", len(l.known) > 0, "it is announced at %v", l.known)
 }

@@ -41,6 +41,9 @@ type Config struct {
 	Knock func(prefix.Host)
 	// Probe is nil if the node has no other port.
 	Probe Probe
+	// Summon is nil then too. It needs AnyHost, which returns a host of a random prefix in the memory, or zero.
+	Summon  Summon
+	AnyHost func() prefix.Host
 	// OnePort says that it has no other.
 	OnePort bool
 	// FirstRun says that it has no memory of an earlier run.
@@ -81,6 +84,7 @@ type Presence struct {
 	introducer introducer
 	probe      Probe
 	filters    [families]filter
+	summons    summons
 }
 
 // New returns the presence of a node that has just started.
@@ -102,6 +106,7 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		contacts:   newContacts(x),
 		introducer: newIntroducer(x, config),
 		probe:      config.Probe,
+		summons:    summons{send: config.Summon, anyHost: config.AnyHost, sighting: sighting{at: longAgo}},
 	}
 }
 
@@ -123,6 +128,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.askForVisit(family)
 	}
 	p.followDetour()
+	p.summon()
 }
 
 // Renew makes the node announce itself as a new one would, and puts its address on trial again.

@@ -76,7 +76,7 @@ func (p *Presence) judgeSource(h prefix.Host) Reachability {
 		return verdict
 	case h == p.voted && (p.onlyKnocksCome() || !p.guess().IsZero() && p.visits[ipv4].lead >= p.visits[ipv4].fairTests):
 		// A stranger who has named this port may have come in by the other.
-	case p.hasHadStranger(h):
+	case p.hasHadStranger(h) && !p.isDoubted(h):
 		return Reachable
 	}
 	// It is announced, but a firewall may let in only the peers that it has called.

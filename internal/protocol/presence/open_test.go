@@ -21,11 +21,19 @@ func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) 
 }
 
 func TestAContactThatHoldsItsHoleOpenUnseenStaysAContact(t *testing.T) {
-	l := newSummoning(t, 12_000)
+	l := newLine(t, 12_000, none)
 	l.NoteCall(other)
 	l.run(contactPeriod + step)
 	l.holes[other] = l.now
 	l.arrive(other, home, none)
-	l.second()
-	knownbug.Shows(t, "patient-liar-opens-closed-home", len(l.known) > 0, "it is announced at %v", l.known)
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable, "it is %v", verdict)
+}
+
+func TestAPatientLiarMisleadsNoHomeOfASmallNetwork(t *testing.T) {
+	s := newSummoning(t, 2000)
+	s.run(contactPeriod / 2)
+	s.lie()
+	verdict := s.second()
+	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable && len(s.known) > 0, "it is %v, and announced at %v", verdict, s.known)
 }

@@ -29,3 +29,31 @@ func TestALinkWithAQueueForEachFlowCarriesWhatFits(t *testing.T) {
 		})
 	}
 }
+
+// Another program's queue fills for a second, and then drains as steadily as the node's own would in a pause.
+func TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct{ low, high, fall time.Duration }{
+		{700 * ms, 1400 * ms, 3000 * ms}, {0, 2000 * ms, 9000 * ms}, {600 * ms, 2000 * ms, 4000 * ms}, {600 * ms, 1200 * ms, 1000 * ms},
+	} {
+		t.Run(fmt.Sprint(c.low, " to ", c.high, " in ", c.fall), func(t *testing.T) {
+			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+				voteFrom(p, 0)
+				began := time.Now()
+				var move func()
+				move = func() {
+					at := p.Now.Sub(began) % (time.Second + c.fall)
+					height := min(at.Seconds(), (time.Second+c.fall-at).Seconds()/c.fall.Seconds())
+					p.Distance = (c.low + time.Duration(height*float64(c.high-c.low))) / 2
+					p.After(10*ms, move)
+				}
+				p.Locked(func() { p.Timeout = 5 * time.Second })
+				p.Locked(move)
+				share := p.ShareIn(90 * time.Second)
+				if t.Logf("it gives %.1f%% of its votes", 100*share); share < 0.97 {
+					t.Error("that is under 97%")
+				}
+			})
+		})
+	}
+}

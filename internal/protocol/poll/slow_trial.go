@@ -96,7 +96,8 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		} else {
 			t.burst = slowBurst * t.admitted
 		}
-		t.between += t.release(config, t.burst)
+		t.released = t.release(config, t.burst)
+		t.between += t.released
 	case 4:
 		t.behind, t.burst = sendVolley(now, config, t.witnesses, trialPatience), t.between
 	default:
@@ -113,6 +114,15 @@ func (t *trial) drainedSteadily() bool {
 	return (overflowed || t.middle.gained(t.before, leastTiming/2)) && t.ahead.gained(t.middle, leastTiming)
 }
 
+// burstShows reports whether the burst has slowed the delay's fall by about as much as the timing implies.
+// Another program's queue drains all the same, and the timing then says only how much the node chose to send.
+func (t *trial) burstShows(later, took time.Duration) bool {
+	fell, _ := t.middle.behind(t.ahead)
+	cost := later.Seconds() + (took-later).Seconds()*fell.Seconds()/(t.ahead.sent-t.middle.sent).Seconds()
+	implied := took.Seconds() * t.released / t.burst
+	return cost > max(implied/2, leastTiming.Seconds()) && cost < agreement*implied+scatter.Seconds()
+}
+
 // weighSlow takes a slow trial, and reports whether it told anything.
 func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	later, agreed := t.behind.behind(t.ahead)
@@ -120,7 +130,8 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	if t.beyond {
 		took -= trialTime
 	}
-	if !agreed || took < leastTiming || !t.beyond && !t.drainedSteadily() {
+	if !agreed || took < leastTiming || !t.beyond && (!t.drainedSteadily() || !t.burstShows(later, took)) {
+		c.unconfirmed = 0
 		return false
 	}
 	switch rate := max(slowShare*t.burst/took.Seconds(), leastRate); {

@@ -42,11 +42,11 @@ type trial struct {
 	blur time.Duration
 	// known is how much of the queue that it has met is in the node's own count.
 	known time.Duration
-	// A slow one has taken so many steps, and the node has sent so many bytes since the volley ahead.
-	slow    bool
-	steps   int
-	between float64
-	middle  *volley
+	// A slow one has taken so many steps, and the node has sent so many bytes since the volley ahead, and in the burst.
+	slow              bool
+	steps             int
+	between, released float64
+	middle            *volley
 }
 
 type letter struct {

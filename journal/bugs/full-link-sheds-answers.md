@@ -12,7 +12,9 @@ Answers may take only 55% of a limited link, so that the node's own draws have r
 
 ## What failed
 
-Before 0ea0c4a7 Answers had no limit, and the test passed. But a real voter on 0.4 Mbit/s then refused for as long as it was watched, and so does the one in `TestRealChallengersLeaveAThinLinkItsSamples`. No share between the two was tried.
+Before 0ea0c4a7 Answers had no limit, and the test passed. But a real voter on 0.4 Mbit/s then refused for as long as it was watched, and so does the one in `TestRealChallengersLeaveAThinLinkItsSamples`.
+
+A share of 62% answers 5,512 of the 6,000, and one of 68% answers all, with no refusal in that test. Neither was kept: that only moves the edge to the test's rate, and the real voter was not run with them.
 
 ## Test
 

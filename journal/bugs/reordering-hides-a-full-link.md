@@ -37,13 +37,14 @@ A voter that needs 1 Mbit/s, on 0.45 and 0.6: the share of the votes that fit, i
 | Paths that differ by 20 ms | None | 67% or more |
 | By 140 ms | None | 72 to 85% |
 
-The audit's thin voter got 79% of its votes, for 29%. No round is refused now. The last bound on the delay's fall was added after these runs.
+The audit's thin voter got 79% of its votes, for 29%. No round is refused now. The bound on the delay's fall and the check of the burst came after these runs. With them the two tests below give 74 to 86% on three seeds.
 
 ## What failed on the way
 
 - Letting the limit lapse after its minute left 60%, since finding it again takes 10 to 20 s.
 - Slow trials for as long as pings were late. Each one's replies made the next one's pings late, and one run gave no vote for a minute. Hence the runs of four.
 - One fall of the delay as proof. A delay that swings by a second then limited a link with room.
+- A steady fall as proof. A tester gave voters with room a delay like a sawtooth, and they then gave 3 to 6% of their votes. The burst must now slow the fall by about as much as the timing implies, in two slow trials in a row. Those daemons give every vote, and `TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily` fails without that.
 
 ## Tests
 

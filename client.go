@@ -45,10 +45,13 @@ func (c *Client) caller(own *driver.User) *driver.User {
 }
 
 // reader returns whom a stream or a schedule of the client is dealt to, until ctx ends.
-func (c *Client) reader(ctx context.Context, earlier *succession, count int, interval time.Duration) *driver.User {
+func (c *Client) reader(ctx context.Context, earlier *succession, count int, interval, ahead time.Duration) *driver.User {
 	next := &paced{&driver.User{Nameless: true}, float64(count) / interval.Seconds()}
 	if !c.anonymous {
 		next.user = earlier.take(ctx)
+	}
+	if ahead > 0 {
+		return next.user // the rounds that it holds at its end are reported too late for a successor
 	}
 	// Under the floor, one that replaces another would else be on trial again.
 	if last := earlier.latest.Swap(next); last != nil && next.rate >= last.rate {

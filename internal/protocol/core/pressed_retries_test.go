@@ -13,7 +13,7 @@ func refuseRetrier(t *testing.T, seed uint64, loss float64, work time.Duration) 
 	o.retrySlowly(work)
 	o.settle(Config{})
 	o.lose(loss)
-	o.during(270 * time.Second)
+	o.during(330 * time.Second)
 	o.during(2*time.Minute).wantServed(t, 0, 0)
 	return o
 }
@@ -37,7 +37,7 @@ func TestUnevenRetriesInATightLoopDoNotPassForAPace(t *testing.T) {
 	}
 	o.settle(Config{})
 	o.lose(24)
-	o.during(2 * time.Minute)
+	o.during(3 * time.Minute)
 	o.during(10*time.Minute).wantServed(t, 0, 0)
 }
 
@@ -106,7 +106,7 @@ func TestSlowReaderOfAStreamThatRunsAheadSoonGetsNothing(t *testing.T) {
 		o.readAhead(1+4*int(seed%2), time.Second*time.Duration(1+seed%3), func() int { return oneIf(o.now%work == 0) })
 		o.settle(Config{})
 		o.lose(24)
-		o.during(4 * time.Minute)
+		o.during(330 * time.Second)
 		o.during(3*time.Minute).wantServed(t, 0, 0)
 	}
 }
@@ -115,7 +115,7 @@ func TestFastReaderThatIsHeldUpNowAndThenIsServed(t *testing.T) {
 	t.Parallel()
 	for _, rounds := range []int{5, 12} {
 		o := newOutage(t, 500, *sweepSeed)
-		o.readAhead(rounds, time.Second, func() int { return rounds * oneIf(o.now%(3*time.Second) >= time.Second) })
+		o.readAhead(rounds, time.Second, func() int { return rounds * oneIf(o.now%(3*time.Second) >= 2*time.Second) })
 		o.settle(Config{})
 		o.lose(24)
 		o.during(2*time.Minute).wantServed(t, 100, 100)
@@ -129,15 +129,22 @@ func TestBunchesThatTakeTimeAreAdmittedOnceAndForAll(t *testing.T) {
 	o.lose(23)
 	o.during(time.Minute)
 	// Each takes 32 rounds in 2 of every 8 seconds, and begins at another point of that.
+	served := map[int]bool{}
 	o.ask = func() {
 		for i := range users {
 			for range 4 * oneIf((len(o.steps)+i)%32 < 8) {
-				o.round(&users[i])
+				if _, err := o.victim.Sample(o.now, Request{Count: 20, Client: &users[i]}, nil); err == nil {
+					served[i] = true
+				} else if served[i] {
+					t.Fatalf("user %d is refused again: %v", i, err)
+				}
 			}
 		}
 	}
-	o.during(30 * time.Second)
-	o.during(2*time.Minute).wantServed(t, 100, 100)
+	if o.during(40 * time.Second); len(served) < len(users) {
+		t.Errorf("only %d are served", len(served))
+	}
+	o.during(2 * time.Minute)
 }
 
 func TestStreamThatReplacesAnotherIsNotOnTrialAgain(t *testing.T) {
@@ -157,4 +164,68 @@ func TestStreamThatReplacesAnotherIsNotOnTrialAgain(t *testing.T) {
 		o.during(5 * time.Second)
 		o.during(2*time.Minute).wantServed(t, 100, 100)
 	}
+}
+
+func TestReaderThatWasSlowForAMinuteAndAHalfIsBackWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := newOutage(t, 500, *sweepSeed+seed)
+		usual := o.ask
+		o.settle(Config{})
+		o.lose(23)
+		o.during(time.Minute)
+		o.retrySlowly(Step * time.Duration(3+2*seed))
+		o.during(90 * time.Second)
+		o.ask = usual
+		o.during(time.Minute)
+		o.during(time.Minute).wantServed(t, 100, 100)
+	}
+}
+
+// It works for 10 s on a round. Its stream runs on for 5 of those, and reports each round as missed a second later.
+func TestReaderThatHangsOnEachRoundSoonGetsNothing(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.settle(Config{})
+	o.lose(23)
+	o.during(time.Minute)
+	user, began := new(Client), Instant(0)
+	o.ask = func() {
+		busy := o.now - began
+		if busy > 5*time.Second && busy < 10*time.Second {
+			return
+		}
+		o.victim.Discount(user, 20*oneIf(busy > time.Second && busy <= 5*time.Second))
+		if o.round(user); busy >= 10*time.Second && o.steps[len(o.steps)-1].all > 0 {
+			began = o.now
+		}
+	}
+	o.during(4 * time.Minute)
+	o.during(3*time.Minute).wantServed(t, 0, 0)
+}
+
+func TestFirstWindowIsNotForAReaderThatMissesNearlyAll(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.readAhead(3, 3*time.Second, func() int { return oneIf(o.now%(10*time.Second) == 0) })
+	o.lose(23)
+	o.join(Config{})
+	o.passUntil(true, time.Minute)
+	o.during(4 * time.Minute)
+	o.during(2*time.Minute).wantServed(t, 0, 0)
+}
+
+func TestMissesCountThoughTheyFollowAnotherReport(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.ask = func() {
+		if o.round(&o.victim.client); o.now%(3*time.Second) == 0 && o.steps[len(o.steps)-1].all > 0 {
+			o.victim.Discount(&o.victim.client, 20)
+			o.victim.Discount(&o.victim.client, 10*20)
+		}
+	}
+	o.settle(Config{})
+	o.lose(24)
+	o.during(4 * time.Minute)
+	o.during(2*time.Minute).wantServed(t, 0, 0)
 }

@@ -37,20 +37,21 @@ A voter that needs 1 Mbit/s, on 0.45 and 0.6: the share of the votes that fit, i
 | Paths that differ by 20 ms | None | 67% or more |
 | By 140 ms | None | 72 to 85% |
 
-No round is refused now. The last bound on the delay's fall was added after these runs.
+The audit's thin voter got 79% of its votes, for 29%. No round is refused now. The bound on the delay's fall and the check of the burst came after these runs. With them the two tests below give 74 to 86% on three seeds.
 
 ## What failed on the way
 
 - Letting the limit lapse after its minute left 60%, since finding it again takes 10 to 20 s.
 - Slow trials for as long as pings were late. Each one's replies made the next one's pings late, and one run gave no vote for a minute. Hence the runs of four.
 - One fall of the delay as proof. A delay that swings by a second then limited a link with room.
+- A steady fall as proof. A tester gave voters with room a delay like a sawtooth, and they then gave 3 to 6% of their votes. The burst must now slow the fall by about as much as the timing implies, in two slow trials in a row. Those daemons give every vote, and `TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily` fails without that.
 
 ## Tests
 
-`TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue` was the expected failure. `TestALinkWithAQueueForEachFlowCarriesWhatFits` adds the renewal, and a link that gains room.
+`TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue` was the expected failure. It wants 70% from 20 s on, and one seed of six gives 66 and 68%. `TestALinkWithAQueueForEachFlowCarriesWhatFits` adds the renewal, and a link that gains room.
 
 ## Cost
 
 - Such a link is used less than one in order, and may stay limited for up to a minute after it gains room.
-- A voter whose round trips take over 700 ms delays 1.3 s of its replies now and then: at first after 3 s, and in the end every 10 minutes.
+- A voter whose round trips take over 700 ms delays 1.3 s of its replies now and then: at first after 3 s, and in the end every 10 minutes. Behind a queue of 30 ms, with a delay that swings by 600 ms, it gives 99.3% of its votes for 99.6%, and under 99% on two seeds of eight.
 - About 190 lines.

@@ -1015,3 +1015,15 @@ A model reader that wrote none of them read the entries since the last reading u
 ## The audit's check of a schedule's query
 
 It [took a new query for a replaced one](bugs/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before. A second reader agreed.
+
+## Second readings by the testers of 0.8.1
+
+Each was a model that had written none of the changes.
+
+| Entry | Verdict |
+|---|---|
+| Plain files, and a choice of no map | The old tests demanded the bugs, and their successors are stricter |
+| A besieged host | Stricter. A prefix now stops after 16 tries |
+| Proofs of an address | The old test of forged pings and the old script were wrong. The model of a filter is handed the probe's answer, which hid a bug |
+| Renewals, and the floors of other units | Justified. They lacked crowds that leave slowly, and moves back, and each hid a bug |
+| Batches and kept turns, whose tests changed with their fixes | The successors fail both earlier versions. Those of batches count votes, and no longer bound a batch's size |

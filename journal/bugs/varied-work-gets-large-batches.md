@@ -31,3 +31,5 @@ At 80aa0dda the fixed cost was the least of 16 lone times. A second tester broke
 | Eight workers of 100 ms | 78.6% | 85.7% | 98.9% |
 | Four of 150 ms | 27.6% | 31.7% | 41.5% |
 | A sync of 60 ms, skipped once in ten | 99.9% | 53.5% | 99.9% |
+
+A third tester found that one stall of 2.5 s then held an application of 300 ms at lone queries for 8 s. A lone query now counts for at most 350 ms (`TestAStallShrinksNoBatchForLong`). A stall in one of the first larger batches can still keep them at two for some seconds.

@@ -64,7 +64,7 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	took := max(1, now-q.taken)
 	if q.last && q.place == 1 {
 		untried := now-b.severalAt >= trialGap || b.several.samples == 0 && b.severalAt < q.taken
-		b.lone.add(now, float64(took))
+		b.lone.add(now, float64(min(took, longestBatch))) // or one stall would be most of the mean
 		b.trial = untried && (shedding || q.taken-q.arrived > took)
 	} else if q.last {
 		b.several.add(now, float64(took))

@@ -136,3 +136,21 @@ func TestAFixedCostThatSomeBatchesSkipShrinksNoBatch(t *testing.T) {
 		}
 	}
 }
+
+func TestAStallShrinksNoBatchForLong(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 4))
+		n, _ := w.start(public(0)), w.capture()
+		far := taker{fixed: time.Duration(150+random.IntN(170)) * time.Millisecond}
+		for _, took := range []time.Duration{far.fixed, time.Duration(1500+random.IntN(1000)) * time.Millisecond} {
+			n.Take(w.now)
+			n.receive(n.queryFrom(public(1)))
+			lone := n.Take(w.now)[0]
+			w.now += took
+			n.Answer(w.now, lone.ID, nil, false)
+		}
+		if _, largest, _ := far.serve(w, n, random, 4*time.Second); largest < mostTaken {
+			t.Errorf("%+v got batches of up to %d", far, largest)
+		}
+	}
+}

@@ -206,11 +206,11 @@ func (r *run) statedReach() *Verdict {
 	return v
 }
 
-// unhindered returns the share of its peers that a node could lately reach through its modem, at two tries for each.
+// unhindered returns the share of its peers that a node could lately reach through its modem, at three tries for each.
 func (n *node) unhindered(t float64) float64 {
 	for i, s := range n.conditions[record.Congested] {
 		if s.from <= t && t < s.to+reachLag {
-			return 1 - n.dropped[i]*n.dropped[i]
+			return 1 - n.dropped[i]*n.dropped[i]*n.dropped[i]
 		}
 	}
 	return 1

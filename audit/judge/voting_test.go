@@ -50,7 +50,7 @@ func votingWorld(trial string) *world {
 		crowd.Callers, crowd.Rate = callers, 1000
 	}
 	random := rand.New(rand.NewPCG(1, 1))
-	for t, reach := range map[float64]float64{72: 0.7, 78.5: 1} {
+	for t, reach := range map[float64]float64{72: 0.75, 78.5: 1} {
 		w.round(t, shaped, draw(rand.New(rand.NewPCG(2, 2)), shaped, idle))
 		w.last().Call.Answer.Reach = reach
 	}
@@ -126,7 +126,7 @@ var votingFaults = map[string][]fault{
 	record.LinksTrial: {
 		{"a link that stays lossy", "links recover", "crossed its link", lose(shaped, 5, 70, 150)},
 		{"a refusal 30 s after a congestion", "links recover", "refused", func(w *world) { w.refusal(105, shaped) }},
-		{"a lower reach than a congestion explains", "stated reach", "0.73 to", congestedRound(72, 0.55)},
+		{"a lower reach than a congestion explains", "stated reach", "0.85 to", congestedRound(72, 0.65)},
 		{"a low reach after a congestion", "stated reach", "0.97 to", congestedRound(78.5, 0.7)},
 		{"a full uplink not named", "status names the bottleneck", "uplink", statuses(thin, 0, 150, noBottleneck)},
 	},

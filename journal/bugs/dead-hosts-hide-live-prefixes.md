@@ -12,7 +12,7 @@ The tester read it as the fourth host being asked too late. More likely the node
 
 ## Fix
 
-A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one. It now [sets its memory aside at once](crowd-in-same-prefixes-halts.md) if the prefixes that answer have been thinned out. The tester's daemons refused for 11 to 13 s, for 28 to 40. With [a renewal](crowd-loss-called-split.md) none of eight did in one run, but seven did in the next, for 11 to 13 s. Asking the last hosts sooner while they thin out spared no more. In the model, whose lists go on naming a lost eighth of the prefixes, 25 of 40 nodes still stop, where all did.
+A node that knows no live host in a prefix can't draw it, so attackers gain as they do in a cut, and it must refuse until lists have named one. It now [sets its memory aside at once](crowd-in-same-prefixes-halts.md) if the prefixes that answer have been thinned out. The tester's daemons refused for 11 to 13 s, for 28 to 40.
 
 That misses prefixes whose only host has moved. With seven tenths of 19,000 at new addresses, a modelled node refused for 98 s, since it made no crawl in the first 2 minutes of a cut. It now does once lists have brought new hosts for a tenth of the prefixes that it needs, and is back after 51 s.
 
@@ -29,3 +29,5 @@ Attackers who are over a third of what a cut leaves can feign both signs. That c
 452dac74 asked all the other hosts together after 1.5 s. The counts of real daemons stayed the same, so it was taken back. The tester was right about a halt, though, where [the fourth host was asked too late](crowd-loss-called-split.md).
 
 82ada271 let every node crawl after 20 s of a cut. Behind a thin link that took the requests served from over half to 16%.
+
+1b6f66f2 had [a renewal](crowd-loss-called-split.md), and asked all of a prefix's hosts by 2.25 s even while the node served. None of the tester's eight daemons then refused, in one run, and 15 of 40 modelled nodes were spared. But in a loss of a quarter among crowds 4 of 100 nodes stopped, for 2 before, and `TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` failed. So only a node that refuses asks so early, and seven of the daemons and all 40 nodes stop again. That difference of two may well be chance, and is worth a longer measurement. Asking early only once hosts are seen to thin out spared no more daemons.

@@ -156,8 +156,7 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *test
 		}
 		return total
 	}
-	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), refusal(19_000, 3, 2200)
-	refusal(12_500, 3, 1500) // chance decides whether it stops
+	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), max(refusal(12_500, 3, 1500), refusal(19_000, 3, 2200))
 	knownbug.Shows(t, "crowd-in-same-prefixes-halts", places > 0, "it refuses for %v", places)
 	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
 }
@@ -341,20 +340,4 @@ func TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt(t *testing.T
 			t.Errorf("after a gap of %v it knows %d hosts of %d", gap, s.known(), s.prefixes)
 		}
 	}
-}
-
-// Without renewals, each of 40 stopped.
-func TestARenewalSparesSomeYoungNodesAHalt(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(40) {
-		s := newSiege(t, 12_500, seed)
-		s.neighbours = func(int) int { return 3 }
-		s.join(Config{Confirmed: today, WallClock: today})
-		s.passUntil(true, time.Minute)
-		s.pass(30 * time.Second)
-		if s.neighbours, s.blocked = nil, 1500; s.lastRefusal() == 0 {
-			return
-		}
-	}
-	t.Error("all have stopped")
 }

@@ -29,3 +29,11 @@ func TestAContactThatHoldsItsHoleOpenUnseenStaysAContact(t *testing.T) {
 	_, verdict := l.Verdict()
 	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable, "it is %v", verdict)
 }
+
+func TestAPatientLiarMisleadsNoHomeOfASmallNetwork(t *testing.T) {
+	s := newSummoning(t, 2000)
+	s.run(contactPeriod / 2)
+	s.lie()
+	verdict := s.second()
+	knownbug.Shows(t, "patient-liar-opens-closed-home", verdict == Reachable && len(s.known) > 0, "it is %v, and announced at %v", verdict, s.known)
+}

@@ -956,7 +956,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 
 ## Renewals, and the floors of other units
 
-`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` no longer stops on its seed, so a larger network stands beside it.
+`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` still stops, and now has a larger network beside it.
 
 `TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/own-map-lowers-all-floors.md). Its files now name the map.
 
@@ -966,7 +966,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 
 ## The stated reach behind a full modem
 
-The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that two tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
+The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that three tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
 
 The audit's two marks for an open bug are gone, with their code and its test, so `links` is stricter by one node in two checks.
 

@@ -1,4 +1,4 @@
-# What the fixes of 0.8.0 cost
+# What the fixes of 0.8 cost
 
 7507e34d and b178374c took turns under `bench/costs flood voter fast-voter library`, three times each, on an otherwise idle machine. These are µs a sample, in the order of the runs. In the first old run the cores waited 16 s for their host, and in the others under 0.3 s.
 
@@ -11,4 +11,19 @@
 
 Each new median is within the old range. Traffic differs by under 1%, and memory by up to 0.3 MiB. Both builds got 99.98 to 99.99% of the votes.
 
-These rows have no fault. The extra draws near and under the floor were not timed, nor were the fixes after b178374c.
+These rows have no fault. The extra draws near and under the floor were not timed.
+
+## At 1be33f10
+
+The method is the same. The old runs' cores waited 0.1, 2.2 and 4.8 s for their host, and the new ones' under 0.4 s.
+
+| Row | 7507e34d | 1be33f10 |
+|---|---|---|
+| Flooded sampler | 34.3, 34.0, 36.3 | 35.3, 41.4, 37.5 |
+| Voter | 100.5, 99.0, 105.5 | 102.9, 117.1, 110.9 |
+| Voter at 20 rounds | 50.0, 48.6, 53.3 | 51.6, **failed**, 52.0 |
+| Library | 16.9, 16.0, 18.8 | 16.8, 16.5, 17.9 |
+
+**The medians of the first two rows are 9 and 10% higher,** and over the old range. In the first and third pairs the gap is 2 to 5%, traffic is within 1.5%, and both builds got 99.98% of the votes or more.
+
+In the second new run the fast voter got an `expired` refusal, which ends its row. That run lasted 8 s longer than any other, and its other daemons had 2 to 4% more traffic and 99.89% of the votes. That fits a stall of the whole machine, but was not traced. [A schedule now reports more such stalls](bugs/stale-polls-silence-schedule.md).

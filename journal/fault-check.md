@@ -1132,3 +1132,19 @@ Two of those records are second runs, after an error in their setup:
 - **The lab at 20 rounds failed the rate,** and its own judge failed recovery. Five nodes had neither a round nor a refusal: their greedy clients asked for a stream every 5 ms, which the API does not allow. The second run has no greedy clients.
 
 **No run of the whole audit has held every check.**
+
+## A whole run at 74ba6885
+
+`audit/run` took 851 s on 32 cores, and used 20 of them. Other tests took up to nine more for its first nine minutes. **478 of 500 checks held:** all of the lab's, the black box's and those of 16 trials. The judge of `links` still allowed for two tries behind an upload, where it now allows for three.
+
+| Trial | Failed | Longest stall of its recorder; wait of a daemon |
+|---|---|---|
+| `twenty` | Broken calls, and a name's pace | 0.8 s; 1.2 s |
+| `ways` | The rate, broken calls, look-ahead, and independent polls at one node | 2.5 s; 1.9 s |
+| `idle` | The rate and look-ahead | 4.9 s; 1.9 s |
+| `outage` | Eight checks: all 80 daemons refused, and one vote was read after its expiry | 39 s; 3.6 s |
+| `overload` | Six checks: two burdened daemons refused | 0.5 s; 1.2 s |
+
+None was traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
+
+Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven held. The others were starved by up to 10 s, and say little but that [no vote was wrong](judged-again.md).

@@ -63,7 +63,8 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
 	trace, isNeighbour := tracer{l.sessions, map[string]bool{}}, l.sessions.isNeighbour
-	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Clone(more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
+	queues := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(longQueue), pubsub.WithValidateQueueSize(validateQueue)}
+	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Concat(queues, more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
 	if err != nil {
 		return nil, err

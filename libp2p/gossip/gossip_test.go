@@ -15,7 +15,6 @@ import (
 	"github.com/marcopolo/simnet"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 const burst = 200
@@ -110,9 +109,12 @@ func TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole(t *testing.T) {
 			must(t, c.topic.Publish(t.Context(), make([]byte, 2048)))
 		}
 		settle()
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		knownbug.Shows(t, "gossip-burst-lost", len(b.delays) < burst, "%d of %d arrived", len(b.delays), burst)
+		b.expect(burst)
+		for range burst {
+			must(t, c.topic.Publish(t.Context(), make([]byte, 8))) // which a accepts, and must ask for
+		}
+		settle()
+		a.expect(burst, b)
 	})
 }
 

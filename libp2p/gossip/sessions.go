@@ -47,7 +47,9 @@ type session struct {
 	ready    context.Context
 	setReady context.CancelFunc
 	// These are under the lock of sessions.
-	hasIn, hasOut bool
+	hasIn bool
+	// out is nil until there is an outgoing stream.
+	out *backlog
 	// starts counts the peer's, while each session is shorter than shortSession.
 	starts int
 	began  time.Time
@@ -181,15 +183,25 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.hasOut = true
-	return outgoing{out, current}, nil
+	current.out = new(backlog)
+	return outgoing{out, current, current.out}, nil
+}
+
+// queued notes a change in the length of gossipsub's queue for a peer. Until a session
+// has its outgoing stream, that may still be the last session's queue.
+func (s *sessions) queued(id peer.ID, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if current := s.live(id); current != nil && current.out != nil {
+		current.out.add(change)
+	}
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.
 func (s *sessions) inUse(id peer.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if current := s.live(id); current != nil && current.hasOut {
+	if current := s.live(id); current != nil && current.out != nil {
 		current.setReady()
 	}
 }
@@ -215,6 +227,15 @@ func resetAtEnd(ctx context.Context, stream network.Stream) {
 type outgoing struct {
 	network.Stream
 	session *session
+	backlog *backlog
+}
+
+// Write skips the oldest RPCs of a slow peer. Gossipsub writes each in one call.
+func (o outgoing) Write(frame []byte) (int, error) {
+	if o.backlog.tooLong() && canDrop(frame) {
+		return len(frame), nil
+	}
+	return o.Stream.Write(frame)
 }
 
 func (o outgoing) Reset() error {

@@ -8,10 +8,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 )
 
-// tracer follows what gossipsub does. Only gossipsub's own loop uses it.
+// tracer follows what gossipsub does.
 type tracer struct {
 	sessions *sessions
-	// hasMesh has the topics that the host has subscribed to.
+	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
 }
 
@@ -25,16 +25,20 @@ func (t tracer) Join(topic string)                             { t.hasMesh[topic
 func (t tracer) Leave(topic string)                            { delete(t.hasMesh, topic) }
 func (t tracer) OnNewOutboundStream(id peer.ID, _ protocol.ID) { t.sessions.inUse(id) }
 
-func (tracer) OnClosedOutboundStream(peer.ID)                       {}
-func (tracer) Graft(peer.ID, string)                                {}
-func (tracer) Prune(peer.ID, string)                                {}
-func (tracer) ValidateMessage(*pubsub.Message)                      {}
-func (tracer) DeliverMessage(*pubsub.Message)                       {}
-func (tracer) RejectMessage(*pubsub.Message, string)                {}
-func (tracer) DuplicateMessage(*pubsub.Message)                     {}
-func (tracer) UndeliverableMessage(*pubsub.Message)                 {}
-func (tracer) ThrottlePeer(peer.ID)                                 {}
-func (tracer) RecvRPC(*pubsub.RPC)                                  {}
-func (tracer) SendRPC(*pubsub.RPC, peer.ID)                         {}
-func (tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
-func (tracer) DropRPC(*pubsub.RPC, peer.ID)                         {}
+func (t tracer) SendRPC(_ *pubsub.RPC, id peer.ID) { t.sessions.queued(id, 1) }
+
+func (t tracer) SendRPCCompleted(_ *pubsub.RPC, id peer.ID, _ time.Duration) {
+	t.sessions.queued(id, -1)
+}
+
+func (tracer) OnClosedOutboundStream(peer.ID)        {}
+func (tracer) Graft(peer.ID, string)                 {}
+func (tracer) Prune(peer.ID, string)                 {}
+func (tracer) ValidateMessage(*pubsub.Message)       {}
+func (tracer) DeliverMessage(*pubsub.Message)        {}
+func (tracer) RejectMessage(*pubsub.Message, string) {}
+func (tracer) DuplicateMessage(*pubsub.Message)      {}
+func (tracer) UndeliverableMessage(*pubsub.Message)  {}
+func (tracer) ThrottlePeer(peer.ID)                  {}
+func (tracer) RecvRPC(*pubsub.RPC)                   {}
+func (tracer) DropRPC(*pubsub.RPC, peer.ID)          {}

@@ -67,7 +67,10 @@ func newInternet(t *testing.T) *simnet.Simnet {
 
 // newHost is the nth host of a /16, with 50 Mbit/s each way.
 func newHost(t *testing.T, internet *simnet.Simnet, prefix, nth int, options ...libp2p.Option) host.Host {
-	link := simnet.LinkSettings{BitsPerSecond: 50e6}
+	return newHostOn(t, internet, simnet.LinkSettings{BitsPerSecond: 50e6}, prefix, nth, options...)
+}
+
+func newHostOn(t *testing.T, internet *simnet.Simnet, link simnet.LinkSettings, prefix, nth int, options ...libp2p.Option) host.Host {
 	ip := netip.AddrFrom4([4]byte{byte(20 + prefix>>8), byte(prefix), byte(nth), 1})
 	h, err := libp2p.New(append(options,
 		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/%v/udp/%d/quic-v1", ip, port)), libp2p.Transport(quic.NewTransport),

@@ -30,6 +30,9 @@ const DefaultCount = 8
 // heartbeat is the longest that an announcement waits.
 const heartbeat = 100 * time.Millisecond
 
+// keepTime is how long a message can be asked for. A longer silence ends a QUIC connection.
+const keepTime = 30 * time.Second
+
 // Options may all be left out.
 type Options struct {
 	// Count is the number of neighbours, up to peersample.MaxNeighbours. The default is DefaultCount.
@@ -78,7 +81,9 @@ func withMeshOf(count int) pubsub.Option {
 	p := pubsub.DefaultGossipSubParams()
 	p.D = max(count, 2) // the least that gossipsub accepts
 	p.Dlo, p.Dhi, p.Dscore, p.Dout = p.D, p.D+1, 0, 0
-	p.HistoryLength *= int(p.HeartbeatInterval / heartbeat) // it counts heartbeats
+	p.HistoryLength = int(keepTime / heartbeat)
+	p.MaxIHaveMessages = p.HistoryLength // after a stall, all of a neighbour's announcements come in one heartbeat
+	p.IWantFollowupTime = burstTime      // and the answers come as a burst, for which it earns no penalty
 	p.HeartbeatInterval, p.GossipFactor, p.HistoryGossip = heartbeat, 1, 1
 	p.GossipRetransmission = 1   // a caller is told once, and so asks once
 	p.PruneBackoff = time.Second // a neighbour may come back at once

@@ -28,7 +28,8 @@ const (
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
-	prompt func(peer.ID)
+	prompt  func(peer.ID)
+	callers callerStreams
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -41,8 +42,9 @@ type sessions struct {
 type session struct {
 	context.Context
 	end context.CancelFunc
-	// conn carries the outgoing stream.
-	conn network.Conn
+	// conn carries the outgoing stream, which openStream opens.
+	conn       network.Conn
+	openStream func(context.Context) (network.Stream, error)
 	// ready ends once gossipsub uses that stream, and so is done with the last session.
 	ready    context.Context
 	setReady context.CancelFunc
@@ -112,7 +114,7 @@ func (s *sessions) with(id peer.ID) *session {
 
 // begin replaces a peer's session. The caller holds mu.
 func (s *sessions) begin(conn network.Conn) *session {
-	id, next := conn.RemotePeer(), &session{conn: conn, began: time.Now()}
+	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
 		next.starts = last.starts
@@ -154,11 +156,12 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 				return
 			}
 		}
-		conn := in.Conn()
 		if i := slices.IndexFunc(s.verified[id], func(c network.Conn) bool { return !c.IsClosed() }); i >= 0 {
-			conn = s.verified[id][i]
+			current = s.begin(s.verified[id][i])
+		} else {
+			current = s.begin(in.Conn())
+			current.openStream = func(ctx context.Context) (network.Stream, error) { return s.callers.open(ctx, in.Conn()) }
 		}
-		current = s.begin(conn)
 	}
 	current.hasIn = true
 	s.mu.Unlock()
@@ -207,7 +210,7 @@ func (s *sessions) inUse(id peer.ID) {
 }
 
 func (s *session) negotiate(protocols []protocol.ID) (network.Stream, error) {
-	out, err := s.conn.NewStream(s)
+	out, err := s.openStream(s)
 	if err != nil {
 		return nil, err
 	}

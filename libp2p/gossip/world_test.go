@@ -75,10 +75,17 @@ func newHostOn(t *testing.T, internet *simnet.Simnet, link simnet.LinkSettings, 
 	h, err := libp2p.New(append(options,
 		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/%v/udp/%d/quic-v1", ip, port)), libp2p.Transport(quic.NewTransport),
 		simlibp2p.QUICSimnet(internet, simnet.NodeBiDiLinkSettings{Downlink: link, Uplink: link}),
-		libp2p.DisableIdentifyAddressDiscovery(), libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))...)
+		libp2p.DisableIdentifyAddressDiscovery(), libp2p.DisableMetrics(), unlimitedByDefault)...)
 	must(t, err)
 	t.Cleanup(func() { _ = h.Close() })
 	return h
+}
+
+func unlimitedByDefault(config *libp2p.Config) error {
+	if config.ResourceManager == nil {
+		config.ResourceManager = &network.NullResourceManager{}
+	}
+	return nil
 }
 
 // scene is a network in which attackers hold a tenth of the prefixes, and so of the neighbours.

@@ -44,6 +44,7 @@ func Limits() libp2p.Option {
 	for _, scope := range []*rcmgr.BaseLimit{transient, &limits.ProtocolBaseLimit} {
 		scope.StreamsInbound, scope.Streams = 1024, 1024+scope.StreamsOutbound
 	}
+	system.StreamsOutbound += limits.ProtocolBaseLimit.StreamsOutbound // gossip's callers can take one protocol's share
 	system.StreamsInbound, system.Streams = 4096, 4096+system.StreamsOutbound
 	for _, scope := range []*rcmgr.BaseLimit{system, transient, &limits.ProtocolBaseLimit} {
 		scope.ConnsInbound, scope.Conns = scope.ConnsInbound+reserve, scope.Conns+reserve

@@ -36,6 +36,9 @@ type Fetches struct {
 	candidateWasSlow, waitsForCandidate bool
 	// nextQuick paces the other candidates while needed blocks are slow too. Those tries would all fail, and fill the link.
 	nextQuick time.Time
+	// recovered ends that pacing: some block has come quickly since a needed one was slow. A sound chain seldom
+	// needs a block, so slowness stays up. Candidates must not lower it, or a liar's tiny ones would cut a needed block short.
+	recovered bool
 }
 
 // Begin returns how long a block may take, and what to call when it has come or failed. That is nil
@@ -48,7 +51,7 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 		return 0, nil
 	}
 	long := !w.needed && !coming && f.candidateWasSlow && !f.waitsForCandidate
-	if !w.needed && !long && f.candidateWasSlow && f.slowness > 0 {
+	if !w.needed && !long && f.candidateWasSlow && f.slowness > 0 && !f.recovered {
 		if now.Before(f.nextQuick) {
 			return 0, nil
 		}
@@ -71,18 +74,30 @@ func (f *Fetches) Begin(now time.Time, w Want) (limit time.Duration, end func(to
 		if !coming {
 			delete(f.tried, w.Ref)
 		}
-		timedOut := errors.Is(err, context.DeadlineExceeded)
 		if long {
 			f.waitsForCandidate = false
 		}
-		if !w.needed {
-			f.candidateWasSlow = timedOut || took > usualTime
-		}
-		switch longest := usualTime << f.slowness; {
-		case patient && timedOut && longest < MaxFetchTime:
-			f.slowness++
-		case w.needed && err == nil && took < longest/4 && f.slowness > 0:
-			f.slowness--
-		}
+		f.learn(w, patient, took, err)
+	}
+}
+
+// learn notes what a fetch has shown of the link. A patient one had the whole time for a needed block. The caller holds mu.
+func (f *Fetches) learn(w Want, patient bool, took time.Duration, err error) {
+	timedOut := errors.Is(err, context.DeadlineExceeded)
+	slow := timedOut || took > usualTime
+	if !w.needed {
+		f.candidateWasSlow = slow
+	}
+	switch {
+	case slow && w.needed:
+		f.recovered = false
+	case !slow && err == nil:
+		f.recovered = true
+	}
+	switch longest := usualTime << f.slowness; {
+	case patient && timedOut && longest < MaxFetchTime:
+		f.slowness++
+	case w.needed && err == nil && took < longest/4 && f.slowness > 0:
+		f.slowness--
 	}
 }

@@ -81,3 +81,38 @@ func TestRivalCandidatesLeaveASlowLinkToTheBlockThatCanCome(t *testing.T) {
 		end(tick, nil)
 	}
 }
+
+func TestCandidatesArePacedOnlyWhileTheLinkIsSlow(t *testing.T) {
+	var f Fetches
+	now := time.Now()
+	fetch := func(w Want, err error) {
+		now = now.Add(time.Minute)
+		took, end := f.Begin(now, w)
+		if err == nil {
+			took = tick
+		}
+		end(took, err)
+	}
+	// paced reports whether a candidate that never comes holds up the others.
+	paced := func() (held bool) {
+		fetch(Want{}, context.DeadlineExceeded)
+		for n := range byte(3) {
+			limit, end := f.Begin(now, Want{Ref: block.Ref{ID: block.ID{n}}})
+			if held = end == nil; !held {
+				defer end(limit, context.DeadlineExceeded)
+			}
+		}
+		return held
+	}
+	for range 2 {
+		for range 4 {
+			fetch(Want{needed: true}, context.DeadlineExceeded)
+		}
+		if !paced() {
+			t.Error("they are not paced in an outage")
+		}
+		if fetch(Want{}, nil); paced() {
+			t.Error("they are still paced after it")
+		}
+	}
+}

@@ -1,10 +1,12 @@
 package gossip
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/peer"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
@@ -22,16 +24,23 @@ const (
 
 // backlog follows the length of gossipsub's queue for one stream, to tell a burst from a slow peer.
 type backlog struct {
+	self peer.ID
+
 	mu      sync.Mutex
 	waiting int
 	// longSince is when the queue outgrew shortQueue. It is zero once the peer has caught up.
 	longSince time.Time
+	// overSince is when it last did so. Dropping has not brought it back since.
+	overSince time.Time
 }
 
 // add counts RPCs that have joined the queue, or left it if n is negative.
 func (b *backlog) add(n int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.waiting <= shortQueue && b.waiting+n > shortQueue {
+		b.overSince = time.Now()
+	}
 	b.waiting = max(0, b.waiting+n) // a stream's first RPCs leave without having been counted
 	switch {
 	case b.waiting <= shortQueue/2:
@@ -41,20 +50,25 @@ func (b *backlog) add(n int) {
 	}
 }
 
-// tooLong reports whether the oldest RPC should be dropped.
-func (b *backlog) tooLong() bool {
+// overdue reports whether the peer is slow, and whether dropping others' messages has failed to help.
+func (b *backlog) overdue() (slow, stuck bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.waiting > shortQueue && time.Since(b.longSince) >= burstTime
+	return b.waiting > shortQueue && time.Since(b.longSince) >= burstTime, time.Since(b.overSince) >= 2*burstTime
 }
 
-// canDrop reports whether frame is one whole RPC that changes neither topics nor a mesh.
-// Those are the RPCs that gossipsub itself gives up when a queue is full.
-func canDrop(frame []byte) bool {
-	var rpc pb.RPC
-	body, n := protowire.ConsumeBytes(frame)
-	if n != len(frame) || proto.Unmarshal(body, &rpc) != nil {
+// drops reports whether to skip frame, the oldest RPC. Like gossipsub, it gives up no change of topics or of a mesh.
+// The host's own messages go last, since nobody else has them.
+func (b *backlog) drops(frame []byte) bool {
+	slow, stuck := b.overdue()
+	if !slow {
 		return false
 	}
-	return len(rpc.GetSubscriptions())+len(rpc.GetControl().GetGraft())+len(rpc.GetControl().GetPrune()) == 0
+	var rpc pb.RPC
+	if body, n := protowire.ConsumeBytes(frame); n != len(frame) || proto.Unmarshal(body, &rpc) != nil {
+		return false
+	}
+	changes := len(rpc.GetSubscriptions()) + len(rpc.GetControl().GetGraft()) + len(rpc.GetControl().GetPrune())
+	own := slices.ContainsFunc(rpc.GetPublish(), func(m *pb.Message) bool { return peer.ID(m.GetFrom()) == b.self })
+	return changes == 0 && (!own || stuck)
 }

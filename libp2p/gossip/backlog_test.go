@@ -7,8 +7,11 @@ import (
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/marcopolo/simnet"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 )
 
 // Gossipsub forgets a block after two minutes, and takes a later copy for a new block.
@@ -94,4 +97,27 @@ func subscribe(t *testing.T, ps *pubsub.PubSub, name string) (*pubsub.Topic, *pu
 	blocks, err := joined.Subscribe(pubsub.WithBufferSize(burst))
 	must(t, err)
 	return joined, blocks
+}
+
+func TestASlowHostsOwnBlocksAreDroppedLast(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		frameBy := func(author string) []byte {
+			body, err := proto.Marshal(&pb.RPC{Publish: []*pb.Message{{From: []byte(author)}}})
+			must(t, err)
+			return protowire.AppendBytes(nil, body)
+		}
+		b, own, other := backlog{self: "self"}, frameBy("self"), frameBy("other")
+		b.add(shortQueue)
+		for range 100 {
+			b.add(5)
+			time.Sleep(time.Second)
+			b.add(-5)
+		}
+		if b.add(5); b.drops(own) || !b.drops(other) {
+			t.Error("dropping the others' blocks keeps the queue short, so only they should go")
+		}
+		if time.Sleep(time.Minute); !b.drops(own) {
+			t.Error("its own blocks can grow old in the queue")
+		}
+	})
 }

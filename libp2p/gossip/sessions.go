@@ -186,7 +186,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = new(backlog)
+	current.out = &backlog{self: current.conn.LocalPeer()}
 	return outgoing{out, current, current.out}, nil
 }
 
@@ -235,7 +235,7 @@ type outgoing struct {
 
 // Write skips the oldest RPCs of a slow peer. Gossipsub writes each in one call.
 func (o outgoing) Write(frame []byte) (int, error) {
-	if o.backlog.tooLong() && canDrop(frame) {
+	if o.backlog.drops(frame) {
 		return len(frame), nil
 	}
 	return o.Stream.Write(frame)

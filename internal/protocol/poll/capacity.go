@@ -55,26 +55,26 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 	least := max(leastTiming, t.blur+GatherTime/4) // a stall parts answers by its own length
 	c.roomy, c.disordered = false, c.disordered && c.limited(now)
 	switch told = agreed && (took >= least || took > -least && !t.overflowed()); {
-	case !told, c.disordered && safeShare*t.burst > c.rate*took.Seconds():
+	case !told, c.disordered && safeShare*t.sent > c.rate*took.Seconds():
 	case took >= least:
-		rate := safeShare * t.burst / took.Seconds()
+		rate := safeShare * t.sent / took.Seconds()
 		if stall := t.blur - GatherTime; c.limited(now) && stall > GatherTime && rate < c.rate {
-			rate = min(safeShare*t.burst/(took-stall).Seconds(), c.rate) // what a stall can explain lowers no limit
+			rate = min(safeShare*t.sent/(took-stall).Seconds(), c.rate) // what a stall can explain lowers no limit
 		}
 		c.noteTiming(now, max(rate, leastRate), filled)
-		c.burst = min(max(c.burst, burstGrowth*t.burst), rate*max(burstTime, 2*least).Seconds())
+		c.burst = min(max(c.burst, burstGrowth*t.sent), rate*max(burstTime, 2*least).Seconds())
 	case c.limited(now):
 		c.burst = max(c.burst, 1.5*c.rate*least.Seconds())
-		c.noteRoom(now, t, safeShare*t.burst/max(least, took+t.blur).Seconds())
+		c.noteRoom(now, t, safeShare*t.sent/max(least, took+t.blur).Seconds())
 	default:
-		rate := safeShare * t.burst / least.Seconds()
+		rate := safeShare * t.sent / least.Seconds()
 		if c.rate = max(firstRate, rate); rate > c.unconfirmed {
 			c.unconfirmed = 0
 		}
 		if filled {
 			c.burst = min(c.burst, 2*firstBurst) // what suited the link before it shrank would overflow it
 		}
-		c.burst = max(c.burst, t.burst*2*least.Seconds()/max(took, least/3).Seconds())
+		c.burst = max(c.burst, t.sent*2*least.Seconds()/max(took, least/3).Seconds())
 	}
 	if t.beyond && (agreed && took >= least || t.overflowed()) {
 		// Such a burst has cost votes. But the first may have met the end of a congestion.
@@ -85,7 +85,7 @@ func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 		}
 	}
 	if t.overflowed() {
-		c.burst = min(c.burst, burstCut*t.burst)
+		c.burst = min(c.burst, burstCut*t.sent)
 		if !c.limited(now) && now-c.lifted < confirmTime && t.drained() {
 			c.limit(now, c.former)
 		}
@@ -116,7 +116,7 @@ func (c *capacity) noteRoom(now time.Duration, t *trial, rate float64) {
 	case rate <= c.rate:
 	case now < c.liftable:
 		c.approach(now, rate)
-	case t.beyond && t.burst >= c.rate*(burstTime+t.blur).Seconds():
+	case t.beyond && t.sent >= c.rate*(burstTime+t.blur).Seconds():
 		c.former, c.limitedUntil, c.lifted = c.rate, now, now
 		c.burst = c.rate * burstTime.Seconds()
 	default:

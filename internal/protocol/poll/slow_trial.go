@@ -1,9 +1,6 @@
 package poll
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A queue for each flow reorders packets that leave together. A trial's pings then get to the modem side
 // by side, and a full link looks fast. So a node whose votes stay late in spite of its trials makes slow ones:
@@ -75,7 +72,7 @@ func (u *uplink) slowDown(now time.Duration, t *trial) {
 			pause += trialTime // repeats leave little of the link to drain the queue
 		}
 	case u.disordered && limited && u.limitedUntil-now < confirmTime && len(u.trials) == 0:
-		t.burst, t.beyond = u.rate*roomTime.Seconds(), true
+		t.planned, t.beyond = u.rate*roomTime.Seconds(), true
 	default:
 		return
 	}
@@ -94,14 +91,13 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		if t.beyond {
 			t.between = 0 // no queue stands, so that has left
 		} else {
-			t.burst = slowBurst * t.admitted
+			t.planned = slowBurst * t.admitted
 		}
-		t.released = t.release(config, t.burst)
-		t.between += t.released
+		t.burst = t.release(config, t.planned)
+		t.between += t.burst
 	case 4:
-		t.behind, t.burst = sendVolley(now, config, t.witnesses, trialPatience), t.between
+		t.behind, t.sent = sendVolley(now, config, t.witnesses, trialPatience), t.between
 	default:
-		t.release(config, math.Inf(1))
 		return true
 	}
 	t.ends = now + trialTime
@@ -119,7 +115,7 @@ func (t *trial) drainedSteadily() bool {
 func (t *trial) burstShows(later, took time.Duration) bool {
 	fell, _ := t.middle.behind(t.ahead)
 	cost := later.Seconds() + (took-later).Seconds()*fell.Seconds()/(t.ahead.sent-t.middle.sent).Seconds()
-	implied := took.Seconds() * t.released / t.burst
+	implied := took.Seconds() * t.burst / t.sent
 	return cost > max(implied/2, leastTiming.Seconds()) && cost < agreement*implied+scatter.Seconds()
 }
 
@@ -134,7 +130,7 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 		c.unconfirmed = 0
 		return false
 	}
-	switch rate := max(slowShare*t.burst/took.Seconds(), leastRate); {
+	switch rate := max(slowShare*t.sent/took.Seconds(), leastRate); {
 	case t.before.sent < c.fell:
 	case t.beyond && later >= leastTiming && rate < agreement*c.rate:
 		c.limitedUntil = now + limitTime

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -35,18 +34,18 @@ type trial struct {
 	ends     time.Duration
 	admitted float64
 	gathered []letter
-	// burst is how many bytes are to go between a witness's last two pings, and then how many have. Beyond lets them exceed the limit.
-	burst  float64
-	beyond bool
+	// planned is how many bytes are to go between a witness's last two pings, and sent how many have. Beyond lets them exceed the limit.
+	planned, sent float64
+	beyond        bool
 	// blur is the longest that the node has since gone without reading.
 	blur time.Duration
 	// known is how much of the queue that it has met is in the node's own count.
 	known time.Duration
 	// A slow one has taken so many steps, and the node has sent so many bytes since the volley ahead, and in the burst.
-	slow              bool
-	steps             int
-	between, released float64
-	middle            *volley
+	slow           bool
+	steps          int
+	between, burst float64
+	middle         *volley
 }
 
 type letter struct {
@@ -70,12 +69,11 @@ func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 	return kept
 }
 
-// send lets the gathered replies go: the burst between the volleys, and then the rest.
+// send sends the last two volleys, with the burst between them.
 func (t *trial) send(now time.Duration, config *Config) {
 	t.ahead = sendVolley(now, config, t.witnesses, trialPatience)
-	t.burst = volleySize + t.release(config, t.burst-volleySize)
+	t.sent = volleySize + t.release(config, t.planned-volleySize)
 	t.behind = sendVolley(now, config, t.witnesses, trialPatience)
-	t.release(config, math.Inf(1))
 }
 
 // release sends gathered replies until they come to so many bytes.

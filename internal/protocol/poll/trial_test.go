@@ -115,14 +115,14 @@ func TestAStallInATrialCostsNoReply(t *testing.T) {
 		w.uplink.gathering.gather(prefix.Host{}, prefix.Host{}, make([]byte, 300))
 	}
 	w.wait(true, 0)
-	if burst := w.uplink.trials[0].burst; w.replies != replies || burst > firstBurst+300+headers {
+	if burst := w.uplink.trials[0].sent; w.replies != replies || burst > firstBurst+300+headers {
 		t.Errorf("it sends %d replies, and times %.0f bytes", w.replies, burst)
 	}
 }
 
 func TestOnlyASecondFailedTryBarsLiftingALimitForLong(t *testing.T) {
 	beyond := func(gap time.Duration) *trial {
-		tried := &trial{ahead: &volley{answers: Witnesses}, behind: &volley{answers: Witnesses}, burst: firstRate * roomTime.Seconds(), beyond: true}
+		tried := &trial{ahead: &volley{answers: Witnesses}, behind: &volley{answers: Witnesses}, sent: firstRate * roomTime.Seconds(), beyond: true}
 		for i := range Witnesses {
 			tried.behind.took[i] = gap
 		}

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -123,7 +124,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	limited, queue := u.limited(now), u.queue(now)
 	if !limited && u.overdrawn() {
 		t := u.gathering
-		return t != nil && t.admitted < t.burst
+		return t != nil && t.admitted < t.planned
 	}
 	if queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
@@ -143,7 +144,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 // lacksBurst reports whether a trial needs another reply. After a short pulse it would have too few to time, and the limit would lapse.
 func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 	t, lapsing := u.gathering, u.limitedUntil-now < limitTime/2
-	return t != nil && t.admitted < t.burst && (t.beyond || lapsing && queue < sureTime && t.admitted < 2*u.rate*leastTiming.Seconds())
+	return t != nil && t.admitted < t.planned && (t.beyond || lapsing && queue < sureTime && t.admitted < 2*u.rate*leastTiming.Seconds())
 }
 
 // overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.
@@ -253,7 +254,7 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	if u.tried, u.released, u.loaded = now, now+trialTime, loaded; u.futile && u.standing && !u.limited(now) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
-	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), burst: u.burst, beyond: u.roomy}
+	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy}
 	u.slowDown(now, u.gathering)
 	u.gauge.begin(u.gathering.before)
 }
@@ -263,19 +264,28 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 	for _, t := range u.trials {
 		t.blur = max(t.blur, now-u.stepped)
 	}
-	if t := u.gathering; t != nil && t.slow {
+	switch t := u.gathering; {
+	case t == nil:
+	case t.slow:
 		if now >= t.ends && t.proceed(now, config) {
-			t.gathered, u.gathering, u.trials = nil, nil, append(u.trials, t)
+			u.endPause(config)
 		}
-	} else if t != nil && (now >= t.ends || u.limited(now) && t.admitted >= t.burst && now-u.tried >= briefTrial) {
+	case now >= t.ends, u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial:
 		t.send(now, config)
-		t.gathered, u.gathering, u.trials = nil, nil, append(u.trials, t)
+		u.endPause(config)
 	}
 	if i := slices.IndexFunc(u.trials, func(t *trial) bool { return t.over(now) }); i >= 0 {
 		u.conclude(now, u.trials[i])
 		u.trials = slices.Delete(u.trials, 0, i+1)
 	}
 	u.trials = slices.DeleteFunc(u.trials, func(t *trial) bool { return now-t.before.sent > trialPatience })
+}
+
+// endPause lets the rest of the gathered replies go. The trial then waits for its answers.
+func (u *uplink) endPause(config *Config) {
+	t := u.gathering
+	t.release(config, math.Inf(1))
+	t.gathered, u.gathering, u.trials = nil, nil, append(u.trials, t)
 }
 
 // conclude sets the rate, the queue and the next trial's time by one that is over.

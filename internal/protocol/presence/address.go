@@ -193,6 +193,9 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 
 func (p *Presence) noteReply(peer exchange.Contact) {
 	p.visits[familyOf(peer.Host)].latest = peer
+	if absent := &p.detour.absent; peer.Host == absent.Host {
+		absent.Contact, absent.heard = peer, p.x.Now()
+	}
 	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
 	if peer.Direct && p.x.Rules.Admits(peer.Observed) {
 		p.noteLocal(peer.Observed)

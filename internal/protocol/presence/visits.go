@@ -64,6 +64,7 @@ func (p *Presence) askForVisit(family int) {
 		return
 	}
 	if !v.awaited.Host.IsZero() && now-v.askedAt >= comeTime {
+		p.noteAbsence(v.awaited)
 		p.scoreVisit(family, -1)
 	}
 	decided := v.lead == 0 || v.lead == sureLead
@@ -127,11 +128,19 @@ func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
 	if v.named != nil && packet.Host == p.advertised[family] && v.naming.Take(now) {
 		v.named.Add(now, from.Hi, from.Lo)
 	}
-	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
-	asked := packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
-	if asked && !v.awaited.Host.IsZero() && sameIP(from, v.awaited.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(v.awaited.Cookie)) {
+	if p.isVisitOf(v.awaited, from, packet) {
 		p.scoreVisit(family, 1)
 	}
+	if packet.Host != p.voted && p.isVisitOf(p.detour.absent.Contact, from, packet) {
+		p.detour.absent = absentee{}
+	}
+}
+
+// isVisitOf reports whether a packet is the ping that a peer was asked for.
+func (p *Presence) isVisitOf(peer exchange.Contact, from prefix.Host, packet *wire.Packet) bool {
+	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
+	asked := packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
+	return asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(peer.Cookie))
 }
 
 func (p *Presence) scoreVisit(family, points int) {

@@ -30,8 +30,6 @@ type detour struct {
 	// by is where the last one led, and when a peer last needed that although most come to the forwarded port.
 	by     sighting
 	absent absentee
-	// minority is another port of the voted IP address, at which a quarter of the prefixes see the node.
-	minority sighting
 }
 
 // absentee is a peer that has not come to the forwarded port since a time. It is asked again until it does, or falls silent.
@@ -110,19 +108,4 @@ func (p *Presence) followDetour() {
 	}
 }
 
-func (p *Presence) isDetour(h prefix.Host) bool {
-	return p.detour.taken && h == p.voted || p.stands(p.detour.minority.of(h))
-}
-
-// hearMinority counts prefixes against the memory, and not draws, so a cut gains liars nothing.
-func (p *Presence) hearMinority() {
-	seen, counts := map[prefix.Key]bool{}, map[prefix.Host]int{}
-	for peer, contact := range p.view.Holders() {
-		key, at := p.x.Rules.Of(peer.Host), contact.Observed
-		if !seen[key] && sameIP(at, p.voted) && at != p.voted {
-			if seen[key], counts[at] = true, counts[at]+1; 4*counts[at] > p.remembered {
-				p.detour.minority = sighting{at, p.x.Now()}
-			}
-		}
-	}
-}
+func (p *Presence) isDetour(h prefix.Host) bool { return p.detour.taken && h == p.voted }

@@ -54,7 +54,6 @@ func (p *Presence) vote(fair bool) {
 		p.nextVote = now + firstVotePeriod
 	}
 
-	p.hearMinority()
 	all := p.appendBallots(make([]prefix.Host, 0, mostHolders), p.fairSince, now-voteAge)
 	holders := len(all)
 	if holders < leastHolders {

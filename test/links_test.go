@@ -61,12 +61,13 @@ func testUpload(t *testing.T, w *world) {
 	}
 	time.Sleep(30 * time.Second)
 	refused := len(d.Refusals())
-	after := callers.shareInTime(10 * time.Second)
-	if t.Logf("%.0f%% of replies came in time before, and %.0f%% from 30 s after", 100*before, 100*after); after < 0.95 {
-		t.Error("it has not recovered")
-	}
+	var after float64
+	stood := stallsIn(func() { after = callers.shareInTime(10 * time.Second) })
 	if refusals := d.Refusals()[refused:]; len(refusals) > 0 {
 		t.Errorf("it still refuses rounds: %v", refusals[0])
+	}
+	if t.Logf("%.0f%% of replies came in time before, and %.0f%% from 30 s after", 100*before, 100*after); after < 0.95 {
+		tooFewVotes(t, stood, "it has not recovered")
 	}
 }
 
@@ -77,14 +78,15 @@ func testThinLink(t *testing.T, w *world) {
 	time.Sleep(25 * time.Second)
 	refused := len(d.Refusals())
 	// Beside the sampler's packets, the link has room for three fifths of the replies.
-	share := callers.shareInTime(25 * time.Second)
-	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.4 {
-		t.Error("that is under two thirds of what the link carries")
-	}
+	var share float64
+	stood := stallsIn(func() { share = callers.shareInTime(25 * time.Second) })
 	if refusals := d.Refusals()[refused:]; len(refusals) > 0 {
 		t.Errorf("it has refused %d rounds: %v", len(refusals), refusals[0])
 	}
 	d.AwaitAdvice(time.Since(d.Started), "The uplink is full")
+	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.4 {
+		tooFewVotes(t, stood, "that is under two thirds of what the link carries")
+	}
 }
 
 func testPolicer(t *testing.T, w *world) {
@@ -98,18 +100,20 @@ func testPolicer(t *testing.T, w *world) {
 	counting.Go(func() { given = callers.shareInTime(30 * time.Second) })
 	const polls = 120
 	votes := 0
-	for range polls {
-		began := time.Now()
-		replies, _ := pollFrom(d) // a refused poll has no votes
-		votes += len(replies)
-		time.Sleep(250*time.Millisecond - time.Since(began))
-	}
-	counting.Wait()
+	stood := stallsIn(func() {
+		for range polls {
+			began := time.Now()
+			replies, _ := pollFrom(d) // a refused poll has no votes
+			votes += len(replies)
+			time.Sleep(250*time.Millisecond - time.Since(began))
+		}
+		counting.Wait()
+	})
+	expectNoRefusals(t, d)
 	got := float64(votes) / (20 * polls)
 	if t.Logf("it gets %.1f%% of its votes, and gives %.1f%%", 100*got, 100*given); got < 0.97 || given < 0.97 {
-		t.Error("that is under 97%")
+		tooFewVotes(t, stood, "that is under 97%")
 	}
-	expectNoRefusals(t, d)
 }
 
 type reply struct{ from, text string }

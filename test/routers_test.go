@@ -21,8 +21,10 @@ func TestRouters(t *testing.T) {
 		"advertised at a dead address, on an open host":        testAdvertisedDead,
 		"a port that is forwarded late":                        forwardsLate("masquerade"),
 		"a port that is forwarded late, behind random ports":   forwardsLate("masquerade random"),
-		"a closed router that filters only by address":         testFiltersByAddress,
-		"a router that forwards every port":                    testForwardsEveryPort,
+		"a closed router that filters only by address":         filtersByAddress(""),
+		"such a router, and a host with a firewall":            filtersByAddress(hostsFirewall),
+		"a router that forwards every port":                    forwardsEveryPort(""),
+		"every port is forwarded to a host with a firewall":    forwardsEveryPort(hostsFirewall),
 		"a proxy hides the callers":                            testProxyHidesCallers,
 		"large packets vanish":                                 testSmallMTU,
 	})
@@ -83,28 +85,37 @@ func testForwardedPort(t *testing.T, w *world) {
 	expectReachable(d, at(h.Spare))
 }
 
-func testFiltersByAddress(t *testing.T, w *world) {
-	h := newHome(t, w, "masquerade")
-	h.Firewall(`table inet home {
+// hostsFirewall opens only the node's port.
+const hostsFirewall = `chain in { type filter hook input priority filter; policy drop; iifname lo accept; ct state established,related accept; udp dport 7946 accept; };`
+
+func filtersByAddress(insideRules string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade")
+		h.inside.Firewall(`table inet host { %s }`, insideRules)
+		h.Firewall(`table inet home {
 		set called { type ipv4_addr . inet_service; flags dynamic, timeout; timeout 2m; }
 		chain note { type filter hook forward priority filter; oifname wan update @called { ip daddr . udp sport }; }
 		chain forwards { iifname wan ip saddr . udp dport @called dnat ip to %s; }
 	}`, insideIP)
-	d := w.join(h.inside, "home")
-	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
-	until := time.Now().Add(20 * time.Second)
-	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "its probe is over", func(s rig.Status) bool {
-		if s.Reachability == "reachable" {
-			t.Fatal("its closed port is called reachable")
-		}
-		return time.Now().After(until)
-	})
+		d := w.join(h.inside, "home")
+		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
+		until := time.Now().Add(20 * time.Second)
+		d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "its probe is over", func(s rig.Status) bool {
+			if s.Reachability == "reachable" {
+				t.Fatal("its closed port is called reachable")
+			}
+			return time.Now().After(until)
+		})
+	}
 }
 
-func testForwardsEveryPort(t *testing.T, w *world) {
-	h := newHome(t, w, "masquerade")
-	h.Firewall(`add rule inet home forwards iifname wan meta l4proto udp dnat ip to %s`, insideIP)
-	expectReachable(w.join(h.inside, "home"), at(h.IPv4))
+func forwardsEveryPort(insideRules string) func(*testing.T, *world) {
+	return func(t *testing.T, w *world) {
+		h := newHome(t, w, "masquerade")
+		h.inside.Firewall(`table inet host { %s }`, insideRules)
+		h.Firewall(`add rule inet home forwards iifname wan meta l4proto udp dnat ip to %s`, insideIP)
+		expectReachable(w.join(h.inside, "home"), at(h.IPv4))
+	}
 }
 
 // forwardsLate waits until the node has called every peer, and has advised to forward the port.

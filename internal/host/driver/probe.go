@@ -3,11 +3,15 @@ package driver
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -20,38 +24,56 @@ const probeWait = 3 * time.Second
 // findings say whether a probe's ports have had a reply, a knock from a peer that they have called, and one from another.
 type findings struct{ replied, called, uncalled atomic.Bool }
 
-// probe is a presence.Probe. It tries the peers in pairs, side by side.
+// note takes a caller of a port that has called the first of a pair, and reports whether the probe is decided.
+func (f *findings) note(from, first, second prefix.Host) bool {
+	switch from.AnyPort() {
+	case second.AnyPort():
+		f.uncalled.Store(true)
+	case first.AnyPort():
+		f.called.Store(true)
+	}
+	return f.uncalled.Load()
+}
+
+// pairProbe has two peers try a port that has called only one of them, and notes who gets in.
+// A third can tell where that port is.
+type pairProbe func(ports [2]passingPort, first, second, third prefix.Host, found *findings) error
+
+// probe is a presence.Probe.
 func (d *Driver) probe(peers []prefix.Host) {
 	d.Go(func(ctx context.Context) {
 		var found findings
-		var pairs sync.WaitGroup
-		for i := 1; i < len(peers); i += 2 {
-			pairs.Go(func() {
-				if d.probePair(ctx, peers[i-1], peers[i], &found) != nil {
-					d.TransportErrors.Add(1)
-				}
-			})
+		if d.probePairs(ctx, peers, probeByKnocks, &found); !found.replied.Load() {
+			return
 		}
-		pairs.Wait()
-		if found.replied.Load() {
-			d.Do(func(c *core.Core, _ core.Instant) {
-				c.NoteProbe(peers[0], found.called.Load() && !found.uncalled.Load())
-			})
+		// It may be the host's own firewall that has dropped them all, and not the router.
+		if !found.called.Load() && !found.uncalled.Load() && len(peers) > 2 {
+			d.probePairs(ctx, peers, probeByPings, &found)
 		}
+		d.Do(func(c *core.Core, _ core.Instant) {
+			c.NoteProbe(peers[0], found.called.Load() && !found.uncalled.Load())
+		})
 	})
 }
 
-// probePair has two peers knock at a port that has called only the first, and notes whose knock gets in.
-func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, found *findings) error {
+// probePairs tries the peers in pairs, side by side.
+func (d *Driver) probePairs(ctx context.Context, peers []prefix.Host, try pairProbe, found *findings) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var ports [2]passingPort
-	for i := range ports {
-		var err error
-		if ports[i], err = d.openPassingPort(ctx); err != nil {
-			return err
-		}
+	var pairs sync.WaitGroup
+	for i := 1; i < len(peers); i += 2 {
+		pairs.Go(func() {
+			one, err := d.openPassingPort(ctx)
+			other, otherErr := d.openPassingPort(ctx)
+			if err != nil || otherErr != nil || try([2]passingPort{one, other}, peers[i-1], peers[i], peers[(i+1)%len(peers)], found) != nil {
+				d.TransportErrors.Add(1)
+			}
+		})
 	}
+	pairs.Wait()
+}
+
+func probeByKnocks(ports [2]passingPort, first, second, _ prefix.Host, found *findings) error {
 	reply, ok := ports[0].ping(first)
 	if !ok {
 		return nil
@@ -63,12 +85,34 @@ func (d *Driver) probePair(ctx context.Context, first, second prefix.Host, found
 	}
 	ports[0].send(first, &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: reply.Cookie})
 	ports[0].await(func(from prefix.Host, _ *wire.Packet) bool {
-		if from.AnyPort() == second.AnyPort() {
-			found.uncalled.Store(true)
-		} else if from.AnyPort() == first.AnyPort() && from != first {
-			found.called.Store(true)
+		return from != first && found.note(from, first, second)
+	})
+	return nil
+}
+
+// probeByPings has the peers come from their own ports, for which the host's firewall can be opened beforehand.
+// A packet that dies at the first hop does that, and leaves the router closed.
+func probeByPings(ports [2]passingPort, first, second, third prefix.Host, found *findings) error {
+	const pastRouters, discardPort = 3, 9
+	tried, asking := ports[0], ports[1]
+	outside, ok := tried.ping(third)
+	if !ok {
+		return nil
+	}
+	elsewhere := prefix.Host{Hi: first.Hi, Lo: first.Lo, Port: discardPort}
+	if err := errors.Join(tried.punch(first, 1), tried.punch(second, 1), tried.punch(elsewhere, pastRouters)); err != nil {
+		return err
+	}
+	// Without the second, a router that lets in everybody would seem to filter.
+	for _, peer := range []prefix.Host{second, first} {
+		reply, ok := asking.ping(peer)
+		if !ok || reply.Host.AnyPort() != outside.Host.AnyPort() {
+			return nil
 		}
-		return found.uncalled.Load()
+		asking.send(peer, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: reply.Cookie, Host: outside.Host})
+	}
+	tried.await(func(from prefix.Host, _ *wire.Packet) bool {
+		return (from == first || from == second) && found.note(from, first, second)
 	})
 	return nil
 }
@@ -91,6 +135,19 @@ func (d *Driver) openPassingPort(ctx context.Context) (passingPort, error) {
 // send takes a packet that can't be sent for a lost one.
 func (p passingPort) send(to prefix.Host, packet *wire.Packet) {
 	_, _ = p.socket.WriteToUDPAddrPort(p.network.AppendMarshal(nil, packet), to.AddrPort())
+}
+
+// punch sends an empty packet that dies after so many hops. So does all that the port sends later.
+func (p passingPort) punch(to prefix.Host, hops int) error {
+	limit := ipv6.NewConn(p.socket).SetHopLimit
+	if to.Is4() {
+		limit = ipv4.NewConn(p.socket).SetTTL
+	}
+	if err := limit(hops); err != nil {
+		return err
+	}
+	_, _ = p.socket.WriteToUDPAddrPort(nil, to.AddrPort()) // as in send
+	return nil
 }
 
 func (p passingPort) sendPing(to prefix.Host) wire.Nonce {

@@ -38,9 +38,9 @@ type absentee struct {
 	since, asked, heard time.Duration
 }
 
-// ownPortAside returns the guess, or in a small network the same port if it is advertised or mapped.
+// ownPortAside returns the guess, or in a small network a port of the same router that is advertised or mapped.
 func (p *Presence) ownPortAside() prefix.Host {
-	if own := withPort(p.voted, p.port); !p.voted.IsZero() && own != p.voted && p.isCandidate(own) && p.remembered < smallNetwork {
+	if own := p.candidate(); !p.voted.IsZero() && own != p.voted && sameIP(own, p.voted) && p.remembered < smallNetwork {
 		return own
 	}
 	return p.guess()
@@ -62,7 +62,7 @@ func (p *Presence) onlyKnocksCome() bool {
 
 // visitFlags returns those that ask a peer to visit an address of the node.
 func (p *Presence) visitFlags(h prefix.Host) wire.Flags {
-	if h == p.unconfirmed() && p.remembered < smallNetwork && p.x.Now() >= p.door(h).knocked+restTime/2 {
+	if (h == p.unconfirmed() && p.remembered < smallNetwork || p.visits[ipv4].passed && p.needsKnocks(h)) && p.x.Now() >= p.door(h).knocked+restTime/2 {
 		return wire.Introduce | wire.Knocks
 	}
 	return wire.Introduce

@@ -12,6 +12,10 @@ var forwardings = map[string]func(*line){
 	"by hand":    func(*line) {},
 	"mapped":     func(l *line) { l.SetMapped(home) },
 	"advertised": func(l *line) { l.SetAdvertised(home) },
+	"advertised with another number": func(l *line) {
+		l.forwarded = withPort(home, 17_946)
+		l.SetAdvertised(l.forwarded)
+	},
 }
 
 func TestANodeThatMovesWithinItsHomeIsSampledAgain(t *testing.T) {
@@ -34,7 +38,7 @@ func TestANodeThatMovesWithinItsHomeIsSampledAgain(t *testing.T) {
 				}
 				l.diverted = false
 				l.run(promised)
-				if l.wantSampled(home); l.Owns(l.outside, none) {
+				if l.wantSampled(l.forwarded); l.Owns(l.outside, none) {
 					t.Errorf("%s: it keeps its detour", name)
 				}
 			}
@@ -64,7 +68,7 @@ func TestADetourLastsWhileAnyPeerNeedsIt(t *testing.T) {
 			}
 			l.diverted = false
 			l.run(promised)
-			if l.wantSampled(home); l.Owns(l.outside, none) {
+			if l.wantSampled(l.forwarded); l.Owns(l.outside, none) {
 				t.Errorf("%s, among %+v: it keeps its detour", name, among)
 			}
 		}

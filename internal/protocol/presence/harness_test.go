@@ -64,6 +64,8 @@ type line struct {
 	// diverted sends what peers send there from their own ports to another machine. It spares the first newcomers of them.
 	diverted  bool
 	newcomers int
+	// lingering is a port that is no longer forwarded, but where the peers' own ports still have flows.
+	lingering prefix.Host
 	// drawnFrom is when peers begin to challenge it.
 	drawnFrom time.Duration
 	// meddle, if set, returns where a peer sends the ping that it was asked for.
@@ -155,6 +157,9 @@ func (l *line) seenBy(peer prefix.Host) prefix.Host {
 func (l *line) passes(from, to prefix.Host) bool {
 	if to == l.forwarded && from.Port == port && l.diverted && from.Lo >= peerAt(l.newcomers).Lo {
 		return false
+	}
+	if !to.IsZero() && to == l.lingering && from.Port == port {
+		return true
 	}
 	if l.byAddress {
 		from.Port = port

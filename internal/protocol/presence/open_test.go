@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 func TestAMovedHomeIsSampledByAMinorityOfOlderPeers(t *testing.T) {
@@ -11,6 +12,24 @@ func TestAMovedHomeIsSampledByAMinorityOfOlderPeers(t *testing.T) {
 	l.outside, l.forwarded, l.diverted, l.newcomers = withPort(home, 41_000), home, true, 34
 	l.run(2 * promised)
 	knownbug.Shows(t, "moved-home-among-newcomers", !l.Owns(l.outside, none), "it signs for the only port that 6 of 40 peers can reach: %v", l.Owns(l.outside, none))
+}
+
+func TestAMovedHomeIsSampledBehindRandomPorts(t *testing.T) {
+	l := newLine(t, 20, none)
+	l.scattering, l.forwarded, l.diverted = true, home, true
+	l.run(2 * promised)
+	knownbug.Shows(t, "moved-behind-random-ports", len(l.sampled) == 0, "it is sampled at %v", l.sampled)
+}
+
+func TestAForwardedPortIsConfirmedThoughNoProbeGetsAReply(t *testing.T) {
+	l := newLine(t, 20, none)
+	l.forwarded, l.probe = home, func([]prefix.Host) {}
+	l.run(2 * promised)
+	if l.now-l.sampled[home] > step {
+		t.Error("it is not sampled")
+	}
+	_, verdict := l.Verdict()
+	knownbug.Shows(t, "open-port-never-confirmed", verdict == Unknown, "it is %v", verdict)
 }
 
 func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) {

@@ -38,6 +38,31 @@ func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 	}
 }
 
+func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
+	for name, propose := range forwardings {
+		t.Run(name, func(t *testing.T) {
+			for _, peers := range []int{14, 300} {
+				for _, scattering := range []bool{false, true} {
+					l := newLine(t, peers, none)
+					l.outside, l.forwarded, l.scattering = withPort(home, 41_000), home, scattering
+					propose(l)
+					l.run(time.Minute)
+					for range 300 {
+						l.run(time.Second)
+						l.wantSampled(l.forwarded)
+					}
+					l.forwarded, l.lingering = none, l.forwarded
+					l.run(promised)
+					l.wantNeverReachable(func() {})
+					l.forwarded = l.lingering
+					l.run(promised)
+					l.wantSampled(l.forwarded)
+				}
+			}
+		})
+	}
+}
+
 func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised, mapped prefix.Host

@@ -57,7 +57,7 @@ func (p *Presence) judgeCandidate(family int) (prefix.Host, Reachability) {
 	case !p.leavesElsewhere(family):
 		return candidate, p.judgeSource(candidate)
 	case !p.stands(p.visited[family].of(candidate)):
-	case p.visits[family].passed || p.stands(p.arrived[family].of(candidate)):
+	case p.visitsProve(family) || p.stands(p.arrived[family].of(candidate)):
 		return candidate, Reachable
 	default:
 		return p.advertised[family], Unknown

@@ -55,6 +55,18 @@ func (p *Presence) tested(family int) prefix.Host {
 	return prefix.Host{}
 }
 
+// needsKnocks reports whether visits alone can't show that a port of the node's router is still forwarded.
+// In a small network every peer has a flow through it, which outlasts the router's rule.
+func (p *Presence) needsKnocks(h prefix.Host) bool {
+	return p.remembered < smallNetwork && p.peersKnock() && p.Rewritten() && sameIP(h, p.voted)
+}
+
+// visitsProve reports whether the test shows that anyone can get in at a family's candidate.
+func (p *Presence) visitsProve(family int) bool {
+	h := p.candidateIn(family)
+	return p.visits[family].passed && (!p.needsKnocks(h) || p.stands(max(p.door(h).knocked, p.door(h).surely)))
+}
+
 // askForVisit asks the next peer, when that is due.
 func (p *Presence) askForVisit(family int) {
 	now, v, target := p.x.Now(), &p.visits[family], p.tested(family)
@@ -148,6 +160,9 @@ func (p *Presence) scoreVisit(family, points int) {
 	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
 	was := v.passed
 	v.passed = v.lead == sureLead || was && v.lead > 0
+	if was && !v.passed && family == ipv4 && p.needsKnocks(p.tested(ipv4)) {
+		p.door(p.tested(ipv4)).knocked = longAgo // only one that comes from now on speaks for a detour
+	}
 	if v.passed != was && family == ipv4 && !p.guess().IsZero() {
 		// Claims so far may have been for the other port.
 		p.claimed = p.x.Now()

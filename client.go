@@ -47,7 +47,9 @@ func (c *Client) caller(own *driver.User) *driver.User {
 // reader returns whom a stream or a schedule of the client is dealt to, until ctx ends.
 func (c *Client) reader(ctx context.Context, earlier *succession, count int, interval, ahead time.Duration) *driver.User {
 	next := &paced{&driver.User{Nameless: true}, float64(count) / interval.Seconds()}
-	if !c.anonymous {
+	if c.anonymous {
+		context.AfterFunc(ctx, func() { c.node.driver.Retire(next.user) })
+	} else {
 		next.user = earlier.take(ctx)
 	}
 	if ahead > 0 {

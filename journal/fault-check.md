@@ -1145,6 +1145,6 @@ Two of those records are second runs, after an error in their setup:
 | `outage` | Eight checks: all 80 daemons refused, and one vote was read after its expiry | 39 s; 3.6 s |
 | `overload` | Six checks: two burdened daemons refused | 0.5 s; 1.2 s |
 
-None was traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
+Run again on idle cores at 7c4b6ad6, four of the five held every check. `ways` still failed `independent polls`, which was [a bug](bugs/ended-streams-keep-seats.md). The others were not traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
 
 Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven held. The others were starved by up to 10 s, and say little but that [no vote was wrong](judged-again.md).

@@ -41,6 +41,11 @@ func (d *Driver) CarryOn(user, earlier *User) {
 	d.Do(func(_ *core.Core, now core.Instant) { user.dealt.CarryOn(now, &earlier.dealt) })
 }
 
+// Retire says that a user will ask for no more rounds.
+func (d *Driver) Retire(user *User) {
+	d.Do(func(c *core.Core, _ core.Instant) { c.Retire(&user.dealt) })
+}
+
 func (d *Driver) miss(user *User, rounds int) {
 	if user != nil && rounds > 0 {
 		d.core.Discount(&user.dealt, min(rounds, mostMissed)*user.size)

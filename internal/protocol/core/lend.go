@@ -32,6 +32,9 @@ func (c *Core) Discount(client *Client, samples int) {
 // Prolong is Discount for samples that were used, and so still count toward the client's pace.
 func (c *Core) Prolong(client *Client, samples int) { c.view.Discount(client, samples) }
 
+// Retire says that a client will ask for no more samples.
+func (c *Core) Retire(client *Client) { c.view.Retire(client) }
+
 // NewPolls returns the core of the node's polls, which must be used under the same lock as this one. Call it once.
 func (c *Core) NewPolls(now Instant, out poll.Outbox) *poll.Core {
 	c.polls = poll.New(poll.Config{

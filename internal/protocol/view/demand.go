@@ -59,7 +59,7 @@ func (v *View) weighDemand() {
 	now, sum, missing := v.x.Now(), 0, 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
-		claim, forMisses := u.pace.claim()
+		claim, forMisses := u.wants()
 		u.claim, missing = claim, missing+forMisses
 		if sum += claim - forMisses; u.claim == 0 && u.owned == 0 {
 			u.client.user = nil
@@ -96,7 +96,7 @@ func (v *View) standingSeats() (seats int) {
 func (d *demand) shareOut(seats int) {
 	// Even at the cap, a usual view is left for whoever asks next.
 	d.mostOwned = d.level(mostSeats-standingSlots, func(u *user) int { return u.claim })
-	due := func(u *user) int { return min(u.claim, d.mostOwned) }
+	due := func(u *user) int { return min(u.mostShare(), d.mostOwned) }
 	kept := d.level(seats, func(u *user) int { return min(u.share, due(u)) })
 	for _, u := range d.users {
 		u.share = min(u.share, due(u), kept)
@@ -140,9 +140,9 @@ func (d *demand) changeOwned(u *user, by int) {
 
 // releaseShare frees at once the part of a user's share that it no longer claims. A burst would be over by the next step.
 func (d *demand) releaseShare(u *user) {
-	u.claim, _ = u.pace.claim()
+	u.claim, _ = u.wants()
 	d.promised -= u.untaken()
-	u.share = min(u.share, u.claim)
+	u.share = min(u.share, u.mostShare())
 	d.promised += u.untaken()
 }
 

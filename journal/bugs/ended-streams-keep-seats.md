@@ -1,0 +1,27 @@
+# Streams that have ended keep the unused seats
+
+Fixed. Found by the audit's trial `ways`. Its failure was first [put down to starved cores](../fault-check.md#a-whole-run-at-74ba6885), wrongly: it repeated on idle ones.
+
+## How it showed
+
+A program without a name opened a new schedule each second, among 60 daemons. Its 20 polls shared 16.8 ± 1.3 pairs over the 1,288 of chance, and 9 peers of each 20 were marked `tooSoon`, for as long as it ran.
+
+## Cause
+
+Each nameless stream is a new user. A new user claims far more seats than it has taken, so that the draws rise early, and the claim and its share lasted for a tenure. Twenty users that had ended so drove the draws to their cap, and the unused seats were all kept for them. The one that lived had to borrow.
+
+Two guesses were wrong: that results which the reader never took were counted as rest, and that a schedule began before the last one's hang-up was seen. The record showed the excess at every distance from 1 to 23 polls, and the marks.
+
+## Fix
+
+A nameless stream's user retires with it. Its share shrinks to the seats that it owns, and its claim to those that it has picked. Without that claim the draws would not follow a series of streams.
+
+A name's user does not retire, since its next stream carries on from it. A program that takes a new name each second is so still [a jump in demand](k79-dependent-after-a-jump.md) each time. So is one that replaces a nameless stream after a minute: 2 to 4% of its samples are marked, where 5 to 6% were.
+
+## Test
+
+`TestTheDrawsFollowShortStreamsWithoutAName`, whose ten cases all fail without the fix. In `ways` no peer is marked any more.
+
+## Cost
+
+None found. Among 1,000 played peers, a new schedule of four polls of 20 each second takes 103 draws a second, where it took 300.

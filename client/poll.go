@@ -85,7 +85,7 @@ func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duratio
 	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
 		return err
 	}
-	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry)}
+	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry), EndsTakes: c.takes.over()}
 	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
 	return err
 }
@@ -98,13 +98,15 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 			return nil, err
 		}
 	}
+	id, end := c.takes.begin(ctx)
+	defer end()
 	// A daemon of an earlier release may give queries for each part.
 	taken := new(pb.TakeQueriesResponse)
 	for {
 		part := fitting(answers)
 		request := apiconv.EncodeAnswers(answers[:part])
 		answers = answers[part:]
-		request.AnswersOnly = len(answers) > 0
+		request.AnswersOnly, request.Call = len(answers) > 0, id
 		reply, err := call(ctx, c, c.takeQueries, request)
 		if err != nil {
 			return nil, err

@@ -156,6 +156,7 @@ func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQ
 }
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
+	s.takes.endUpTo(m.GetEndsTakes())
 	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
 		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
 	})
@@ -164,6 +165,8 @@ func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetR
 
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
 	c := callOf(ctx)
+	ctx, end := s.takes.begin(ctx, m.GetCall())
+	defer end()
 	// A call that was given up would take queries that nobody answers, and override a later SetReply.
 	if err := c.givenUp(ctx); err != nil {
 		return nil, err

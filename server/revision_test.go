@@ -29,10 +29,10 @@ import (
 	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
-func newTCPRig(t *testing.T) (fake *fakeNode, address string) {
+func newTCPRig(t *testing.T, options ...func(*service)) (fake *fakeNode, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
-	r := newRig(t)
+	r := newRig(t, options...)
 	t.Cleanup(r.serve(t.Context(), listener, slog.New(slog.DiscardHandler), make(chan error, 1)))
 	return r.fake, listener.Addr().String()
 }
@@ -57,6 +57,19 @@ func (l *badLink) to(t *testing.T, daemon string) (address string) {
 		}
 	}()
 	return "tcp:" + listener.Addr().String()
+}
+
+// giveUp makes a call that the link holds up, and cancels it.
+func (l *badLink) giveUp(t *testing.T, call func(context.Context) error) (deliver func()) {
+	l.holdsNext.Store(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- call(ctx) }()
+	deliver = <-l.held
+	if cancel(); <-ended == nil {
+		t.Fatal("the call that was held up has succeeded")
+	}
+	return deliver
 }
 
 func (l *badLink) carry(near, far net.Conn) {
@@ -104,14 +117,7 @@ func TestACallThatOutlivesItsHangUpUndoesNoLaterOne(t *testing.T) {
 				c := newClient(t, address)
 				check(t, set(t.Context(), c, 1))
 
-				link.holdsNext.Store(true)
-				ctx, giveUp := context.WithCancel(t.Context())
-				ended := make(chan error)
-				go func() { ended <- set(ctx, c, 2) }()
-				deliver := <-link.held
-				if giveUp(); <-ended == nil {
-					t.Fatal("the call that was held up has succeeded")
-				}
+				deliver := link.giveUp(t, func(ctx context.Context) error { return set(ctx, c, 2) })
 				if restarts {
 					c = newClient(t, address)
 				}
@@ -274,94 +280,93 @@ func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
 }
 
 func TestFarCallersThatShareAConnectionGetTheirChangesIn(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	socket := openConn(t).Conn
-	for range 20 {
-		synctest.Test(t, func(t *testing.T) {
-			reply, shared := newSubject(replyTopic), &conn{Conn: socket}
-			callers, roundTrip := 2+random.IntN(6), time.Duration(30+random.IntN(300))*time.Millisecond
-			var all sync.WaitGroup
-			for range callers {
-				try, start := changer(t, shared, reply), time.Duration(random.Int64N(int64(roundTrip)))
-				all.Go(func() {
-					time.Sleep(start)
-					for range 3*callers + 1 {
-						if try() {
-							return
-						}
-						time.Sleep(roundTrip)
+	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
+		reply, shared := newSubject(replyTopic), dial()
+		callers, roundTrip := 2+random.IntN(6), time.Duration(30+random.IntN(300))*time.Millisecond
+		var all sync.WaitGroup
+		for range callers {
+			try, start := changer(t, shared, reply), time.Duration(random.Int64N(int64(roundTrip)))
+			all.Go(func() {
+				time.Sleep(start)
+				for range 3*callers + 1 {
+					if try() {
+						return
 					}
-					t.Errorf("one of %d callers, %v away, made no change", callers, roundTrip)
-				})
-			}
-			near := changer(t, &conn{Conn: socket}, reply)
-			for range 1000 {
-				near()
-				time.Sleep(10 * time.Millisecond)
-			}
-			all.Wait()
-		})
-	}
+					time.Sleep(roundTrip)
+				}
+				t.Errorf("one of %d callers, %v away, made no change", callers, roundTrip)
+			})
+		}
+		near := changer(t, dial(), reply)
+		for range 1000 {
+			near()
+			time.Sleep(10 * time.Millisecond)
+		}
+		all.Wait()
+	})
 }
 
 func TestEachOfManyFarCallersGetsItsChangeInAtTheThirdTry(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 1))
-	socket := openConn(t).Conn
-	for range 20 {
-		synctest.Test(t, func(t *testing.T) {
-			reply := newSubject(replyTopic)
-			var all sync.WaitGroup
-			for range random.IntN(4) {
-				try, tooSlow := changer(t, &conn{Conn: socket}, reply), longestKept+time.Duration(1+random.IntN(500))*time.Millisecond
-				all.Go(func() {
-					for range 20 {
-						try()
-						time.Sleep(tooSlow)
+	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
+		reply := newSubject(replyTopic)
+		var all sync.WaitGroup
+		for range random.IntN(4) {
+			try, tooSlow := changer(t, dial(), reply), longestKept+time.Duration(1+random.IntN(500))*time.Millisecond
+			all.Go(func() {
+				for range 20 {
+					try()
+					time.Sleep(tooSlow)
+				}
+			})
+		}
+		for range 2 + random.IntN(12) {
+			try, roundTrip := changer(t, dial(), reply), time.Duration(1+random.IntN(400))*time.Millisecond
+			all.Go(func() {
+				for failed, i := 0, 0; i < 30 || failed > 0; i++ {
+					if failed++; try() {
+						failed = 0
+					} else if failed == 3 {
+						t.Errorf("a caller %v away has failed three times", roundTrip)
 					}
-				})
-			}
-			for range 2 + random.IntN(12) {
-				try, roundTrip := changer(t, &conn{Conn: socket}, reply), time.Duration(1+random.IntN(400))*time.Millisecond
-				all.Go(func() {
-					for failed, i := 0, 0; i < 30 || failed > 0; i++ {
-						if failed++; try() {
-							failed = 0
-						} else if failed == 3 {
-							t.Errorf("a caller %v away has failed three times", roundTrip)
-						}
-						time.Sleep(roundTrip)
-					}
-				})
-			}
-			all.Wait()
-		})
-	}
+					time.Sleep(roundTrip)
+				}
+			})
+		}
+		all.Wait()
+	})
 }
 
 func TestNoCallWaitsBehindTwoWastedTurns(t *testing.T) {
+	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
+		reply, farthest := newSubject(replyTopic), time.Duration(1+random.IntN(1500))*time.Millisecond
+		var rivals sync.WaitGroup
+		for range 2 + random.IntN(60) {
+			try, apart := changer(t, dial(), reply), time.Duration(random.Int64N(int64(farthest)))
+			rivals.Go(func() {
+				for tries := 2; tries > 0 && !try(); tries-- {
+					time.Sleep(apart)
+				}
+			})
+		}
+		renew := changer(t, dial(), reply)
+		for range 100 {
+			began := time.Now()
+			if renew(); time.Since(began) > min(2*farthest, longestKept) {
+				t.Errorf("a call waited for %v among callers up to %v away", time.Since(began), farthest)
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+		rivals.Wait()
+	})
+}
+
+// inRandomTrials runs twenty seeded trials, each on a virtual clock.
+func inRandomTrials(t *testing.T, trial func(t *testing.T, random *rand.Rand, dial func() *conn)) {
 	random := rand.New(rand.NewPCG(1, 1))
 	socket := openConn(t).Conn
 	for range 20 {
 		synctest.Test(t, func(t *testing.T) {
-			reply, farthest := newSubject(replyTopic), time.Duration(1+random.IntN(1500))*time.Millisecond
-			var rivals sync.WaitGroup
-			for range 2 + random.IntN(60) {
-				try, apart := changer(t, &conn{Conn: socket}, reply), time.Duration(random.Int64N(int64(farthest)))
-				rivals.Go(func() {
-					for tries := 2; tries > 0 && !try(); tries-- {
-						time.Sleep(apart)
-					}
-				})
-			}
-			renew := changer(t, &conn{Conn: socket}, reply)
-			for range 100 {
-				began := time.Now()
-				if renew(); time.Since(began) > min(2*farthest, longestKept) {
-					t.Errorf("a call waited for %v among callers up to %v away", time.Since(began), farthest)
-				}
-				time.Sleep(50 * time.Millisecond)
-			}
-			rivals.Wait()
+			trial(t, random, func() *conn { return &conn{Conn: socket} })
 		})
 	}
 }

@@ -41,6 +41,7 @@ type service struct {
 	rooms    rooms
 	reloader reloader
 	subjects subjects
+	takes    takes
 	spin     *spin
 	// idleTimeout is for pipes.
 	idleTimeout                 time.Duration

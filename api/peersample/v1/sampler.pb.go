@@ -1500,7 +1500,10 @@ type SetReplyRequest struct {
 	// How long it stands. The default is 10 s.
 	ExpiresIn *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	// Orders changes: see SamplerService.
-	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	IfRevision *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	// Says that the caller no longer waits for this call of TakeQueries, nor for any with a lower
+	// number. They fail with "canceled", however late they arrive, and so do not override this reply.
+	EndsTakes     *CallID `protobuf:"bytes,4,opt,name=ends_takes,json=endsTakes,proto3" json:"ends_takes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1559,13 @@ func (x *SetReplyRequest) GetIfRevision() uint64 {
 	return 0
 }
 
+func (x *SetReplyRequest) GetEndsTakes() *CallID {
+	if x != nil {
+		return x.EndsTakes
+	}
+	return nil
+}
+
 type SetReplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The if_revision for the next change.
@@ -1605,7 +1615,9 @@ type TakeQueriesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Take no queries, and return at once: for answers that do not fit in one request.
-	AnswersOnly   bool `protobuf:"varint,2,opt,name=answers_only,json=answersOnly,proto3" json:"answers_only,omitempty"`
+	AnswersOnly bool `protobuf:"varint,2,opt,name=answers_only,json=answersOnly,proto3" json:"answers_only,omitempty"`
+	// Optional. It lets SetReply end this call, if the caller gives it up.
+	Call          *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1654,6 +1666,67 @@ func (x *TakeQueriesRequest) GetAnswersOnly() bool {
 	return false
 }
 
+func (x *TakeQueriesRequest) GetCall() *CallID {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+type CallID struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random, and new whenever the numbers start again.
+	Caller uint64 `protobuf:"varint,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Rises with each call.
+	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallID) Reset() {
+	*x = CallID{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallID) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallID) ProtoMessage() {}
+
+func (x *CallID) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallID.ProtoReflect.Descriptor instead.
+func (*CallID) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *CallID) GetCaller() uint64 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
+}
+
+func (x *CallID) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 type TakeQueriesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 8.
@@ -1664,7 +1737,7 @@ type TakeQueriesResponse struct {
 
 func (x *TakeQueriesResponse) Reset() {
 	*x = TakeQueriesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1749,7 @@ func (x *TakeQueriesResponse) String() string {
 func (*TakeQueriesResponse) ProtoMessage() {}
 
 func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1762,7 @@ func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesResponse.ProtoReflect.Descriptor instead.
 func (*TakeQueriesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TakeQueriesResponse) GetQueries() []*Query {
@@ -1712,7 +1785,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1797,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1810,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1775,7 +1848,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1860,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1873,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1832,7 +1905,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1917,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1930,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 type StatusResponse struct {
@@ -1937,7 +2010,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2022,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2035,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -2259,7 +2332,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2344,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2357,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -2352,7 +2425,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2437,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2450,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -2446,7 +2519,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2531,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2544,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Seed) GetName() string {
@@ -2512,7 +2585,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2597,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2610,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2603,7 +2676,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2688,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2701,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -2854,7 +2927,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2939,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2952,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Known) GetPrefixes() []byte {
@@ -2912,7 +2985,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +2997,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3010,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *FileShare) GetKind() string {
@@ -2995,7 +3068,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3080,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3093,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -3091,7 +3164,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3176,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3189,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -3181,7 +3254,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3266,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3279,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -3245,7 +3318,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3330,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3343,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -3317,7 +3390,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3402,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3415,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -3376,7 +3449,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3461,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3474,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3426,7 +3499,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3511,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3524,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3485,7 +3558,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3570,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3583,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3530,7 +3603,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3615,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3628,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -3577,7 +3650,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3662,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3675,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -3635,7 +3708,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3720,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3733,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -3701,7 +3774,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3786,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3799,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -3764,7 +3837,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3776,7 +3849,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3789,7 +3862,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -3878,7 +3951,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3890,7 +3963,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3903,7 +3976,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -3944,7 +4017,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4029,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4042,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -3989,7 +4062,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4001,7 +4074,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4014,7 +4087,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -4034,7 +4107,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4046,7 +4119,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4059,7 +4132,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -4178,20 +4251,26 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
-	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"\x97\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"\xcd\x01\n" +
 	"\x0fSetReplyRequest\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x128\n" +
 	"\n" +
 	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12$\n" +
 	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
-	"ifRevision\x88\x01\x01B\x0e\n" +
+	"ifRevision\x88\x01\x01\x124\n" +
+	"\n" +
+	"ends_takes\x18\x04 \x01(\v2\x15.peersample.v1.CallIDR\tendsTakesB\x0e\n" +
 	"\f_if_revision\"@\n" +
 	"\x10SetReplyResponse\x12\x1f\n" +
 	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"h\n" +
+	"\t_revision\"\x93\x01\n" +
 	"\x12TakeQueriesRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\x12!\n" +
-	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\"E\n" +
+	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\x12)\n" +
+	"\x04call\x18\x03 \x01(\v2\x15.peersample.v1.CallIDR\x04call\"8\n" +
+	"\x06CallID\x12\x16\n" +
+	"\x06caller\x18\x01 \x01(\x04R\x06caller\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"E\n" +
 	"\x13TakeQueriesResponse\x12.\n" +
 	"\aqueries\x18\x01 \x03(\v2\x14.peersample.v1.QueryR\aqueries\"G\n" +
 	"\x05Query\x12\x0e\n" +
@@ -4463,7 +4542,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),               // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),            // 1: peersample.v1.SampleRequest
@@ -4487,53 +4566,54 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*SetReplyRequest)(nil),          // 19: peersample.v1.SetReplyRequest
 	(*SetReplyResponse)(nil),         // 20: peersample.v1.SetReplyResponse
 	(*TakeQueriesRequest)(nil),       // 21: peersample.v1.TakeQueriesRequest
-	(*TakeQueriesResponse)(nil),      // 22: peersample.v1.TakeQueriesResponse
-	(*Query)(nil),                    // 23: peersample.v1.Query
-	(*Answer)(nil),                   // 24: peersample.v1.Answer
-	(*StatusRequest)(nil),            // 25: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),           // 26: peersample.v1.StatusResponse
-	(*Polling)(nil),                  // 27: peersample.v1.Polling
-	(*Warnings)(nil),                 // 28: peersample.v1.Warnings
-	(*Seed)(nil),                     // 29: peersample.v1.Seed
-	(*CensusRequest)(nil),            // 30: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),           // 31: peersample.v1.CensusResponse
-	(*Known)(nil),                    // 32: peersample.v1.Known
-	(*FileShare)(nil),                // 33: peersample.v1.FileShare
-	(*Holder)(nil),                   // 34: peersample.v1.Holder
-	(*Signals)(nil),                  // 35: peersample.v1.Signals
-	(*Reading)(nil),                  // 36: peersample.v1.Reading
-	(*Sighting)(nil),                 // 37: peersample.v1.Sighting
-	(*SetServingRequest)(nil),        // 38: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),       // 39: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),        // 40: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),       // 41: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),            // 42: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 43: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),    // 44: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil),   // 45: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),              // 46: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),           // 47: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),          // 48: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),        // 49: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),       // 50: peersample.v1.ResetReachResponse
-	nil,                              // 51: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 52: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 53: google.protobuf.Duration
+	(*CallID)(nil),                   // 22: peersample.v1.CallID
+	(*TakeQueriesResponse)(nil),      // 23: peersample.v1.TakeQueriesResponse
+	(*Query)(nil),                    // 24: peersample.v1.Query
+	(*Answer)(nil),                   // 25: peersample.v1.Answer
+	(*StatusRequest)(nil),            // 26: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),           // 27: peersample.v1.StatusResponse
+	(*Polling)(nil),                  // 28: peersample.v1.Polling
+	(*Warnings)(nil),                 // 29: peersample.v1.Warnings
+	(*Seed)(nil),                     // 30: peersample.v1.Seed
+	(*CensusRequest)(nil),            // 31: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),           // 32: peersample.v1.CensusResponse
+	(*Known)(nil),                    // 33: peersample.v1.Known
+	(*FileShare)(nil),                // 34: peersample.v1.FileShare
+	(*Holder)(nil),                   // 35: peersample.v1.Holder
+	(*Signals)(nil),                  // 36: peersample.v1.Signals
+	(*Reading)(nil),                  // 37: peersample.v1.Reading
+	(*Sighting)(nil),                 // 38: peersample.v1.Sighting
+	(*SetServingRequest)(nil),        // 39: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),       // 40: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),        // 41: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),       // 42: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),            // 43: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 44: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),    // 45: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil),   // 46: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),              // 47: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),           // 48: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),          // 49: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),        // 50: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),       // 51: peersample.v1.ResetReachResponse
+	nil,                              // 52: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 53: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	52, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	52, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	53, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	53, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	53, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	53, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	54, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	54, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	52, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	53, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	3,  // 10: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
 	4,  // 11: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	53, // 12: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	54, // 12: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	11, // 13: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
 	3,  // 14: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	9,  // 15: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
@@ -4541,73 +4621,75 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	11, // 17: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
 	10, // 18: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 19: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	53, // 20: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	54, // 20: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	10, // 21: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 22: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	11, // 23: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
 	4,  // 24: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	53, // 25: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	24, // 26: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	23, // 27: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 28: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	53, // 29: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	46, // 30: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	29, // 31: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	53, // 32: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	27, // 33: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	53, // 34: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	51, // 35: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	28, // 36: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	35, // 37: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	53, // 38: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	34, // 39: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	34, // 40: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	35, // 41: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	36, // 42: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	37, // 43: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	33, // 44: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	32, // 45: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	53, // 46: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	53, // 47: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 48: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 49: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 50: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	25, // 51: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	30, // 52: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	38, // 53: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	40, // 54: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	44, // 55: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	47, // 56: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	49, // 57: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 58: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 59: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 60: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 61: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 62: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 63: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	42, // 64: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 65: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 66: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 67: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	26, // 68: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	31, // 69: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	39, // 70: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	41, // 71: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	45, // 72: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	48, // 73: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	50, // 74: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 75: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 76: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 77: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 78: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 79: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	22, // 80: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	43, // 81: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	65, // [65:82] is the sub-list for method output_type
-	48, // [48:65] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	54, // 25: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	22, // 26: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
+	25, // 27: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	22, // 28: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
+	24, // 29: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 30: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	54, // 31: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	47, // 32: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	30, // 33: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	54, // 34: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	28, // 35: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	54, // 36: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	52, // 37: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	29, // 38: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	36, // 39: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	54, // 40: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	35, // 41: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	35, // 42: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	36, // 43: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	37, // 44: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	38, // 45: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	34, // 46: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	33, // 47: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	54, // 48: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	54, // 49: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 50: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 51: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 52: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	26, // 53: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	31, // 54: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	39, // 55: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	41, // 56: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	45, // 57: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	48, // 58: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	50, // 59: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 60: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 61: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 62: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 63: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	19, // 64: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	21, // 65: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	43, // 66: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 67: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 68: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 69: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	27, // 70: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	32, // 71: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	40, // 72: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	42, // 73: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	46, // 74: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	49, // 75: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	51, // 76: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 77: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 78: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 79: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 80: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	20, // 81: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	23, // 82: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	44, // 83: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	67, // [67:84] is the sub-list for method output_type
+	50, // [50:67] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4640,8 +4722,7 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[18].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[33].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[40].OneofWrappers = []any{}
@@ -4649,17 +4730,18 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[46].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[45].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[47].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[48].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[49].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -96,6 +96,9 @@ func findOrMakeKeys(names ...string) (keys []string, _ error) {
 		missing := errors.Is(err, os.ErrNotExist) || err != nil && statErr == nil && info.Size() == 0
 		if stem, isKeyFile := strings.CutSuffix(name, ".key"); isKeyFile && missing {
 			public, err = makeKeyPair(name, stem+".pub")
+		} else if isKeyFile && err == nil {
+			// A command may have been killed between the two halves. This one needs neither file to be writable.
+			_ = savePublic(stem+".pub", public)
 		}
 		if err != nil {
 			return nil, err
@@ -106,16 +109,19 @@ func findOrMakeKeys(names ...string) (keys []string, _ error) {
 }
 
 func makeKeyPair(keyFile, publicFile string) (string, error) {
+	// This comes first, or a kill could leave a new key beside the public half of another.
+	if err := store.CheckFree(publicFile); err != nil {
+		return "", err
+	}
 	public, err := makeKey(keyFile)
 	if err != nil {
 		return "", err
 	}
-	_, absent := os.Lstat(publicFile)
-	// Unless another was in the way, the public half may be there in spite of an error, and a repeat takes the key as it finds it.
-	if err = store.Create(publicFile, []byte(public+"\n"), readableByAll); err != nil && absent == nil {
-		err = errors.Join(err, store.Remove(keyFile))
-	}
-	return public, err
+	return public, savePublic(publicFile, public)
+}
+
+func savePublic(file, public string) error {
+	return store.Create(file, []byte(public+"\n"), readableByAll)
 }
 
 func makeKey(keyFile string) (public string, err error) {

@@ -97,6 +97,22 @@ func TestAKeyOutlastsAFailureToWriteItsPublicHalf(t *testing.T) {
 	d.shell("test -s timer.key && "+launch).expect(t, 0)
 }
 
+// Each case is what a kill leaves, at some point between the two halves.
+func TestARepeatGivesAKeyItsMissingPublicHalf(t *testing.T) {
+	t.Parallel()
+	for _, left := range []string{"true", "echo publisher > .timer.pub.partial", "touch timer.pub"} {
+		newDesk(t, "timer").shell(left+"; peersample network init n private=true min-prefixes=8; peersample pubkey timer.key | cmp - timer.pub").expect(t, 0)
+	}
+}
+
+func TestNoKeyIsWrittenBesideThePublicHalfOfAnother(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, "other")
+	// The folder would give any write of the key another error.
+	d.shell("peersample pubkey other.key > timer.pub; mkdir -p .timer.key.partial/x; peersample network init n private=true min-prefixes=8").
+		expect(t, exitFailed, "timer.pub: file exists")
+}
+
 func TestTheTimerConfirmsNothingThatPeersRefuse(t *testing.T) {
 	t.Parallel()
 	status, err := found(t, 1).nodes[0].Status(t.Context())

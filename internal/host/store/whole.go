@@ -16,15 +16,23 @@ import (
 // Create makes a file. It replaces none but an empty one, as a killed command of an earlier release can leave.
 func Create(path string, data []byte, mode fs.FileMode) error {
 	return inFolder(path, func() error {
-		switch info, err := os.Lstat(path); {
-		case errors.Is(err, fs.ErrNotExist):
-		case err != nil:
+		if err := CheckFree(path); err != nil {
 			return err
-		case info.Size() > 0 || !info.Mode().IsRegular():
-			return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
 		}
 		return writeWhole(path, data, mode)
 	})
+}
+
+// CheckFree returns an error if something is in the way of Create.
+func CheckFree(path string) error {
+	switch info, err := os.Lstat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case info.Size() > 0 || !info.Mode().IsRegular():
+		return &fs.PathError{Op: "create", Path: path, Err: syscall.EEXIST}
+	}
+	return nil
 }
 
 // Update gives a file new contents, unless allow objects. No other process changes the file between the two.

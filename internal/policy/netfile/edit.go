@@ -25,9 +25,7 @@ func (f *File) Step(values map[string]any) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	later := *f
-	later.origins[stepTopic].digest++ // 0.8.0 drops a file that has no later origin which it knows
-	return later.keeping(bare(text), next.stepsFrom(f)), nil
+	return f.keeping(bare(text), next.stepsFrom(f)), nil
 }
 
 func (f *File) next(values map[string]any, set []topic) ([]byte, error) {

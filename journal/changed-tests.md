@@ -1029,3 +1029,9 @@ Each was a model that had written none of the changes.
 | Proofs of an address | The old test of forged pings and the old script were wrong. The model of a filter is handed the probe's answer, which hid a bug |
 | Renewals, and the floors of other units | Justified. They lacked crowds that leave slowly, and moves back, and each hid a bug |
 | Batches and kept turns, whose tests changed with their fixes | The successors fail both earlier versions. Those of batches count votes, and no longer bound a batch's size |
+
+## A late `TakeQueries`, and two scripts of moves
+
+`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds.
+
+The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and for [a theft during a move](bugs/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.

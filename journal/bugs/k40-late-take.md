@@ -1,6 +1,6 @@
 # A late `TakeQueries` overrides a later reply
 
-Open, and mended in part. Found by reading [the revisions](../revisions.md#left).
+Open for a caller that restarts or does not number its calls, and for `StreamPolls`. The rest is mended. Found by reading [the revisions](../revisions.md#left).
 
 ## How it showed
 
@@ -14,16 +14,26 @@ Neither call has a revision.
 
 A name now returns to the stream that had it when the newer one ends, with any query that was set meanwhile (`TestANameReturnsToTheStreamThatHadIt`). It was lost for good, and is now lost until the hang-up arrives.
 
-`TakeQueries` is unchanged. It and `SetReply` leave the same state in either order, so the late call undoes nothing: it starts its 5 s later. A revision for `TakeQueries` would break every released client that answers queries, and an application's workers would make each other's calls stale. To let a standing reply win would break the documented order of the two.
+A tester found that the name came back at its old revision (537e8901), so that a late `SetQuery` fitted. The streams of a name now share one. Another found that the middle one of three streams took its query with it, if it ended first. Any now hands it down.
 
-A tester pointed out that an optional revision, checked against that of `SetReply` and never raised, would break no client. It was not built. An application that renews a standing reply as a fallback would make its own far calls stale, at one to three round trips each, and lose votes all the time for a case that nobody has seen.
+A `TakeQueries` may now carry a random number for its caller, and one that rises with each call. `SetReply` may say up to which of them its caller waits no more. The daemon ends those, whether they wait already or come later. The Go client does both. No call that anybody awaits is refused, so a standing reply can still be renewed as a fallback. Among 12 daemons, a node behind such a tunnel gave 0 of the 6 votes after the late call on 0.8.1, and now gives all.
 
-That tester also found that the name came back at its old revision (537e8901), so that a late `SetQuery` fitted. The streams of a name now share one. Another found that the middle one of three streams took its query with it, if it ended first. Any now hands it down.
+## What is left
+
+A new run does not know its last one's number. To the daemon, that run's late call looks like a live one of another program, which must override the reply, as documented. Three rules that would cover it fail by argument, and were not built:
+
+| Rule | Why not |
+|---|---|
+| Require a revision | It breaks every released client that answers queries, and an application's workers would make each other's calls stale |
+| An optional one, checked against that of `SetReply` | Beside a fallback that is renewed in each of its round trips, a far application would never get a query, and the node would vote the fallback |
+| Raise that only at a client's first `SetReply` | The same, beside a script that runs `set-reply` |
+
+A call that is given up while an earlier one still waits is ended only by a `SetReply` after that one. The daemon remembers 256 callers, and none across a restart; each `SetReply` tells it again.
 
 ## Tests
 
-`TestALateTakeQueriesOverridesALaterReply`, expected to fail.
+`TestATakeThatOutlivesItsHangUpOverridesNoLaterReply`, `TestAReplyEndsTheWaitingTakesThatWereGivenUpAndNoOthers` and `TestACallersWordOnItsTakesOutlastsALateOneAndCallersThatPass`. `TestALateTakeOfAnEarlierRunOverridesALaterReply` is expected to fail.
 
 ## Cost
 
-None yet.
+Two optional fields, about 15 bytes a call, and no round trip. Earlier daemons ignore them from the Go client, and refuse them in JSON.

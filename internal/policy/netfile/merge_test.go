@@ -344,3 +344,12 @@ func TestTimersOnBothSidesOfAMoveBothCount(t *testing.T) {
 		}
 	}
 }
+
+// That release knows every topic but one, and keeps an outranked file only for a later origin.
+func TestRelease080KeepsAnOutrankedStepOfTheUnmovedFloor(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	move := made(t, first.Next, map[string]any{"family": "ipv4", "min-prefixes": 60}, alice, bob)
+	known := made(t, move.Step, move.AsCountedIn(first.Unit(), floorOf(102)), trio.timer).origins
+	known[unmovedTopic] = move.origins[unmovedTopic]
+	knownbug.Shows(t, "old-nodes-miss-unmoved-step", known == move.origins, "to that release the step sets nothing")
+}

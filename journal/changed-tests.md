@@ -1032,6 +1032,6 @@ Each was a model that had written none of the changes.
 
 ## A late `TakeQueries`, and two scripts of moves
 
-`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds.
+`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds. A second reader, a model that wrote none of this, agrees with both changes.
 
 The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and for [a theft during a move](bugs/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.

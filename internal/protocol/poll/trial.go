@@ -61,6 +61,14 @@ func (t *trial) due() time.Duration {
 	return t.ends
 }
 
+// wantsReplies reports whether there is a trial that has admitted fewer bytes than it times. A slow one still gathers after its last volley.
+func (t *trial) wantsReplies() bool {
+	if t != nil && t.behind != nil {
+		return t.admitted < t.sent
+	}
+	return t != nil && t.admitted < t.planned
+}
+
 // gather keeps a reply, if there is a trial.
 func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 	if kept = t != nil && len(t.gathered) < mostGathered; kept {

@@ -124,7 +124,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	limited, queue := u.limited(now), u.queue(now)
 	if !limited && u.overdrawn() {
 		t := u.gathering
-		return t != nil && t.admitted < t.planned
+		return t.wantsReplies()
 	}
 	if queue < spareTime || queue < sureTime && (owed || !limited) {
 		return true
@@ -144,7 +144,7 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 // lacksBurst reports whether a trial needs another reply. After a short pulse it would have too few to time, and the limit would lapse.
 func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 	t, lapsing := u.gathering, u.limitedUntil-now < limitTime/2
-	return t != nil && t.admitted < t.planned && (t.beyond || lapsing && queue < sureTime && t.admitted < 2*u.rate*leastTiming.Seconds())
+	return t.wantsReplies() && (t.beyond || lapsing && queue < sureTime && t.admitted < 2*u.rate*leastTiming.Seconds())
 }
 
 // overdrawn reports whether the node has sent much more than it trusts its link with, and its pings have stopped coming back.

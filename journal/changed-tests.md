@@ -1035,3 +1035,7 @@ Each was a model that had written none of the changes.
 `TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds. A second reader, a model that wrote none of this, agrees with both changes.
 
 The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and for [a theft during a move](bugs/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.
+
+## Narrow links on a stalled machine
+
+`TestVotersOnNarrowLinks` [blamed the voter for its machine's stalls](bugs/k95-stalled-machine.md). It now skips a case that misses its share of votes while the test's own process stands still for over 500 ms. It is otherwise the same, and three new tests hold its limits in virtual time.

@@ -16,3 +16,18 @@ A seeded test gives the same result in every run, so it can fail only after a ch
 | `TestSmallNetworkCountsWhatACutHasLeft` | No | 5 of 30 fail | **The product's:** `status` [counted too many](k12-wrong-counts.md), while the refusal was within its limit. Since that count was mended, 30 of 30 pass |
 
 No limit or seed was changed.
+
+## At 0.8.1
+
+The three tests of K97 ran on 12 fresh seeds (`-reseed` 1000 to 12000), and `test/uplink` (K96) on seed 6. These failures stay. Their tests are seeded, and no limit was moved.
+
+| Test | Failed | How |
+|---|---|---|
+| `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | None | |
+| `TestRoundsAreIndependentHoweverTheyAreAsked` | 3 cases, on 2 seeds | The rounds were independent in each. Two cost too much in their one measured minute: 31.5 challenges a second for 31, and 116 for 110. "A tenth missed" said `tooSoon` of 94 seats, which is [the open bug](k79-dependent-after-a-jump.md) |
+| `TestForwardedNodeIsCheckedThoughItsSeedHasNoIntroductionsLeft` | 1 | In its first half, whose peers are earlier releases on a `Transport`, as above |
+| `test/uplink` | 1 case of 251 | A flooded voter behind a queue of 2 s gave every vote, but refused one round. That was not traced |
+
+`TestAMinuteAfterAnyPassingFaultAVoterGetsAndGivesItsVotes` is not repeated exactly by its seed: 9 of its 16 cases differed in their traces over three runs. All passed, and the 32 that we read gave every vote.
+
+The spare random number is a nonce that a challenge replaces. It is still drawn, since it does no harm, and dropping it would move every recorded seed's run.

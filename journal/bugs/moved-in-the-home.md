@@ -1,6 +1,6 @@
 # A node that is moved to another machine of its home goes unsampled
 
-Fixed, except [among many newcomers](moved-home-among-newcomers.md). Found by a tester of homes.
+Fixed, except [among many newcomers](moved-home-among-newcomers.md) and [behind random ports](moved-behind-random-ports.md). Found by a tester of homes.
 
 ## How it showed
 

@@ -28,6 +28,6 @@ Means of ten seeds, before the [third ping](false-proof-of-overflow.md) and this
 
 ## Cost
 
-A stall still costs votes on such links, so `TestVotersOnNarrowLinks` still needs a machine that does not stop it for 400 ms again and again. What has piled up leaves in a burst, of which a policer drops part. With the repeats that follow, that was taken for a full link in 2 further runs of 150.
+A stall still costs votes on such links, so `TestVotersOnNarrowLinks` [can't judge a machine](k95-stalled-machine.md) that stops it for 400 ms again and again. What has piled up leaves in a burst, of which a policer drops part. With the repeats that follow, that was taken for a full link in 2 further runs of 150.
 
 A voter that stands still in every reading keeps the rate that it has. One that did so in every trial [never found its link full](stalls-hide-a-full-link.md).

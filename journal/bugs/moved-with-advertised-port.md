@@ -4,7 +4,7 @@ Fixed. Found by a tester of homes.
 
 ## How it showed
 
-The router forwarded 17946 to 7946. After a move to another machine of the home, 20 daemons did not return the node in 240 s. They now do after 44 s.
+The router forwarded 17946 to 7946. After a move to another machine of the home, 20 daemons first returned the node after 233 s. They now do after 44 s.
 
 ## Cause
 

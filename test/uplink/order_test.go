@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -52,6 +53,35 @@ func TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily(t *testing.T) {
 				share := p.ShareIn(90 * time.Second)
 				if t.Logf("it gives %.1f%% of its votes", 100*share); share < 0.97 {
 					t.Error("that is under 97%")
+				}
+			})
+		})
+	}
+}
+
+// The swing has about the period of a run of slow trials, so each may meet the same phase.
+func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
+	const ms = time.Millisecond
+	for period := 1500 * ms; period < 1900*ms; period += 25 * ms {
+		t.Run(fmt.Sprint(period), func(t *testing.T) {
+			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
+				harness.SetReply(t, p.Node, string(make([]byte, 600)), time.Hour)
+				p.Ask(len(p.Hosts), 80)
+				for spell := range 3 {
+					began := time.Now()
+					var move func()
+					move = func() {
+						at := p.Now.Sub(began)
+						if p.Distance = 0; at < 20*time.Second {
+							p.Distance = time.Duration(975+225*math.Sin(2*math.Pi*at.Seconds()/period.Seconds())) * ms / 2
+							p.After(10*ms, move)
+						}
+					}
+					p.Locked(move)
+					time.Sleep(30 * time.Second)
+					if share := p.ShareIn(15 * time.Second); share < 0.99 {
+						t.Fatalf("it gives %.0f%% after spell %d", 100*share, spell)
+					}
 				}
 			})
 		})

@@ -39,8 +39,8 @@ type capacity struct {
 	// burst is how many bytes to time next. With roomy, they may go beyond the limit.
 	burst float64
 	roomy bool
-	// A limit that only slow trials could find is not for others to raise.
-	disordered bool
+	// A limit that only slow trials could find is not for others to raise. It is doubtful until one beyond it has renewed it.
+	disordered, doubtful bool
 }
 
 func newCapacity(now time.Duration) capacity {

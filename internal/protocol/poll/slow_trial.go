@@ -64,6 +64,7 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 }
 
 // slowDown makes a new trial a slow one, if one is due, or if a limit that only those can renew is about to lapse.
+// A delay that swings in step with them can pass for a queue, so such a limit is also tried as soon as pings are prompt.
 func (u *uplink) slowDown(now time.Duration, t *trial) {
 	pause := 2 * trialTime
 	switch limited := u.limited(now); {
@@ -71,7 +72,7 @@ func (u *uplink) slowDown(now time.Duration, t *trial) {
 		if u.lag.due, t.beyond = u.lag.due-1, false; !limited {
 			pause += trialTime // repeats leave little of the link to drain the queue
 		}
-	case u.disordered && limited && u.limitedUntil-now < confirmTime && len(u.trials) == 0:
+	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:
 		t.planned, t.beyond = u.rate*roomTime.Seconds(), true
 	default:
 		return
@@ -133,7 +134,7 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	switch rate := max(slowShare*t.sent/took.Seconds(), leastRate); {
 	case t.before.sent < c.fell:
 	case t.beyond && later >= leastTiming && rate < agreement*c.rate:
-		c.limitedUntil = now + limitTime
+		c.limitedUntil, c.doubtful = now+limitTime, false
 	case t.beyond:
 		c.limitedUntil = now
 	case c.limited(now):
@@ -141,6 +142,7 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	default:
 		c.lifted = now - confirmTime // it takes two of these, even to bring a limit back
 		c.noteTiming(now, rate, true)
+		c.doubtful = true
 	}
 	c.disordered = c.limited(now)
 	return true

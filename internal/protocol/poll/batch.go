@@ -70,16 +70,16 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 		b.several.add(now, float64(took))
 		b.more.add(now, float64(q.place-1))
 	}
-	allowed := batchTime
+	var allowed time.Duration // by the cost for each batch
 	if b.lone.samples > 0 && now-b.lone.at < loneMemory {
 		if b.several.samples > 0 {
 			further := max(b.several.mean-b.lone.mean, 0) / b.more.mean
-			allowed = min(max(time.Duration(2*(b.lone.mean-further)), batchTime), longestBatch)
+			allowed = min(time.Duration(2*(b.lone.mean-further)), longestBatch)
 		}
 		took = max(took, time.Duration(b.lone.mean))
 	}
-	fits := int(allowed * time.Duration(q.place) / took)
-	if allowed > max(took, batchTime) {
+	fits := int(max(allowed, batchTime) * time.Duration(q.place) / took)
+	if allowed > took {
 		fits = max(fits, q.place+1, b.batch)
 	}
 	b.batch = min(max(fits, 1), mostTaken)

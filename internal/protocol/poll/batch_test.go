@@ -154,3 +154,15 @@ func TestAStallShrinksNoBatchForLong(t *testing.T) {
 		}
 	}
 }
+
+// A lone query takes about half of batchTime, and a few together would keep up.
+func TestASmallCostForEachBatchShrinksNoBatch(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 5))
+		n, _ := w.start(public(0)), w.capture()
+		a := taker{time.Duration(18+random.IntN(10)) * time.Millisecond, time.Duration(random.IntN(6000)) * time.Microsecond}
+		if rate, _, _ := a.serve(w, n, random, time.Minute); rate < 76 {
+			t.Errorf("%+v answered %.1f of 80 queries a second in time", a, rate)
+		}
+	}
+}

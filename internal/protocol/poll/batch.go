@@ -75,9 +75,6 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 		if b.several.samples > 0 {
 			further := max(b.several.mean-b.lone.mean, 0) / b.more.mean
 			allowed = min(time.Duration(2*(b.lone.mean-further)), longestBatch)
-			if usual := time.Duration(b.lone.mean + further*float64(q.place-1)); usual < allowed {
-				took = min(took, usual)
-			}
 		}
 		took = max(took, time.Duration(b.lone.mean))
 	}

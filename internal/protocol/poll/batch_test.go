@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // taker is an application that spends some time on each batch, and some on each query.
@@ -165,4 +167,10 @@ func TestASmallCostForEachBatchShrinksNoBatch(t *testing.T) {
 			t.Errorf("%+v answered %.1f of 80 queries a second in time", a, rate)
 		}
 	}
+}
+
+func TestAFixedCostThatVariesWidelyShrinksNoBatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 6))
+	share := shareInTime(t, 1, 1, func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(60*time.Millisecond)) })
+	knownbug.Shows(t, "small-fixed-cost-gets-lone-queries", share < 0.97, "it answered %.3f in time", share)
 }

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // taker is an application that spends some time on each batch, and some on each query.
@@ -153,4 +155,22 @@ func TestAStallShrinksNoBatchForLong(t *testing.T) {
 			t.Errorf("%+v got batches of up to %d", far, largest)
 		}
 	}
+}
+
+// A lone query takes about half of batchTime, and a few together would keep up.
+func TestASmallCostForEachBatchShrinksNoBatch(t *testing.T) {
+	for seed := range uint64(20) {
+		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 5))
+		n, _ := w.start(public(0)), w.capture()
+		a := taker{time.Duration(18+random.IntN(10)) * time.Millisecond, time.Duration(random.IntN(6000)) * time.Microsecond}
+		if rate, _, _ := a.serve(w, n, random, time.Minute); rate < 76 {
+			t.Errorf("%+v answered %.1f of 80 queries a second in time", a, rate)
+		}
+	}
+}
+
+func TestAFixedCostThatVariesWidelyShrinksNoBatch(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 6))
+	share := shareInTime(t, 1, 1, func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(60*time.Millisecond)) })
+	knownbug.Shows(t, "small-fixed-cost-gets-lone-queries", share < 0.97, "it answered %.3f in time", share)
 }

@@ -67,7 +67,7 @@ func testUpload(t *testing.T, w *world) {
 		t.Errorf("it still refuses rounds: %v", refusals[0])
 	}
 	if t.Logf("%.0f%% of replies came in time before, and %.0f%% from 30 s after", 100*before, 100*after); after < 0.95 {
-		tooFewVotes(t, stood, "it has not recovered")
+		tooFewVotes(t, 0.95-after, 10*time.Second, stood, "it has not recovered")
 	}
 }
 
@@ -85,7 +85,7 @@ func testThinLink(t *testing.T, w *world) {
 	}
 	d.AwaitAdvice(time.Since(d.Started), "The uplink is full")
 	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.4 {
-		tooFewVotes(t, stood, "that is under two thirds of what the link carries")
+		tooFewVotes(t, 0.4-share, 25*time.Second, stood, "that is under two thirds of what the link carries")
 	}
 }
 
@@ -112,7 +112,7 @@ func testPolicer(t *testing.T, w *world) {
 	expectNoRefusals(t, d)
 	got := float64(votes) / (20 * polls)
 	if t.Logf("it gets %.1f%% of its votes, and gives %.1f%%", 100*got, 100*given); got < 0.97 || given < 0.97 {
-		tooFewVotes(t, stood, "that is under 97%")
+		tooFewVotes(t, 0.97-min(got, given), 30*time.Second, stood, "that is under 97%")
 	}
 }
 

@@ -29,12 +29,12 @@ func stallsIn(measure func()) time.Duration {
 	return <-sum
 }
 
-// tooFewVotes ends a test that has missed its share of votes. It fails, unless the machine stood still for
-// as long as the limits leave to spare: queries then time out on any link. An earlier failure stands.
-func tooFewVotes(t *testing.T, stood time.Duration, complaint string) {
+// tooFewVotes ends a test that has missed its limit by a share of a span's votes. It fails, unless the machine's stalls
+// explain that: their queries time out on any link, and as many may be lost in the bursts after them. An earlier failure stands.
+func tooFewVotes(t *testing.T, short float64, span, stood time.Duration, complaint string) {
 	t.Helper()
-	const spare = 500 * time.Millisecond // 5% of 10 s
-	if stood > spare {
+	const spare = 500 * time.Millisecond // the least that a limit leaves, which is 5% of 10 s
+	if stood > spare && short*span.Seconds() <= 2*stood.Seconds() {
 		t.Skipf("%s, but the machine stood still for %v; test/uplink has this case in virtual time", complaint, stood)
 	}
 	t.Fatal(complaint)

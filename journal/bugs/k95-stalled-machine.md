@@ -8,7 +8,7 @@ Fixed. The test was wrong. Found by CI (K95).
 
 ## Fix
 
-The limits, links and loads are the same. The test measures its own process's stalls of 100 ms or more. If those add up to over 500 ms while it counts, a missed share of votes skips the case. A refused round or wrong advice fails as before. The three `TestANarrowLink…` of `test/uplink` hold the same limits in virtual time, in every run.
+The limits, links and loads are the same. The test measures its own process's stalls of 100 ms or more. If those add up to over 500 ms while it counts, a case is skipped that misses its share by no more than the votes of twice that time. A refused round or wrong advice fails as before. The three `TestANarrowLink…` of `test/uplink` hold the same limits in virtual time, in every run.
 
 We stopped all of the test's processes at random:
 
@@ -18,6 +18,8 @@ We stopped all of the test's processes at random:
 | Up to 0.4 s, about every 5 s | 1 of 3 | 0 of 5, and no case skipped |
 | Up to 0.4 s, a third of the time | 3 of 3 | 0 of 5 |
 | Up to 2 s, about every 10 s | 3 of 3 | 0 of 5 |
+
+Those runs were before the bound on the shortfall.
 
 A machine that starves the daemon and spares the test can still fail it.
 

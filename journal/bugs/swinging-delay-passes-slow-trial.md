@@ -4,7 +4,7 @@ Fixed for the time after the swing. Found by a tester of the clients.
 
 ## How it showed
 
-For 20 s a voter's round trip swung between 750 and 1,200 ms, with a period of about 1.6 s. For 45 s after that, 3 of 12 such voters gave 30 to 55% of their votes, though no link had a limit.
+For 20 s a voter's round trip swung between 750 and 1,200 ms, with a period of about 1.6 s. For 45 s after that, 3 of 12 such voters gave 30 to 55% of their votes, though no link had a limit. All 12 now give every vote, after each of six swings.
 
 ## Cause
 

@@ -19,8 +19,6 @@ We stopped all of the test's processes at random:
 | Up to 0.4 s, a third of the time | 3 of 3 | 0 of 5 |
 | Up to 2 s, about every 10 s | 3 of 3 | 0 of 5 |
 
-Those runs were before the bound on the shortfall.
-
 A machine that starves the daemon and spares the test can still fail it.
 
 In virtual time 20 runs had one trace. Of 40 seeds, one gives just under 97% behind the policer, where the median is 98.7%. Its peers are up to 300 ms away, and the real test's are near.

@@ -1,6 +1,6 @@
-# Behind random ports, a moved home is not sampled
+# Behind random ports, a moved home is sampled late
 
-Open. Shown with daemons by a tester of homes.
+Open. Found by a tester of homes. Among 20 daemons it was first sampled after 203 and 208 s, where 120 are promised.
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A forwarded port stays "not known" on a host that may use no other
 
-Open. Shown with daemons by a tester of homes.
+Open. Shown with daemons by a tester of homes. 0.8.0 had no probe, and said reachable.
 
 ## Cause
 

@@ -1,9 +1,6 @@
 package poll
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 // A queue for each flow reorders packets that leave together. A trial's pings then get to the modem side
 // by side, and a full link looks fast. So a node whose votes stay late in spite of its trials makes slow ones:
@@ -67,6 +64,7 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 }
 
 // slowDown makes a new trial a slow one, if one is due, or if a limit that only those can renew is about to lapse.
+// A delay that swings in step with them can pass for a queue, so such a limit is also tried as soon as pings are prompt.
 func (u *uplink) slowDown(now time.Duration, t *trial) {
 	pause := 2 * trialTime
 	switch limited := u.limited(now); {
@@ -74,8 +72,8 @@ func (u *uplink) slowDown(now time.Duration, t *trial) {
 		if u.lag.due, t.beyond = u.lag.due-1, false; !limited {
 			pause += trialTime // repeats leave little of the link to drain the queue
 		}
-	case u.disordered && limited && u.limitedUntil-now < confirmTime && len(u.trials) == 0:
-		t.burst, t.beyond = u.rate*roomTime.Seconds(), true
+	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:
+		t.planned, t.beyond = u.rate*roomTime.Seconds(), true
 	default:
 		return
 	}
@@ -94,14 +92,13 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		if t.beyond {
 			t.between = 0 // no queue stands, so that has left
 		} else {
-			t.burst = slowBurst * t.admitted
+			t.planned = slowBurst * t.admitted
 		}
-		t.released = t.release(config, t.burst)
-		t.between += t.released
+		t.burst = t.release(config, t.planned)
+		t.between += t.burst
 	case 4:
-		t.behind, t.burst = sendVolley(now, config, t.witnesses, trialPatience), t.between
+		t.behind, t.sent = sendVolley(now, config, t.witnesses, trialPatience), t.between
 	default:
-		t.release(config, math.Inf(1))
 		return true
 	}
 	t.ends = now + trialTime
@@ -119,7 +116,7 @@ func (t *trial) drainedSteadily() bool {
 func (t *trial) burstShows(later, took time.Duration) bool {
 	fell, _ := t.middle.behind(t.ahead)
 	cost := later.Seconds() + (took-later).Seconds()*fell.Seconds()/(t.ahead.sent-t.middle.sent).Seconds()
-	implied := took.Seconds() * t.released / t.burst
+	implied := took.Seconds() * t.burst / t.sent
 	return cost > max(implied/2, leastTiming.Seconds()) && cost < agreement*implied+scatter.Seconds()
 }
 
@@ -134,10 +131,10 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 		c.unconfirmed = 0
 		return false
 	}
-	switch rate := max(slowShare*t.burst/took.Seconds(), leastRate); {
+	switch rate := max(slowShare*t.sent/took.Seconds(), leastRate); {
 	case t.before.sent < c.fell:
 	case t.beyond && later >= leastTiming && rate < agreement*c.rate:
-		c.limitedUntil = now + limitTime
+		c.limitedUntil, c.doubtful = now+limitTime, false
 	case t.beyond:
 		c.limitedUntil = now
 	case c.limited(now):
@@ -145,6 +142,7 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	default:
 		c.lifted = now - confirmTime // it takes two of these, even to bring a limit back
 		c.noteTiming(now, rate, true)
+		c.doubtful = true
 	}
 	c.disordered = c.limited(now)
 	return true

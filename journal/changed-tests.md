@@ -1029,3 +1029,13 @@ Each was a model that had written none of the changes.
 | Proofs of an address | The old test of forged pings and the old script were wrong. The model of a filter is handed the probe's answer, which hid a bug |
 | Renewals, and the floors of other units | Justified. They lacked crowds that leave slowly, and moves back, and each hid a bug |
 | Batches and kept turns, whose tests changed with their fixes | The successors fail both earlier versions. Those of batches count votes, and no longer bound a batch's size |
+
+## A late `TakeQueries`, and two scripts of moves
+
+`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds. A second reader, a model that wrote none of this, agrees with both changes.
+
+The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and for [a theft during a move](bugs/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.
+
+## Narrow links on a stalled machine
+
+`TestVotersOnNarrowLinks` [blamed the voter for its machine's stalls](bugs/k95-stalled-machine.md). It now skips a case that misses its share of votes while the test's own process stands still for over 500 ms, and misses it by no more than the votes of twice that time. It is otherwise the same, and three new tests hold its limits in virtual time. A second reader found a first form without that last bound too loose, and agreed to it with the bound.

@@ -1,21 +1,31 @@
 # Gossip loses much of a burst
 
-Open, after a fix that was undone. A lead from a tester of the connectors.
+Fixed for bursts of up to about 1,000 messages that a link carries in 15 s. A lead from a tester of the connectors.
 
 ## How it showed
 
-Among 18 hosts that each published 100 messages at once, 36% of the deliveries never came. Plain gossipsub lost 39%.
+Among 18 hosts that each published 100 messages at once, 36% of the deliveries never came. Plain gossipsub lost 39%. Now all 30,600 come, as do 1,000 messages from one host, or 100 of 64 KiB.
 
 ## Cause
 
 Gossipsub queues 32 messages for a peer, and 32 to be validated. It announces nothing to its mesh, and here a caller's announcements are ignored, so nobody asked for what a queue had dropped.
 
+## Fix
+
+The queues hold 4,096 and 1,024. Once a peer has had over 32 waiting for 15 s, its stream skips all but the newest 32, until it has caught up. Changes of topics or of the mesh are never skipped. Messages that name the host as their author are skipped only if the queue stays long for 30 s.
+
 ## What failed
 
-At 75f13cbc both queues held 512, and none of that burst was lost. But a tester then put one of 12 hosts on 1 Mbit/s, at five blocks of 16 KB a second. Its queues held minutes of its link, and gossipsub forgets a message after two. So the sound hosts delivered and flooded old blocks again: 1,119 times in 241 s, where 0.8.0 did none.
+At 75f13cbc both queues held 512, and nothing was skipped. A tester put one of 12 hosts on 1 Mbit/s, at five blocks of 16 KB a second. Its queues held minutes of its link, and gossipsub forgets a message after two. So the sound hosts delivered and flooded old blocks again: 1,119 times in 241 s. Now they do none.
 
-A slow host is more usual than such a burst, so the queues are back at 32. A longer memory of messages would only move the limit, and let a flood take as many times the memory. Not built: ending the session of a peer that is a minute behind.
+Skipping at first took no notice of authors. Behind a NAT, that slow host then got 84% of its own blocks out, where 0.8.1 got all.
 
-## Test
+Not built: ending the session of a peer that is a minute behind. That would empty the queues both ways, and leave its blocks up to a minute late.
 
-`TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole`, expected to fail.
+## Tests
+
+`TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole`, and the three in `backlog_test.go`. Of those, `TestASlowHostBringsNoOldBlocksBack` fails with long queues alone, and with gossipsub's own too.
+
+## Cost
+
+Those bursts took a host from 35 to 94 MB. A peer that is slow, or paused for a minute, added 4 MB or less. An application's tracer sees a skipped message as sent. A slow inline validator can now be 1,024 messages behind, as the default kind always could.

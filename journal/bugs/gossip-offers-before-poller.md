@@ -16,6 +16,8 @@ At 75f13cbc gossip put a daemon that it found not offered on standby, until a po
 
 Gossip can't know whether a poller will come. The network's `votes` says so, and the daemon then sees to its own standby.
 
+Telling a daemon that was left from one that was never offered would not be enough. A host that uses `poller.DaemonFlags` and never polls makes the same calls as one whose poller comes later, and would stay on standby for good.
+
 ## Test
 
 `TestADaemonThatAwaitsAPollerIsNotOfferedAsAVoter`, expected to fail.

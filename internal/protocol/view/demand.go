@@ -59,9 +59,9 @@ func (v *View) weighDemand() {
 	now, sum, missing := v.x.Now(), 0, 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
-		claim, forMisses := u.wants()
-		u.claim, missing = claim, missing+forMisses
-		if sum += claim - forMisses; u.claim == 0 && u.owned == 0 {
+		forMisses := v.renewClaim(u)
+		missing += forMisses
+		if sum += u.claim - forMisses; u.claim == 0 && u.owned == 0 {
 			u.client.user = nil
 		}
 		return u.client.user == nil
@@ -139,11 +139,11 @@ func (d *demand) changeOwned(u *user, by int) {
 }
 
 // releaseShare frees at once the part of a user's share that it no longer claims. A burst would be over by the next step.
-func (d *demand) releaseShare(u *user) {
-	u.claim, _ = u.wants()
-	d.promised -= u.untaken()
+func (v *View) releaseShare(u *user) {
+	v.renewClaim(u)
+	v.promised -= u.untaken()
 	u.share = min(u.share, u.mostShare())
-	d.promised += u.untaken()
+	v.promised += u.untaken()
 }
 
 // openTo returns how many unused seats a user may take: those of its share, and those that are in nobody's.

@@ -3,18 +3,20 @@ package view
 // Retire frees the unused seats that are kept for a client, which will ask no more.
 func (v *View) Retire(c *Client) {
 	if u := c.user; u != nil {
-		u.retired = true
+		u.ended = true
 		v.releaseShare(u)
 	}
 }
 
-// wants returns the user's claim. One that has retired still has those seats
-// drawn anew that it has picked, since whoever follows it will take as many.
-func (u *user) wants() (seats, forMisses int) {
-	if seats, forMisses = u.pace.claim(); u.retired {
-		return min(seats, u.pace.picks()), 0
+// renewClaim returns the part that is for misses. A user that has retired still
+// has those seats drawn anew that it has picked, since the next will take as many.
+func (v *View) renewClaim(u *user) (forMisses int) {
+	// A pressed node's users take every unused seat that is in nobody's share, and would leave none for the next.
+	u.retired = u.ended && !v.need.pressing()
+	if u.claim, forMisses = u.pace.claim(); u.retired {
+		u.claim, forMisses = min(u.claim, u.pace.picks()), 0
 	}
-	return seats, forMisses
+	return forMisses
 }
 
 func (u *user) mostShare() int {

@@ -1,0 +1,84 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
+)
+
+// jobs take four rounds a second, as one new user after another, beside a steady user.
+type jobs struct {
+	retire       bool
+	steadyRounds int
+	// Each user lasts so long, and takes its rounds in bunches that are so far apart.
+	lasts, apart    time.Duration
+	theirs, steadys dealtTooSoon
+}
+
+type dealtTooSoon struct{ samples, tooSoon float64 }
+
+func (d *dealtTooSoon) share() float64 { return d.tooSoon / d.samples }
+
+func (d *dealtTooSoon) take(o *outage, user *Client, rounds int) {
+	for range rounds {
+		round, _ := o.victim.Sample(o.now, Request{Count: 20, Client: user}, nil)
+		d.samples, d.tooSoon = d.samples+float64(len(round.Peers)), d.tooSoon+float64(round.TooSoon)
+	}
+}
+
+// run counts the second minute of a loss.
+func (j *jobs) run(t *testing.T, lost float64) {
+	o := newOutage(t, 1000, *sweepSeed)
+	steady, latest := new(Client), new(Client)
+	o.ask = func() {
+		j.steadys.take(o, steady, j.steadyRounds)
+		if o.now%j.lasts == 0 {
+			if j.retire {
+				o.victim.Retire(latest)
+			}
+			next := new(Client)
+			next.CarryOn(o.now, latest)
+			latest = next
+		}
+		if o.now%j.apart == 0 {
+			j.theirs.take(o, latest, int(j.apart/Step))
+		}
+	}
+	o.settle(Config{})
+	o.lose(lost)
+	o.idle(time.Minute)
+	j.theirs, j.steadys = dealtTooSoon{}, dealtTooSoon{}
+	o.idle(time.Minute)
+}
+
+func TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth(t *testing.T) {
+	t.Parallel()
+	for _, lost := range []float64{0, 12, 17, 19, 21, 23} {
+		for name, j := range map[string]jobs{
+			"brief ones beside a usual user": {steadyRounds: 1, lasts: time.Second, apart: time.Second},
+			"brief ones beside a fast user":  {steadyRounds: 3, lasts: time.Second, apart: time.Second},
+			"long ones alone":                {lasts: 10 * time.Second, apart: Step},
+		} {
+			t.Run(fmt.Sprint(name, " ", lost), func(t *testing.T) {
+				t.Parallel()
+				j.retire = true
+				if j.run(t, lost); j.theirs.samples < 4000 || j.theirs.share() > 0.04 {
+					t.Errorf("the jobs got %+v", j.theirs)
+				}
+			})
+		}
+	}
+}
+
+func TestJobsWithNewNamesCostASteadyUserItsSeats(t *testing.T) {
+	t.Parallel()
+	j := jobs{steadyRounds: 1, lasts: time.Second, apart: time.Second, retire: true}
+	if j.run(t, 0); j.steadys.share() != 0 {
+		t.Fatalf("beside jobs that retire, it got %+v", j.steadys)
+	}
+	j.retire = false
+	j.run(t, 0)
+	knownbug.Shows(t, "new-names-take-seats", j.steadys.share() > 0.01, "%.2f of its peers came too soon", j.steadys.share())
+}

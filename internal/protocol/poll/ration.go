@@ -95,6 +95,7 @@ func (c *Core) allowance(now time.Duration) float64 {
 func (c *Core) withinRation(now time.Duration, o Owner) error {
 	owed := now >= c.ration.owedAt-owedEarly
 	c.catchUp(now)
+	c.ration.noteCaller(now, o)
 	if o = c.payer(now, o); owed && c.ration.ahead[o] > mostAhead {
 		c.ration.forgive(now)
 	}

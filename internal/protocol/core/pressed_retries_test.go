@@ -182,14 +182,9 @@ func TestReaderThatWasSlowForAMinuteAndAHalfIsBackWithinAMinute(t *testing.T) {
 	}
 }
 
-// It works for 10 s on a round. Its stream runs on for 5 of those, and reports each round as missed a second later.
-func TestReaderThatHangsOnEachRoundSoonGetsNothing(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 500, *sweepSeed)
-	o.settle(Config{})
-	o.lose(23)
-	o.during(time.Minute)
-	user, began := new(Client), Instant(0)
+// hangOnEachRound has a reader work for 10 s on a round. Its stream runs on for 5 of those, and reports each round as missed a second later.
+func (o *outage) hangOnEachRound(user *Client) {
+	var began Instant
 	o.ask = func() {
 		busy := o.now - began
 		if busy > 5*time.Second && busy < 10*time.Second {
@@ -200,6 +195,15 @@ func TestReaderThatHangsOnEachRoundSoonGetsNothing(t *testing.T) {
 			began = o.now
 		}
 	}
+}
+
+func TestReaderThatHangsOnEachRoundSoonGetsNothing(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 500, *sweepSeed)
+	o.settle(Config{})
+	o.lose(23)
+	o.during(time.Minute)
+	o.hangOnEachRound(new(Client))
 	o.during(4 * time.Minute)
 	o.during(3*time.Minute).wantServed(t, 0, 0)
 }

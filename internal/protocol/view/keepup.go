@@ -22,6 +22,9 @@ const (
 	slackStays, fewSamples = 3, 8 * usualRound
 	// A pause clears them, unless it begins within lastWork, and so may be the work on the stay's last round. So does retriesTime.
 	lastWork, retriesTime = 10 * time.Second, time.Hour
+	// A host whose steps are busyLate may itself have slowed the user, so they also end once it is calmerBy times less late. But
+	// if that follows the refusal within easedTime, slackStays times in a row, it is the user's rounds that make the host busy.
+	busyLate, calmerBy, easedTime = 10 * time.Millisecond, 4, 30 * time.Second
 	// Retries for over steadyRetries samples a second come as unevenly as the machine runs, so the rest count twice.
 	steadyRetries = 200
 	// To refuse a user after a few samples is less fair than to serve it at keptPace. So that
@@ -55,6 +58,9 @@ type keepUp struct {
 	// shown is how it asked in the last trial that it passed, and retries is the part of that which does not count.
 	shown, retries asking
 	judged         time.Duration
+	// late is how late the host ran at that time, and eased counts the refusals in a row that have calmed it.
+	late  time.Duration
+	eased int
 	// keptUntil is paidUntil at keptPace, which does until keptEnd.
 	keptUntil, keptEnd time.Duration
 	// since is when its trial or its stay began, and paidUntil how far its requests have kept up.
@@ -82,9 +88,10 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 		c = &v.unstated
 	}
 	k := &c.keepUp
-	k.review(now, v.gate.Serving(now))
+	k.excuse(now, v.x.MeanLate())
+	k.review(now, v.x.MeanLate(), v.gate.Serving(now))
 	if v.gate.Open() && !v.gate.Pressed() {
-		k.keptEnd, k.brief, k.slack, k.retries = now, false, 0, asking{}
+		k.keptEnd, k.brief, k.slack, k.eased, k.retries = now, false, 0, 0, asking{}
 	} else if k.admitted && !k.served && v.gate.Pressed() {
 		k.keptUntil, k.keptEnd = now+leastLag, now+keptTime
 	}
@@ -139,8 +146,18 @@ func lasting(samples, pace float64) time.Duration {
 	return time.Duration(samples / pace * float64(time.Second))
 }
 
+// excuse clears the retries that a user has shown on a busy host, once that is calm.
+func (k *keepUp) excuse(now, late time.Duration) {
+	if k.retries.rate == 0 || k.late < max(busyLate, calmerBy*late) || k.eased >= slackStays {
+		return
+	}
+	if k.retries, k.brief = (asking{}), false; now-k.judged < easedTime {
+		k.eased++
+	}
+}
+
 // review begins a new trial if the user has fallen behind, and admits one whose trial is over.
-func (k *keepUp) review(now time.Duration, nodeServes bool) {
+func (k *keepUp) review(now, late time.Duration, nodeServes bool) {
 	trial, pause := trialTime, now-k.last
 	k.widest = max(k.widest, pause)
 	if pause > k.retries.pause+leastLag && (k.last-k.judged > lastWork || pause > keptTime) || now-k.judged > retriesTime {
@@ -160,7 +177,7 @@ func (k *keepUp) review(now time.Duration, nodeServes bool) {
 	case !k.runs(now):
 		// A stay that the node's own stop or stall has ended does not count.
 		if k.admitted && !k.refused && nodeServes {
-			k.judgeStay(now)
+			k.judgeStay(now, late)
 		}
 		k.begin(now, false)
 		if k.keptEnd, k.gap = now, pause; k.gap > mostAhead {
@@ -197,13 +214,16 @@ func (k *keepUp) begin(now time.Duration, admitted bool) {
 func (k *keepUp) rate(now time.Duration) float64 { return k.samples / (now - k.since).Seconds() }
 
 // judgeStay follows the end of one. A user that took its rounds and then paused has shown nothing about its trial.
-func (k *keepUp) judgeStay(now time.Duration) {
+func (k *keepUp) judgeStay(now, late time.Duration) {
 	took, paused := k.proven && k.samples >= max(fewSamples, k.unused), now-k.last > k.shown.pause+leastLag
-	if k.brief = !k.proven || k.last-k.since < settledTime; took && paused {
+	if k.brief = !k.proven || k.last-k.since < settledTime; !k.brief {
+		k.slack, k.eased = 0, 0
+	}
+	if took && paused {
 		k.slack = 0
 	} else if k.slack++; k.slack >= slackStays {
 		untaken := max(k.shown.rate-k.rate(now), 0)
-		k.retries, k.judged = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}, now
+		k.retries, k.judged, k.late = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}, now, late
 	}
 }
 

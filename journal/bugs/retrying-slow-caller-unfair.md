@@ -18,7 +18,19 @@ A user that has been served before must keep the whole pace. After three stays i
 
 Only a stay that has kept up for 4 s earns room to lag. Before, a retrier at two thirds of the pace was served nearly throughout.
 
+That refused a reader that had been slow for 2 minutes for an hour after it had recovered. Now a user that has taken the usual pace for a minute, which no retrier does, is not taken for one in the next 5 minutes. A stay of over a minute also ends a row of slack ones. Before, slow spells that were hours apart added up. And [a busy host](busy-spell-bars-voter.md) is not held against its callers.
+
 ## Cost
+
+A usual reader that slows down or hangs for good gets about six short spells, for two. These are 30 modelled nodes at 24% lost, whose readers slow to a round a second, for 11 minutes from then:
+
+| Rule | Slow for 3 minutes: back in 60 s; pass 15% in some window | Slow throughout: pass 15% in some window; windows that do |
+|---|---|---|
+| 0.8.1 | 0; 19 | 19; 4.5% |
+| Five minutes' trust, which is the product | 30; 0 | 19; 13% |
+| Nobody is ever taken for a retrier | 30; 0 | 17; 9.3% |
+
+The last is simplest, but its spells go on for as long as the loss, for every retrier.
 
 A usual caller that falls behind within a minute of its admission waits 45 s, for 12.
 
@@ -40,10 +52,12 @@ With two stays (cec5f733), a second tester's readers that were slow for 90 s wer
 
 ## What is left
 
-That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's three short stays are so few samples that they can pass 15%. A retrier that turns into a usual caller with no pause stays refused for up to an hour, unless it pauses or asks as fast as it is told. So does the reader of a stream or a schedule that was slow over its rounds, and quick over refusals, for about 2 minutes. One that retries until it is served, takes the usual pace for over 4 s and then rests, gets such a burst after each trial of 45 s.
+That first window has a margin of 4.2 standard errors at 24% lost, for 6.7. A caller's three short stays are so few samples that they can pass 15%. A retrier that turns into a usual caller with no pause stays refused for up to an hour, unless it pauses or asks as fast as it is told. So does the reader of a stream or a schedule that was slow over its rounds for over 5 minutes, or for about 2 if it had never kept the usual pace for a minute. A reader of `WhenDue` that hangs on each round gets one round in each of its spells. One that retries until it is served, takes the usual pace for over 4 s and then rests, gets such a burst after each trial of 45 s.
 
 No rule ends all of that. Until its first round, a retrier sends the very calls of a usual caller, so whatever serves the one gives the other a round. From there the node can only stop, which leaves a short window, or go on at the caller's pace, which leaves less margin. To count what a window has been given decides nothing, since every caller's first window is short. And a rule that tries a refused caller again within a minute gives a retrier a short stay in every minute. Only a request that states its pace could tell them apart, and today's callers state none.
 
 ## Test
 
-`TestRetriesNeverPassForAPace`, `TestRetrierKeepsOutNoUsualCallerOfItsName`, `TestRetrierIsServedAtThePaceThatItIsTold`, `TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing`, `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` and `TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses`. `TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor` is expected to fail.
+`TestRetriesNeverPassForAPace`, `TestRetrierKeepsOutNoUsualCallerOfItsName`, `TestRetrierIsServedAtThePaceThatItIsTold`, `TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing`, `TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp` and `TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses`. For readers that recover, `TestUsualReaderThatWasSlowForUpToFiveMinutesIsBackWithinAMinute` and `TestSlowSpellsWithASettledStayBetweenThemDoNotAddUp`.
+
+`TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor`, `TestReaderThatHangsGetsShortSpellsUnderTheFloor` and `TestReaderThatWasSlowForLongStaysRefusedOnceItHasRecovered` are expected to fail.

@@ -44,7 +44,7 @@ func TestCallerThatABusyHostSlowedIsBackWithinAMinuteHoweverLongAndOften(t *test
 		for range 4 {
 			o.retrySlowly(Step * time.Duration(3+o.random.IntN(6)))
 			o.runLate(func() time.Duration { return time.Duration(o.random.IntN(60<<seed)) * time.Millisecond })
-			o.during(time.Duration(140+o.random.IntN(400)) * time.Second)
+			o.during(time.Duration(140+o.random.IntN(600)) * time.Second)
 			o.recoverPace().wantServed(t, 100, 100)
 		}
 	}
@@ -72,13 +72,34 @@ func (o *outage) servedWithin(span time.Duration) bool {
 	return slices.ContainsFunc(o.steps[len(o.steps)-int(span/Step):], func(got odds) bool { return got.all > 0 })
 }
 
-func TestSlowSpellsWithTheUsualPaceBetweenThemDoNotAddUp(t *testing.T) {
+func TestUsualReaderThatWasSlowForUpToFiveMinutesIsBackWithinAMinute(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := pressedWithUsualCaller(t, seed)
+		for range 3 {
+			if o.retrySlowly(Step * time.Duration(3+o.random.IntN(20))); seed == 0 {
+				o.hangOnEachRound(&o.victim.client)
+			}
+			o.during(time.Duration(120+o.random.IntN(180)) * time.Second)
+			o.recoverPace().wantServed(t, 100, 100)
+		}
+	}
+}
+
+// The reader takes three rounds a second, which is under the usual pace and enough for this loss.
+func TestSlowSpellsWithASettledStayBetweenThemDoNotAddUp(t *testing.T) {
 	t.Parallel()
 	o := pressedWithUsualCaller(t, 0)
-	for spell := range 5 {
-		o.retrySlowly(Step * time.Duration(3+spell))
-		o.during(90 * time.Second)
-		o.recoverPace().wantServed(t, 100, 100)
+	for range 5 {
+		o.retrySlowly(time.Second)
+		o.during(time.Minute)
+		o.ask = func() {
+			if o.now%time.Second != 0 {
+				o.round(&o.victim.client)
+			}
+		}
+		o.during(time.Minute)
+		o.during(time.Minute).wantServed(t, 100, 100)
 	}
 }
 
@@ -90,7 +111,7 @@ func TestReaderThatWasSlowForLongStaysRefusedOnceItHasRecovered(t *testing.T) {
 	knownbug.Shows(t, "retrying-slow-caller-unfair", o.recoverPace().all == 0, "it gets nothing in the second minute")
 }
 
-func TestReaderThatHangsGetsSingleRoundsUnderTheFloor(t *testing.T) {
+func TestReaderThatHangsGetsShortSpellsUnderTheFloor(t *testing.T) {
 	t.Parallel()
 	o := pressedWithUsualCaller(t, 0)
 	o.hangOnEachRound(&o.victim.client)

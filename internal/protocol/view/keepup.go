@@ -73,6 +73,7 @@ type keepUp struct {
 	unpaid time.Duration
 	// dealt counts the samples that it may yet report as missed, up to mostDealt.
 	dealt int
+	habit habit
 }
 
 // asking is a rate in samples a second, and the longest pause in it.
@@ -102,6 +103,9 @@ func (v *View) KeepsUp(now time.Duration, c *Client, samples int) (pace int, ok 
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it then leaves nothing to luck.
 	counted := min(float64(samples), max(v.gate.Size.Required(), usualRound))
 	k.samples += counted
+	if !k.refused {
+		k.habit.take(now, counted)
+	}
 	k.keptUntil = min(k.keptUntil+lasting(counted, keptPace), now+mostAhead)
 	paid := k.pay(now, lasting(counted, needed))
 	k.unpaid = min(k.unpaid+lasting(float64(samples), needed)-paid, mostUnpaid)
@@ -127,6 +131,7 @@ func (v *View) NoteUnused(c *Client, samples int) {
 	k.paidUntil -= back
 	k.keptUntil -= lasting(float64(samples), keptPace)
 	k.unused += float64(samples)
+	k.habit.giveBack(float64(samples))
 	// Reports come in lumps, so a little is kept for the next.
 	k.unpaid, k.samples = min(max(k.unpaid-worth, 0), mostAhead), max(k.samples-float64(samples), 0)
 }
@@ -168,7 +173,7 @@ func (k *keepUp) review(now, late time.Duration, nodeServes bool) {
 	}
 	switch {
 	case !k.asked:
-		*k = keepUp{asked: true, since: now, keptEnd: now, paidUntil: now, emptied: now - mostAhead}
+		*k = keepUp{asked: true, since: now, keptEnd: now, paidUntil: now, emptied: now - mostAhead, habit: newHabit(now)}
 	case k.admitted && now <= k.paidUntil:
 		k.proven = now-k.since >= trialTime
 	case now < min(k.keptUntil, k.keptEnd):
@@ -221,7 +226,7 @@ func (k *keepUp) judgeStay(now, late time.Duration) {
 	}
 	if took && paused {
 		k.slack = 0
-	} else if k.slack++; k.slack >= slackStays {
+	} else if k.slack++; k.slack >= slackStays && now >= k.habit.trustedUntil {
 		untaken := max(k.shown.rate-k.rate(now), 0)
 		k.retries, k.judged, k.late = asking{untaken + max(untaken-steadyRetries, 0), k.shown.pause}, now, late
 	}

@@ -28,12 +28,13 @@ func (x *Exchange) SetLate(late time.Duration) {
 	l := &x.requests.load
 	remembered := l.full - float64(x.now-l.at)/float64(regainTime)
 	seen := float64(late-usualLate) / float64(starvedAfter-usualLate)
-	mean := l.mean + (min(l.late, starvedAfter)-l.mean)*min(x.now-l.at, meanLateTime)/meanLateTime
+	weight := min(float64(x.now-l.at)/float64(meanLateTime), 1)
+	mean := l.mean + time.Duration(weight*float64(min(l.late, starvedAfter)-l.mean))
 	*l = load{late: max(late, 0), at: x.now, mean: mean, full: min(max(remembered, seen, 0), 1)}
 }
 
 // MeanLate returns how late the steps of the last seconds have begun.
-func (x *Exchange) MeanLate() time.Duration { return x.requests.load.mean }
+func (x *Exchange) MeanLate() time.Duration { return x.requests.mean }
 
 // Spare returns how much room the host's cores seem to have for work that can wait, from 0 to 1.
 func (x *Exchange) Spare() float64 { return 1 - x.requests.full }

@@ -76,6 +76,7 @@ type Learner struct {
 	lister         lister
 	silent         silent
 	renewal        renewal
+	coverage       coverage
 }
 
 // New returns a learner that has no seeds yet.

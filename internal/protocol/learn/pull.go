@@ -106,6 +106,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.audit(news, check, func(v verdict) {
 		if v.passed {
 			l.noteList(got, s.inSector, v.news)
+			l.coverage.note(got.length, len(news))
 		}
 		l.crawl.follow(l.x.Now(), v, got.length, got.caughtUp)
 		switch {

@@ -3,6 +3,7 @@ package census
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// A count is firm once it rests on firmTime of draws and its error is within firmError, which
-	// leaves a floor between 78% and 82%. After longestWait it is as firm as it will get.
+	// leaves a floor between 78% and 82%. After longestWait, more draws would make it no firmer.
 	firmTime    = 20 * time.Second
 	firmError   = 0.03
 	longestWait = 3 * time.Minute
@@ -27,7 +28,11 @@ const (
 func (r *Report) firm() bool {
 	window := time.Duration(r.WindowSeconds) * time.Second
 	precise := float64(r.LiveError) <= firmError*float64(r.LivePrefixes)
-	return window >= longestWait || window >= firmTime && precise
+	// An error beyond what chance can give is that of prefixes which the node has yet to hear of. A node that
+	// lacks some crawls for them, and must not wait, or attackers could keep a halted network from its cure.
+	chance := z95 / math.Sqrt(float64(max(r.Draws, 1)))
+	learning := r.Serving && !r.Pressed && float64(r.LiveError) > (firmError+chance)*float64(r.LivePrefixes)
+	return window >= longestWait && !learning || window >= firmTime && precise
 }
 
 // advise tells a publisher the one thing to do next.

@@ -19,8 +19,10 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// Gossip names about gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix.
-	gossipNames, youth = 80, Window + time.Minute
+	// After its youth, a node has no draws left from its crawl.
+	youth = Window + time.Minute
+	// mostUnheard gives a count an error as large as itself.
+	mostUnheard = 0.5
 
 	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
 	ampleDraws, sureDraws = 8, 14
@@ -63,18 +65,26 @@ func (p present) afterRelearning(node *core.Status, now core.Instant) present {
 	return p
 }
 
-// whileYoung widens the error by the prefixes that a newcomer's draws could not find. Its memory has gained some since, and
-// the pace at which it still gains them tells how many are left, since gossip names so many a second at random.
-func (p present) whileYoung(age time.Duration) present {
-	if age > youth || p.counted || len(p.winners) < shortestRun {
+// whileYoung widens the error by the prefixes that a newcomer's draws could not find: those that
+// its memory has gained since, and the share that it has yet to hear of.
+func (p present) whileYoung(age time.Duration, known, unheard float64) present {
+	if age > youth && unheard == 0 || p.counted || len(p.winners) < shortestRun {
 		return p
 	}
-	middle, last := p.winners[len(p.winners)/2], p.winners[len(p.winners)-1]
-	known, all := float64(last.population), sum(p.winners)
-	pace := (known - float64(middle.population)) / max(last.began-middle.began, time.Second).Seconds()
-	whole := known * (1 + min(max(pace, 0)/gossipNames, 1))
+	all := sum(p.winners)
+	whole := known / (1 - min(unheard, mostUnheard))
 	p.liveError += round(float64(p.live) * max(whole/all.mean()-1, 0))
 	return p
+}
+
+// latestPopulation returns that of the latest answered draw, settled or not.
+func latestPopulation(draws []draw) float64 {
+	for _, d := range slices.Backward(draws) {
+		if d.answered() {
+			return float64(d.population)
+		}
+	}
+	return 0
 }
 
 // afterCut drops a count that the node has since disproved. It needs fewer draws to find a cut than a census does.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -216,27 +215,24 @@ func TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes(t *testing.T) {
 	}
 }
 
-// youngMisses counts the intervals that end under the truth, at a newcomer to which gossip names so many peers a second.
-func youngMisses(size, names int) (misses int) {
-	unknown := scattered(0, size)
-	w := newIdeal(uint64(size), nil, nil)
-	hear := func(n int) { w.live, unknown = append(w.live, unknown[:n]...), unknown[n:] }
-	hear(size * 93 / 100)
-	for range 12 {
-		w.run(20*time.Second, func() { hear((len(unknown)*names + w.random.IntN(size)) / size) })
-		if r := w.report(); r.LivePrefixes+r.LiveError < size {
-			misses++
-		}
-	}
-	return misses
-}
-
+// Gossip names so many peers a second. That the node knows how many it lacks is tested with its core.
 func TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf(t *testing.T) {
 	for _, size := range []int{3000, 12_000, 20_000} {
-		if misses := youngMisses(size, 100); misses > 0 {
-			t.Errorf("among %d, %d of 12 miss the truth", size, misses)
+		for _, names := range []int{4, 20, 100} {
+			unknown := scattered(0, size)
+			w := newIdeal(uint64(size), nil, nil)
+			hear := func(n int) {
+				w.live, unknown = append(w.live, unknown[:n]...), unknown[n:]
+				w.status.Unheard = float64(len(unknown)) / float64(size)
+			}
+			hear(size * 93 / 100)
+			for i := range 30 {
+				w.run(20*time.Second, func() { hear((len(unknown)*names + w.random.IntN(size)) / size) })
+				r := w.report()
+				if r.LivePrefixes+r.LiveError < size || r.firm() && r.LivePrefixes < size*95/100 || r.LivePrefixes > size*99/100 && i > 0 && !r.firm() {
+					t.Errorf("%d names, reading %d: it counts %d ± %d of %d, and firm is %v", names, i, r.LivePrefixes, r.LiveError, size, r.firm())
+				}
+			}
 		}
 	}
-	misses := youngMisses(12_000, 20)
-	knownbug.Shows(t, "young-census-too-low", misses > 0, "where gossip is slow, %d of 12 miss the truth", misses)
 }

@@ -126,7 +126,7 @@ func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
 // Report is the other half, and needs no lock.
 func (s *Snapshot) Report() Report {
 	node := &s.subject
-	p := presentOf(s.draws, s.now).whileYoung(s.now-s.joined).afterCut(&node.Status, s.now).afterRelearning(&node.Status, s.now)
+	p := presentOf(s.draws, s.now).whileYoung(s.now-s.joined, latestPopulation(s.draws), node.Unheard).afterCut(&node.Status, s.now).afterRelearning(&node.Status, s.now)
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, Pressed: node.Pressed, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,

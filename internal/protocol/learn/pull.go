@@ -29,6 +29,8 @@ type list struct {
 	// caughtUp is the peer's claim that it serves and knows the network.
 	caughtUp bool
 	slow     bool
+	// forCrawl says that the node asked for a crawl's list, or a sector's.
+	forCrawl bool
 }
 
 // pull asks a peer for the hosts that it has just heard from. Report hears
@@ -60,7 +62,7 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
 		l.listed(l.familiesOf(hosts))
-		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList}
+		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forCrawl: flags&wire.Crawl != 0}
 		l.take(got, l.sift(peer.Host, hosts), report)
 	}})
 }
@@ -106,7 +108,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.audit(news, check, func(v verdict) {
 		if v.passed {
 			l.noteList(got, s.inSector, v.news)
-			l.coverage.note(got.length, len(news))
+			l.coverage.note(got, len(news))
 		}
 		l.crawl.follow(l.x.Now(), v, got.length, got.caughtUp)
 		switch {

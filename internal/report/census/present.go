@@ -19,8 +19,8 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// After its youth, a node has no draws left from its crawl.
-	youth = Window + time.Minute
+	// Whole lists name about gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix from those.
+	gossipNames, youth = 80, Window + time.Minute
 	// mostUnheard gives a count an error as large as itself.
 	mostUnheard = 0.5
 
@@ -65,14 +65,18 @@ func (p present) afterRelearning(node *core.Status, now core.Instant) present {
 	return p
 }
 
-// whileYoung widens the error by the prefixes that a newcomer's draws could not find: those that
-// its memory has gained since, and the share that it has yet to hear of.
+// whileYoung widens the error by the prefixes that a newcomer's draws could not find. Its memory has since grown to known, and
+// it has yet to hear of a share. Attackers write some of the lists that tell it so, so at least as many are left as its gains would mean with whole lists.
 func (p present) whileYoung(age time.Duration, known, unheard float64) present {
 	if age > youth && unheard == 0 || p.counted || len(p.winners) < shortestRun {
 		return p
 	}
-	all := sum(p.winners)
+	middle, last, all := p.winners[len(p.winners)/2], p.winners[len(p.winners)-1], sum(p.winners)
 	whole := known / (1 - min(unheard, mostUnheard))
+	if age <= youth {
+		pace := float64(last.population-middle.population) / max(last.began-middle.began, time.Second).Seconds()
+		whole = max(whole, float64(last.population)*(1+min(max(pace, 0)/gossipNames, 1)))
+	}
 	p.liveError += round(float64(p.live) * max(whole/all.mean()-1, 0))
 	return p
 }

@@ -215,8 +215,31 @@ func TestACensusIsTrueOrUnsureWhenItsNodeFindsHiddenPrefixes(t *testing.T) {
 	}
 }
 
-// Gossip names so many peers a second. That the node knows how many it lacks is tested with its core.
+// youngMisses counts the intervals that end under the truth, at a newcomer to which gossip names so many peers a second.
+func youngMisses(size, names int) (misses int) {
+	unknown := scattered(0, size)
+	w := newIdeal(uint64(size), nil, nil)
+	hear := func(n int) { w.live, unknown = append(w.live, unknown[:n]...), unknown[n:] }
+	hear(size * 93 / 100)
+	for range 12 {
+		w.run(20*time.Second, func() { hear((len(unknown)*names + w.random.IntN(size)) / size) })
+		if r := w.report(); r.LivePrefixes+r.LiveError < size {
+			misses++
+		}
+	}
+	return misses
+}
+
 func TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf(t *testing.T) {
+	for _, size := range []int{3000, 12_000, 20_000} {
+		if misses := youngMisses(size, 100); misses > 0 {
+			t.Errorf("among %d, %d of 12 miss the truth", size, misses)
+		}
+	}
+}
+
+// Gossip names so many peers a second. That the node knows how many it lacks is tested with its core.
+func TestANewcomersCensusIsTrueOrUnsureAtAnyPaceOfGossip(t *testing.T) {
 	for _, size := range []int{3000, 12_000, 20_000} {
 		for _, names := range []int{4, 20, 100} {
 			unknown := scattered(0, size)

@@ -300,7 +300,15 @@ func TestAttackersWhoFeignALeavingCrowdCastDoubtOnlyOnTheStartOfAHalt(t *testing
 	}
 }
 
-// A real node's steps are uneven, so a host's turn can come just after one.
+// stepUnevenly does as a real node does, so a host's turn can come just after a step.
+func (s *siege) stepUnevenly() {
+	s.each = func() {
+		if s.advanced == s.now-Step && s.random.IntN(3) == 0 {
+			s.advanced -= Step
+		}
+	}
+}
+
 func TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 10_000, 1)
@@ -310,11 +318,7 @@ func TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) 
 	s.neighbours = nil
 	s.pass(time.Minute)
 	s.prefixes, s.victim.uncoverAt = 6000, never/2 // no fresh start
-	s.each = func() {
-		if s.advanced == s.now-Step && s.random.IntN(3) == 0 {
-			s.advanced -= Step
-		}
-	}
+	s.stepUnevenly()
 	live := 0
 	for i := range 5 {
 		if s.pass(30 * time.Second); i > 0 {
@@ -338,6 +342,23 @@ func TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt(t *testing.T
 		// Attackers' other addresses still answer.
 		if s.pass(40 * time.Second); s.known() < s.prefixes*99/100-s.hostile/6 {
 			t.Errorf("after a gap of %v it knows %d hosts of %d", gap, s.known(), s.prefixes)
+		}
+	}
+}
+
+// A try counts as silent after 4 s, whether it is for a seat or a sounding, and peers rest too.
+func TestAServingNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		s := newSiege(t, 10_000, seed)
+		s.lag, s.neighbours = Rest, func(int) int { return 3 }
+		s.settle(Config{})
+		s.pass(10 * time.Minute)
+		s.stepUnevenly()
+		s.pass(10 * time.Second)
+		s.neighbours, s.blocked = nil, 1000
+		if last := s.lastRefusal(); last > 0 {
+			t.Errorf("siege %d: it refuses until %v", seed, last)
 		}
 	}
 }

@@ -30,7 +30,7 @@ const (
 	// hedge is how long a prefix's best host has before the next is tried too. The second has
 	// half of that and the third a third, so that dead hosts can't make a live prefix look silent.
 	hedge = 1500 * time.Millisecond
-	// Each turn waits for a step, and so does an answer. So all that are left are asked lastCall before the seat starts.
+	// Each turn waits for a step, and so does an answer. So all that are left are asked lastCall before an answer is too late.
 	lastCall = 1750 * time.Millisecond
 	// triesPerDraw keeps the view full while half of the remembered prefixes are silent.
 	triesPerDraw = 2
@@ -199,11 +199,17 @@ func (v *View) tryPrefix(i int) {
 	v.tryHost(i)
 }
 
+// lastTurn returns when a slot asks all the hosts that are left. The meter takes a try
+// for silent after as long as a first view waits, even if its seat starts later.
+func (v *View) lastTurn(s *slot) time.Duration {
+	return min(s.ends, s.drawn+v.slowed(firstNotice)) - lastCall
+}
+
 func (v *View) tryHost(i int) {
 	s := v.slots[i]
 	a := s.search.attempt
 	v.askHost(i)
-	for a.understudy == nil && v.x.Now() >= s.ends-lastCall && a.asked < a.count && s.search != nil && s.search.attempt == a {
+	for a.understudy == nil && v.x.Now() >= v.lastTurn(s) && a.asked < a.count && s.search != nil && s.search.attempt == a {
 		v.askHost(i)
 	}
 }
@@ -213,7 +219,7 @@ func (v *View) askHost(i int) {
 	a := s.search.attempt
 	host, alarm := a.next(v.x.Now())
 	if alarm != never && a.understudy == nil {
-		alarm = min(alarm, s.ends-lastCall)
+		alarm = min(alarm, v.lastTurn(s))
 	}
 	v.awaitHosts(i, alarm)
 	isOver := func() bool { return s.search == nil || s.search.attempt != a }

@@ -12,8 +12,8 @@ import (
 // sounding is an attempt for no seat. Its hosts are asked as a slot's are, or it would count fewer prefixes.
 type sounding struct {
 	attempt
-	alarm    time.Duration
-	answered bool
+	alarm, lastTurn time.Duration
+	answered        bool
 }
 
 // sound makes the soundings that the gate asks for.
@@ -23,7 +23,7 @@ func (v *View) sound() {
 		v.soundings, v.calledOff = nil, v.x.Now()
 	}
 	for n := v.gate.Soundings(); n > 0 && v.memory.Len() > 0; n-- {
-		s, ranking := &sounding{alarm: v.x.Now()}, NewRanking(keyed.New(v.x.Random))
+		s, ranking := &sounding{alarm: v.x.Now(), lastTurn: v.x.Now() + v.slowed(firstNotice) - lastCall}, NewRanking(keyed.New(v.x.Random))
 		v.sounded.keep(v.x.Now(), ranking.seed)
 		_, hosts := ranking.Next(v.memory, s.hosts[:0])
 		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(v.x.Now(), v.memory.Population())
@@ -31,7 +31,7 @@ func (v *View) sound() {
 	}
 	v.soundings = slices.DeleteFunc(v.soundings, func(s *sounding) bool { return s.answered || s.asked == s.count })
 	for _, s := range v.soundings {
-		if s.alarm <= v.x.Now() {
+		for s.asked < s.count && min(s.alarm, s.lastTurn) <= v.x.Now() {
 			v.soundHost(s)
 		}
 	}

@@ -141,6 +141,7 @@ func (c *Core) drawn(began Instant, r *exchange.Reply) {
 }
 
 func (c *Core) missed(began Instant, host prefix.Host) {
+	c.learn.Missed(host)
 	if c.observer != nil {
 		c.observer.Missed(began, host)
 	}

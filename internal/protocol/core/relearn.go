@@ -74,12 +74,14 @@ func (c *Core) hostsHaveLeft(now Instant) bool {
 func (c *Core) uncover(now Instant) {
 	if haste := c.view.Thinning(); haste || c.view.Emptied() {
 		c.learn.Renew(haste)
+	} else if c.serving && c.past.relearned != 0 && c.view.StillEmptied() {
+		c.learn.RenewAgain()
 	}
 	if c.past.renewing && !c.learn.Renewing() {
 		c.view.Accustom()
 	}
 	c.past.renewing = c.learn.Renewing()
-	relearning := c.past.renewing || now < c.past.rejoined && c.learn.Joining()
+	relearning := c.learn.Uncovering() || now < c.past.rejoined && c.learn.Joining()
 	if relearning && (c.serving || now < c.changed+longestDoubt) {
 		c.past.relearned = now
 	}

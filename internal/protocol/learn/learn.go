@@ -77,6 +77,7 @@ type Learner struct {
 	silent         silent
 	renewal        renewal
 	coverage       coverage
+	silences       map[uint32]silence
 }
 
 // New returns a learner that has no seeds yet.
@@ -87,7 +88,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now},
-		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap},
+		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap}, silences: map[uint32]silence{},
 	}
 	l.silent.hash = l.relay.hash
 	return l

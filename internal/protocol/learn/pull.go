@@ -62,6 +62,9 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
 		l.listed(l.familiesOf(hosts))
+		if flags&wire.Sector == 0 { // keepers name the dead for minutes
+			l.noteNamed(hosts)
+		}
 		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forCrawl: flags&wire.Crawl != 0}
 		l.take(got, l.sift(peer.Host, hosts), report)
 	}})

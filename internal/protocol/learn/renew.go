@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -14,6 +15,8 @@ const (
 	prefixesPerList = 64
 	// It takes one in listGap at most. In haste it takes one for each of the usual draws.
 	listGap, hastyGap = 100 * time.Millisecond, 50 * time.Millisecond
+	// The last list of a reading has come after listTime.
+	listTime = 2 * time.Second
 	// A renewal ends after renewalTime, read or not. Attackers can feign its cause, so they get one in renewalGap.
 	renewalTime = time.Minute
 	renewalGap  = 2 * time.Minute
@@ -33,26 +36,52 @@ type renewal struct {
 	hastened, read bool
 	// open says that any listed host gets a place.
 	open bool
+	// again says that it has no new cause.
+	again bool
+	// living has the capped prefixes that have answered, or were named in so many lists. It is nil without a map, and after the last reading.
+	living map[prefix.Key]bool
+	lists  int
 }
 
 // Renew begins a renewal, unless one is recent. In haste the node also reads at once, while lists may still name the dead.
 func (l *Learner) Renew(haste bool) {
 	r, now := &l.renewal, l.x.Now()
-	if now >= r.ends-renewalTime+renewalGap {
-		*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second}
-	}
+	l.RenewAgain()
+	r.again = false
 	if haste && !r.hastened && now < r.reading {
 		r.hastened, r.owed = true, l.listsOfAReading()
 	}
 }
 
-func (l *Learner) listsOfAReading() int { return 1 + l.memory.Len()/prefixesPerList }
+// RenewAgain is Renew for a sign that has outlasted a renewal. More may have left during that, or the silent prefixes may be lost.
+func (l *Learner) RenewAgain() {
+	r, now := &l.renewal, l.x.Now()
+	if now < r.ends-renewalTime+renewalGap {
+		return
+	}
+	*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second, again: true}
+	if l.x.Rules.AS != nil {
+		r.living = map[prefix.Key]bool{}
+	}
+}
 
-// Renewing reports whether the dead may still hide live prefixes.
+func (l *Learner) listsOfAReading() int {
+	lists := 1 + l.memory.Len()/prefixesPerList
+	if len(l.silences) > 0 {
+		return max(lists, 2*leastLists)
+	}
+	return lists
+}
+
+// Renewing reports whether a renewal has yet to read its lists.
 func (l *Learner) Renewing() bool {
 	r := &l.renewal
-	return l.x.Now() < r.ends && (!r.read || r.owed > 0)
+	return l.x.Now() < r.ends && (!r.read || r.owed > 0 || r.living != nil)
 }
+
+// Uncovering reports whether the dead are likely to hide live prefixes still. A true loss
+// has renewals again and again, and its censuses must become firm all the same.
+func (l *Learner) Uncovering() bool { return l.Renewing() && !l.renewal.again }
 
 func (l *Learner) advanceRenewal() {
 	r, now := &l.renewal, l.x.Now()
@@ -62,11 +91,15 @@ func (l *Learner) advanceRenewal() {
 	if !r.read && now >= r.reading {
 		r.read, r.owed = true, l.listsOfAReading()
 	}
+	if r.living != nil && (now >= r.ends || r.read && r.owed == 0 && now >= r.next+listTime) {
+		l.forgetDeserters()
+	}
 }
 
 // Drawn offers the winner of a draw. Those have just answered, and attackers are only their share of them.
 func (l *Learner) Drawn(winner exchange.Contact) {
 	r, now := &l.renewal, l.x.Now()
+	l.noteWinner(winner.Host)
 	if now >= r.ends || r.owed == 0 || now < r.next || l.need.Choked {
 		return
 	}

@@ -77,3 +77,8 @@ func (v *View) Thinning() bool { return v.detours.hasRisen(leastThinning, lateAn
 
 // Emptied reports whether clearly more tries than usual have lately found a full prefix silent.
 func (v *View) Emptied() bool { return v.emptied.hasRisen(leastEmptied, outcomeTries) }
+
+// StillEmptied reports whether full prefixes have often been silent since Accustom, which takes a crowd that has just left for usual.
+func (v *View) StillEmptied() bool {
+	return v.emptied.events >= outcomeTries && v.emptied.events < usualEvents && v.emptied.usually > 2*leastEmptied
+}

@@ -1,0 +1,84 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// amongClouds returns a siege of so many counted prefixes. Each cloud has a tenth more tenants than its cap, and a part of the crowd.
+func amongClouds(t *testing.T, size, clouds, crowd int, seed uint64) *siege {
+	lone := size - clouds*size/50
+	s := newSiege(t, size+clouds*size/500+crowd, seed)
+	s.hostile, s.floor = size/10, RightFloor(size)
+	s.settle(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Rules: prefix.Rules{AS: byIndex(func(i int) int {
+		if i < lone {
+			return clouds + i
+		}
+		return i % clouds
+	})}})
+	return s
+}
+
+// liveWeight is what the prefixes that answer count for in the victim's memory.
+func (s *siege) liveWeight() (sum float64) {
+	rules := &s.victim.x.Rules
+	for i := range s.prefixes {
+		if host := s.host(i); s.novelty(host) == memory.Known {
+			sum += s.victim.memory.WeightOf(rules.Of(host), rules.ASOf(host))
+		}
+	}
+	return sum
+}
+
+func TestACrowdThatLeavesCappedProvidersGivesThemBackTheirWeight(t *testing.T) {
+	t.Parallel()
+	for seed, c := range []struct {
+		size, clouds, crowd int
+		leaving, within     time.Duration
+	}{
+		{1000, 11, 4000, 0, 80 * time.Second}, {1000, 12, 8000, 0, 80 * time.Second}, {1000, 3, 4000, 0, 90 * time.Second},
+		{500, 8, 1000, 0, 4 * time.Minute}, {10_000, 10, 8000, 0, 4 * time.Minute}, {1000, 10, 4000, 2 * time.Minute, 3 * time.Minute},
+	} {
+		s := amongClouds(t, c.size, c.clouds, c.crowd, uint64(seed))
+		for range 10 {
+			s.prefixes -= c.crowd / 10
+			s.pass(c.leaving / 10)
+		}
+		s.pass(c.within)
+		if weight := s.liveWeight(); weight < 0.97*float64(c.size) || s.victim.status().Relearned == 0 {
+			t.Errorf("%+v: the living count for %.0f: %s", c, weight, s.describe())
+		}
+	}
+}
+
+func TestProvidersThatAreOnlyCutOffStayKnownAndCastDoubtOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		s := amongClouds(t, 1000, 8, 4000, seed)
+		whole, cut := s.prefixes, s.now
+		s.prefixes = 840
+		s.passWhile(true, 6*time.Minute)
+		s.prefixes = whole
+		if weight, doubted := s.liveWeight(), s.victim.status().Relearned-cut; weight < 990 || doubted > 2*time.Minute {
+			t.Errorf("siege %d: at the heal the living count for %.0f, and its draws were in doubt for %v", seed, weight, doubted)
+		}
+	}
+}
+
+func TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes(t *testing.T) {
+	t.Parallel()
+	for seed, gap := range []time.Duration{20, 35, 45, 55, 70, 100} {
+		s, first := newSiege(t, 10_000, uint64(seed)), 8
+		s.hostile, s.neighbours = 0, func(i int) int { return []int{first, 8, 8, 8, 0, 0, 0, 0, 0, 0, 0, 0}[i%12] }
+		s.settle(Config{})
+		first = 0
+		s.pass(gap * time.Second)
+		s.neighbours = nil
+		if s.pass(3 * time.Minute); s.known() < s.prefixes*98/100 {
+			t.Errorf("after a gap of %d s it knows %d hosts of %d", gap, s.known(), s.prefixes)
+		}
+	}
+}

@@ -21,6 +21,8 @@ const (
 	hiddenAfter = 15 * time.Second
 	// But a cut takes whole prefixes. It need not wait if those that answer have just lost clearlyThinned of their hosts.
 	clearlyThinned = 1.0 / 3
+	// The hosts that a renewal is finding look like that too, and a fresh start would throw them away. It then takes mostlyThinned.
+	mostlyThinned = 1.0 / 2
 	// A reply shows for linkWorks that the fault is not the node's own.
 	linkWorks = 2 * time.Second
 	// After longAbsence without a reply, any of its hosts may have been replaced.
@@ -67,7 +69,11 @@ func (c *Core) shedDead(now Instant) {
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	return c.gate.CutOff() && c.view.Thinned() >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+	least := clearlyThinned
+	if c.learn.Rereading() {
+		least = mostlyThinned
+	}
+	return c.gate.CutOff() && c.view.Thinned() >= least && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
 // uncover looks for the hosts that leavers have kept from a place.

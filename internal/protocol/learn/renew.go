@@ -79,6 +79,9 @@ func (l *Learner) Renewing() bool {
 	return l.x.Now() < r.ends && (!r.read || r.owed > 0 || r.living != nil)
 }
 
+// Rereading reports whether it is at its last reading.
+func (l *Learner) Rereading() bool { return l.Renewing() && l.renewal.read }
+
 // Uncovering reports whether the dead are likely to hide live prefixes still. A true loss
 // has renewals again and again, and its censuses must become firm all the same.
 func (l *Learner) Uncovering() bool { return l.Renewing() && !l.renewal.again }

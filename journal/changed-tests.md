@@ -1039,3 +1039,7 @@ The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and fo
 ## Narrow links on a stalled machine
 
 `TestVotersOnNarrowLinks` [blamed the voter for its machine's stalls](bugs/k95-stalled-machine.md). It now skips a case that misses its share of votes while the test's own process stands still for over 500 ms, and misses it by no more than the votes of twice that time. It is otherwise the same, and three new tests hold its limits in virtual time. A second reader found a first form without that last bound too loose, and agreed to it with the bound.
+
+## A young census
+
+The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf` had no node to measure its gossip. [Two tests](bugs/young-census-too-low.md#tests) replace it, with slower gossip for longer: one of that measure, and one of the census that uses it.

@@ -14,7 +14,7 @@ All four places of a prefix can hold guests. Only draws removed them.
 
 That of [a crowd under a map](map-crowd-halts.md), which first waits 15 s for a cut to heal. But a cut takes whole prefixes, while leavers also thin out those that still answer. So a node that is cut off does not wait if a third more of its answers than usual have come from a host other than the first that it asked. The tester's daemons refused for 8 to 11 s, for 23.
 
-A node now also [renews its memory](crowd-loss-called-split.md) at the first such answers, while it still serves. The daemons still refuse, for 7 to 9 s. With [earlier turns](dead-hosts-hide-live-prefixes.md#what-failed-and-what-is-left), in 1b6f66f2, three of six did not, and 2 of 40 modelled nodes.
+A node now also [renews its memory](crowd-loss-called-split.md) at the first such answers, while it still serves. The daemons still refuse, for 7 to 9 s. With [earlier turns](dead-hosts-hide-live-prefixes.md#what-failed-and-what-is-left), in 1b6f66f2, three of six did not, and 2 of 40 modelled nodes. Those turns are now the rule, but twelve daemons on two overloaded cores all refused for 8 to 10 s, as did 20 modelled nodes. Those know the host that stays in 48% of the prefixes, so serving on would not be safe.
 
 ## Tests
 

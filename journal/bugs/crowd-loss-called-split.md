@@ -47,3 +47,5 @@ With renewals alone, a crowd in every prefix halted nodes for 18 to 33 s, where 
 A tester of the fix had the crowd leave just after a renewal, which no other may follow for a minute, or over 90 s. Daemons then counted 1,610 for 1,800. So the last places stay open through a halt, and gossip fills them (`TestACrowdThatLeavesJustAfterARenewalHidesNobodyForLongInAHalt`). That takes 11 s for each two thirds among 1,800 live prefixes, and by arithmetic 45 s among 7,200. The census does not start afresh for it. Both of that tester's scripts pass.
 
 At first each loss was found again after 2 minutes, and censuses never became firm. Attackers could do that on purpose, and so keep a halted network from its cure. So nothing starts a census afresh after the first 5 minutes of a halt. A crowd that leaves later lowers the draws of under a minute, of the five that a census counts.
+
+The hosts that a renewal finds answer after dead ones, which passed for a crowd that had just left. So 3 of 40 modelled nodes in a cut started afresh, and threw them away. During the last reading that now takes half of the answers, for a third, and none of 120 did.

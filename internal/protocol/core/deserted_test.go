@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -70,6 +71,7 @@ func TestProvidersThatAreOnlyCutOffStayKnownAndCastDoubtOnce(t *testing.T) {
 
 func TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes(t *testing.T) {
 	t.Parallel()
+	fewest := 10_000
 	for seed, gap := range []time.Duration{20, 35, 45, 55, 70, 100} {
 		s, first := newSiege(t, 10_000, uint64(seed)), 8
 		s.hostile, s.neighbours = 0, func(i int) int { return []int{first, 8, 8, 8, 0, 0, 0, 0, 0, 0, 0, 0}[i%12] }
@@ -77,8 +79,20 @@ func TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes(t *testing.
 		first = 0
 		s.pass(gap * time.Second)
 		s.neighbours = nil
-		if s.pass(3 * time.Minute); s.known() < s.prefixes*98/100 {
+		s.pass(time.Minute)
+		fewest = min(fewest, s.known())
+		if s.pass(2 * time.Minute); s.known() < s.prefixes*98/100 {
 			t.Errorf("after a gap of %d s it knows %d hosts of %d", gap, s.known(), s.prefixes)
 		}
 	}
+	knownbug.Shows(t, "second-wave-stays-hidden", fewest < 9500, "after a minute it knows %d hosts", fewest)
+}
+
+func TestASmallCrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight(t *testing.T) {
+	t.Parallel()
+	s := amongClouds(t, 10_000, 20, 800, 1)
+	s.prefixes -= 800
+	s.pass(3 * time.Minute)
+	weight := s.liveWeight()
+	knownbug.Shows(t, "left-crowd-keeps-the-caps", weight < 9800, "the living count for %.0f", weight)
 }

@@ -1,0 +1,27 @@
+# With a map, a crowd that has left keeps its providers' caps
+
+Open. It is fixed for a crowd that had over about a quarter of a provider's prefixes. Found by a tester who kept a record of faults.
+
+## How it showed
+
+4,000 prefixes visited eleven capped providers for a minute. For many minutes afterwards, censuses counted about 820 ± 17 of 1,000, and the tenants got 3 to 10% of the samples, where 22% is due.
+
+## Cause
+
+A cap is spread over a provider's dead prefixes too, and draws forgot four a second. [Only a halt](map-crowd-halts.md) shed them sooner.
+
+## Fix
+
+If over a quarter of a capped provider's draws keep being silent, a serving node begins [a renewal](crowd-loss-called-split.md). At its end it keeps only those of the provider's prefixes that lists have named, or that have answered (`learn/deserted.go`). A provider with no sign of life may be cut off, so it stays whole. The census is unsure during the first such renewal, and counts from its end. The tester's four daemons counted 1,000 ± 10 after a minute, and in the next their tenants had 20 to 22%.
+
+## Tests
+
+`TestACrowdThatLeavesCappedProvidersGivesThemBackTheirWeight` and `TestProvidersThatAreOnlyCutOffStayKnownAndCastDoubtOnce`. `TestASmallCrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight` shows what is left.
+
+## Cost
+
+While a provider stays silent, a list for each 64 remembered prefixes every 2 minutes. A renewal also drops live prefixes of a large provider, which gossip must bring back. Attackers who hold over a quarter of its prefixes can cause that, but no provider gets over its cap.
+
+## What is left
+
+A smaller crowd's silence looks like that of churn or a lossy link, so draws alone forget it, and meanwhile its provider counts for up to a quarter too little. Any crowd takes 20 s or more to notice.

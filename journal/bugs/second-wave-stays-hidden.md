@@ -1,0 +1,29 @@
+# A second crowd that leaves hides live prefixes from a serving node
+
+Open. Most are now found within 3 minutes, but until then the census is too low. Found by a tester who kept a record of faults.
+
+## How it showed
+
+Two crowds left the prefixes of a network of 10,000, about a minute apart. The second one's prefixes stayed hidden for many minutes.
+
+## Cause
+
+At the end of [a renewal](crowd-loss-called-split.md) a node takes the share of silent full prefixes for usual, so that one loss is not found twice. That share then included the second crowd.
+
+## Fix
+
+If that share is still over 2%, a serving node renews again, 2 minutes after the last time.
+
+## Test
+
+`TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes`, which also shows what is left.
+
+## Cost
+
+A node that serves through a true loss of crowded prefixes reads a list for each 64 prefixes every 2 minutes, until it has forgotten them.
+
+## What is left
+
+A true loss looks the same, and its censuses must become firm. So the second renewal, and the wait for it, cast no doubt on the count.
+
+Nor does a small share begin one. The tester's script passes, but daemons counted as few as 8,746 ± 196 after a minute, and 9,704 ± 111 after three.

@@ -72,12 +72,12 @@ func TestProvidersThatAreOnlyCutOffStayKnownAndCastDoubtOnce(t *testing.T) {
 func TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes(t *testing.T) {
 	t.Parallel()
 	fewest := 10_000
-	for seed, gap := range []time.Duration{20, 35, 45, 55, 70, 100} {
+	for seed, gap := range []int{20, 35, 45, 55, 70, 100} {
 		s, first := newSiege(t, 10_000, uint64(seed)), 8
 		s.hostile, s.neighbours = 0, func(i int) int { return []int{first, 8, 8, 8, 0, 0, 0, 0, 0, 0, 0, 0}[i%12] }
 		s.settle(Config{})
 		first = 0
-		s.pass(gap * time.Second)
+		s.pass(time.Duration(gap) * time.Second)
 		s.neighbours = nil
 		s.pass(time.Minute)
 		fewest = min(fewest, s.known())

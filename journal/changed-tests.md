@@ -1043,3 +1043,6 @@ The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and fo
 ## A young census
 
 The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf` had no node to measure its gossip. [Two tests](bugs/young-census-too-low.md#tests) replace it, with slower gossip for longer: one of that measure, and one of the census that uses it.
+## Bursts of gossip
+
+`TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst must reach a host that has to ask for it.

@@ -28,7 +28,8 @@ const (
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
-	prompt func(peer.ID)
+	prompt  func(peer.ID)
+	callers callerStreams
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -41,13 +42,16 @@ type sessions struct {
 type session struct {
 	context.Context
 	end context.CancelFunc
-	// conn carries the outgoing stream.
-	conn network.Conn
+	// conn carries the outgoing stream, which openStream opens.
+	conn       network.Conn
+	openStream func(context.Context) (network.Stream, error)
 	// ready ends once gossipsub uses that stream, and so is done with the last session.
 	ready    context.Context
 	setReady context.CancelFunc
 	// These are under the lock of sessions.
-	hasIn, hasOut bool
+	hasIn bool
+	// out is nil until there is an outgoing stream.
+	out *backlog
 	// starts counts the peer's, while each session is shorter than shortSession.
 	starts int
 	began  time.Time
@@ -110,7 +114,7 @@ func (s *sessions) with(id peer.ID) *session {
 
 // begin replaces a peer's session. The caller holds mu.
 func (s *sessions) begin(conn network.Conn) *session {
-	id, next := conn.RemotePeer(), &session{conn: conn, began: time.Now()}
+	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
 		next.starts = last.starts
@@ -152,11 +156,12 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 				return
 			}
 		}
-		conn := in.Conn()
 		if i := slices.IndexFunc(s.verified[id], func(c network.Conn) bool { return !c.IsClosed() }); i >= 0 {
-			conn = s.verified[id][i]
+			current = s.begin(s.verified[id][i])
+		} else {
+			current = s.begin(in.Conn())
+			current.openStream = func(ctx context.Context) (network.Stream, error) { return s.callers.open(ctx, in.Conn()) }
 		}
-		current = s.begin(conn)
 	}
 	current.hasIn = true
 	s.mu.Unlock()
@@ -181,21 +186,31 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.hasOut = true
-	return outgoing{out, current}, nil
+	current.out = &backlog{self: current.conn.LocalPeer()}
+	return outgoing{out, current, current.out}, nil
+}
+
+// queued notes a change in the length of gossipsub's queue for a peer. Until a session
+// has its outgoing stream, that may still be the last session's queue.
+func (s *sessions) queued(id peer.ID, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if current := s.live(id); current != nil && current.out != nil {
+		current.out.add(change)
+	}
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.
 func (s *sessions) inUse(id peer.ID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if current := s.live(id); current != nil && current.hasOut {
+	if current := s.live(id); current != nil && current.out != nil {
 		current.setReady()
 	}
 }
 
 func (s *session) negotiate(protocols []protocol.ID) (network.Stream, error) {
-	out, err := s.conn.NewStream(s)
+	out, err := s.openStream(s)
 	if err != nil {
 		return nil, err
 	}
@@ -215,6 +230,15 @@ func resetAtEnd(ctx context.Context, stream network.Stream) {
 type outgoing struct {
 	network.Stream
 	session *session
+	backlog *backlog
+}
+
+// Write skips the oldest RPCs of a slow peer. Gossipsub writes each in one call.
+func (o outgoing) Write(frame []byte) (int, error) {
+	if o.backlog.drops(frame) {
+		return len(frame), nil
+	}
+	return o.Stream.Write(frame)
 }
 
 func (o outgoing) Reset() error {

@@ -67,15 +67,25 @@ func newInternet(t *testing.T) *simnet.Simnet {
 
 // newHost is the nth host of a /16, with 50 Mbit/s each way.
 func newHost(t *testing.T, internet *simnet.Simnet, prefix, nth int, options ...libp2p.Option) host.Host {
-	link := simnet.LinkSettings{BitsPerSecond: 50e6}
+	return newHostOn(t, internet, simnet.LinkSettings{BitsPerSecond: 50e6}, prefix, nth, options...)
+}
+
+func newHostOn(t *testing.T, internet *simnet.Simnet, link simnet.LinkSettings, prefix, nth int, options ...libp2p.Option) host.Host {
 	ip := netip.AddrFrom4([4]byte{byte(20 + prefix>>8), byte(prefix), byte(nth), 1})
 	h, err := libp2p.New(append(options,
 		libp2p.ListenAddrStrings(fmt.Sprintf("/ip4/%v/udp/%d/quic-v1", ip, port)), libp2p.Transport(quic.NewTransport),
 		simlibp2p.QUICSimnet(internet, simnet.NodeBiDiLinkSettings{Downlink: link, Uplink: link}),
-		libp2p.DisableIdentifyAddressDiscovery(), libp2p.DisableMetrics(), libp2p.ResourceManager(&network.NullResourceManager{}))...)
+		libp2p.DisableIdentifyAddressDiscovery(), libp2p.DisableMetrics(), unlimitedByDefault)...)
 	must(t, err)
 	t.Cleanup(func() { _ = h.Close() })
 	return h
+}
+
+func unlimitedByDefault(config *libp2p.Config) error {
+	if config.ResourceManager == nil {
+		config.ResourceManager = &network.NullResourceManager{}
+	}
+	return nil
 }
 
 // scene is a network in which attackers hold a tenth of the prefixes, and so of the neighbours.

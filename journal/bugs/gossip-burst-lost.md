@@ -18,7 +18,7 @@ The queues hold 4,096 and 1,024. Once a peer has had over 32 waiting for 15 s, i
 
 At 75f13cbc both queues held 512, and nothing was skipped. A tester put one of 12 hosts on 1 Mbit/s, at five blocks of 16 KB a second. Its queues held minutes of its link, and gossipsub forgets a message after two. So the sound hosts delivered and flooded old blocks again: 1,119 times in 241 s. Now they do none.
 
-Skipping at first took no notice of authors. Behind a NAT, that slow host then got 84% of its own blocks out, where 0.8.1 got all.
+Skipping at first took no notice of authors. Behind a NAT, that slow host then got 84% of its own blocks out, where 0.8.1 got all. Now it gets all out, also with an open port, where 0.8.1 got 90%.
 
 Not built: ending the session of a peer that is a minute behind. That would empty the queues both ways, and leave its blocks up to a minute late.
 

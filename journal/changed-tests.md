@@ -986,7 +986,7 @@ The audit's two marks for an open bug are gone, with their code and its test, so
 | `TestFirstViewPassesOverAsManyAsTheFloorCanSpare` | 3 | The test's: 13% was about one standard error over the 12.5 that are due | The same limit for 200 views, for 20 |
 | `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end, in `TestSeatsOfARoundDoNotMeetAgainManyTurnsLater` too |
 
-A second reader accepted these, but for a first form of the top row, which asserted nothing at 25.5% after a refusal. Its present form has had no second reading.
+A second reader accepted these, but for a first form of the top row, which asserted nothing at 25.5% after a refusal.
 
 `TestFirstRefusalsOfACutCanQuoteTooMany` no longer showed its bug with 20 of 60 prefixes left, and now demands that. It shows it with 45 of 300.
 
@@ -1043,6 +1043,19 @@ The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and fo
 ## A young census
 
 The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf` had no node to measure its gossip. [Two tests](bugs/young-census-too-low.md#tests) replace it, with slower gossip for longer: one of that measure, and one of the census that uses it.
+
 ## Bursts of gossip
 
 `TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst must reach a host that has to ask for it.
+
+## Second readings for 0.8.2
+
+By a model that wrote none of these changes.
+
+| Test | Verdict |
+|---|---|
+| A young census | Agreed: the old case had no measure of gossip, so no fix could have passed it. The census's test is handed the true share that is unheard of, and the core's bounds the measure. None joins the two. The core's lists have at least 12 names, where a flood can leave 4 |
+| Bursts of gossip | Stricter |
+| `TestReaderThatHangsOnEachRoundSoonGetsNothing`, `TestAHaltedNodeWithUnevenSteps…` | The same: their set-up has moved into functions |
+| Narrow links, with the bound | Agreed. As strict on a machine that does not stall, and looser on one that does, by at most the votes of twice its stalls. The three in virtual time can't skip |
+| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | As strict on the margin, which it judges over the whole run: the code before the fix fails it on 4 seeds of 4. **Weaker on service at 25.5%:** one unbroken span of nine is enough. That depth is beyond the promised quarter, and [its stops are an open bug](bugs/chance-stops-at-a-quarter.md) |

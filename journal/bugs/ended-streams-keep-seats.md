@@ -1,6 +1,6 @@
 # Streams that have ended keep the unused seats
 
-Fixed for a node that is not pressed: see [what is left](new-names-take-seats.md). Found by the audit's trial `ways`. Its failure was first [put down to starved cores](../fault-check.md#a-whole-run-at-74ba6885), wrongly: it repeated on idle ones.
+Fixed. Found by the audit's trial `ways`. Its failure was first [put down to starved cores](../fault-check.md#a-whole-run-at-74ba6885), wrongly: it repeated on idle ones.
 
 ## How it showed
 
@@ -14,17 +14,19 @@ Two guesses were wrong: that results which the reader never took were counted as
 
 ## Fix
 
-A nameless stream's user retires with it. Its share shrinks to the seats that it owns, and its claim to those that it has picked. Without that claim the draws would not follow a series of streams.
+A nameless stream's user retires with it. Its claim shrinks to the seats that it has picked, so that the draws follow a series of streams. What is left of its share is open to any user that is short of a hand, and to no other.
 
-A name's user does not retire, since its next stream carries on from it. A program that takes a new name each second is so still [a jump in demand](k79-dependent-after-a-jump.md) each time. So is one that replaces a nameless stream after a minute: 2 to 4% of its samples are marked, where 5 to 6% were.
+A name's user does not retire, since its next stream carries on from it. A program that takes a new name each second is so still [dear](new-names-take-seats.md). One that replaces a nameless stream after a minute is still [a jump in demand](k79-dependent-after-a-jump.md), which has a few percent of its samples marked.
 
 ## What failed
 
-The first version (c61f492e) retired users on a pressed node too, and a tester of the fix found two regressions there. A pressed user takes every unused seat that is in nobody's share. So a named neighbour took those that were drawn for the next stream, which had up to 67% marked. And a lone stream of 10 s left none for its successor, which had 9 to 12%. Keeping the whole claim mended only the first. A pressed node now deals as it did before.
+The first version (c61f492e) retired users on a pressed node too, and a tester of the fix found two regressions there. A pressed user takes every unused seat that is in nobody's share. So a named neighbour took those that were drawn for the next stream, which had up to 67% marked. And a lone stream of 10 s left none for its successor, which had 9 to 12%. Keeping the whole claim mended only the first.
+
+The second (105cc351) retired nobody while the node was pressed. Near the floor a node goes in and out of that state, and each time the draws followed too late: up to a quarter were marked. Switching sooner only moved that to a shallower loss.
 
 ## Test
 
-`TestTheDrawsFollowShortStreamsWithoutAName`, whose ten cases all fail without the fix. `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` fails with the first version. In `ways` no peer is marked any more, and 20 polls share 0.9 ± 1.1 pairs over chance.
+`TestTheDrawsFollowShortStreamsWithoutAName`, whose ten cases all fail without the fix. `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` fails with both earlier versions. In `ways` no peer is marked any more, and 20 polls share 0.9 ± 1.1 pairs over chance.
 
 ## Cost
 

@@ -12,7 +12,7 @@ A name that has had two rounds claims 200 seats for a tenure. Forty such are [ov
 
 ## What was tried
 
-Nameless streams now give their seats up as they end. Doing so on a pressed node [made their own rounds dependent](ended-streams-keep-seats.md#what-failed), so there they have this effect too. Nothing was tried for names, of which the node can't tell that they have ended.
+Nameless streams had this effect too, and now give their seats up as they end. Nothing was tried for names, of which the node can't tell that they have ended.
 
 ## Test
 

@@ -19,7 +19,7 @@ type jobs struct {
 
 type dealtTooSoon struct{ samples, tooSoon float64 }
 
-func (d *dealtTooSoon) share() float64 { return d.tooSoon / d.samples }
+func (d *dealtTooSoon) share() float64 { return d.tooSoon / max(d.samples, 1) }
 
 func (d *dealtTooSoon) take(o *outage, user *Client, rounds int) {
 	for range rounds {
@@ -64,8 +64,8 @@ func TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth(t *testing.T) {
 			t.Run(fmt.Sprint(name, " ", lost), func(t *testing.T) {
 				t.Parallel()
 				j.retire = true
-				if j.run(t, lost); j.theirs.samples < 4000 || j.theirs.share() > 0.04 {
-					t.Errorf("the jobs got %+v", j.theirs)
+				if j.run(t, lost); j.theirs.samples < 4000 || max(j.theirs.share(), j.steadys.share()) > 0.01 {
+					t.Errorf("the jobs got %+v, and the steady user %+v", j.theirs, j.steadys)
 				}
 			})
 		}

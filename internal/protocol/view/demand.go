@@ -31,7 +31,8 @@ type demand struct {
 	// Readers miss rounds when the cores are full, and the draws would keep them so.
 	missPeaks [2]int
 	// mostOwned is the level to which claims are cut, and promised the seats in shares that their users have yet to take.
-	mostOwned, promised int
+	// Of those, bequeathed are in the shares of users that have retired.
+	mostOwned, promised, bequeathed int
 	// amounts is scratch space for level.
 	amounts []int
 }
@@ -59,7 +60,7 @@ func (v *View) weighDemand() {
 	now, sum, missing := v.x.Now(), 0, 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
-		forMisses := v.renewClaim(u)
+		forMisses := u.renewClaim()
 		missing += forMisses
 		if sum += u.claim - forMisses; u.claim == 0 && u.owned == 0 {
 			u.client.user = nil
@@ -96,7 +97,7 @@ func (v *View) standingSeats() (seats int) {
 func (d *demand) shareOut(seats int) {
 	// Even at the cap, a usual view is left for whoever asks next.
 	d.mostOwned = d.level(mostSeats-standingSlots, func(u *user) int { return u.claim })
-	due := func(u *user) int { return min(u.mostShare(), d.mostOwned) }
+	due := func(u *user) int { return min(u.claim, d.mostOwned) }
 	kept := d.level(seats, func(u *user) int { return min(u.share, due(u)) })
 	for _, u := range d.users {
 		u.share = min(u.share, due(u), kept)
@@ -107,9 +108,9 @@ func (d *demand) shareOut(seats int) {
 		u.share = min(u.share+gain, due(u))
 	}
 	d.yieldShares(due)
-	d.promised = 0
+	d.promised, d.bequeathed = 0, 0
 	for _, u := range d.users {
-		d.promised += u.untaken()
+		d.promise(u, 1)
 	}
 }
 
@@ -132,22 +133,33 @@ func (d *demand) level(total int, wants func(*user) int) int {
 
 func (u *user) untaken() int { return max(u.share-u.owned, 0) }
 
+// promise adds a user's untaken seats to the sums, or with a sign of -1 takes them off.
+func (d *demand) promise(u *user, sign int) {
+	if d.promised += sign * u.untaken(); u.retired {
+		d.bequeathed += sign * u.untaken()
+	}
+}
+
 func (d *demand) changeOwned(u *user, by int) {
-	d.promised -= u.untaken()
+	d.promise(u, -1)
 	u.owned += by
-	d.promised += u.untaken()
+	d.promise(u, 1)
 }
 
 // releaseShare frees at once the part of a user's share that it no longer claims. A burst would be over by the next step.
-func (v *View) releaseShare(u *user) {
-	v.renewClaim(u)
-	v.promised -= u.untaken()
-	u.share = min(u.share, u.mostShare())
-	v.promised += u.untaken()
+func (d *demand) releaseShare(u *user) {
+	u.renewClaim()
+	d.promise(u, -1)
+	u.share = min(u.share, u.claim)
+	d.promise(u, 1)
 }
 
 // openTo returns how many unused seats a user may take: those of its share, and those that are in nobody's.
 func (v *View) openTo(u *user) int {
-	unused := v.unused.len()
-	return max(min(u.untaken()+max(unused-v.promised, 0), unused, v.mostOwned-u.owned), 0)
+	unused, kept := v.unused.len(), v.promised
+	// A pressed node's users take all that is open to them, and would leave a new one nothing.
+	if u.owned < max(u.claim, standingSlots) {
+		kept -= v.bequeathed
+	}
+	return max(min(u.untaken()+max(unused-kept, 0), unused, v.mostOwned-u.owned), 0)
 }

@@ -1,29 +1,22 @@
 package view
 
-// Retire frees the unused seats that are kept for a client, which will ask no more.
+// Retire says that a client will ask no more. It still claims the seats that it has picked, since the next
+// will take as many, and leaves its share to any user that is short of a hand.
 func (v *View) Retire(c *Client) {
 	if u := c.user; u != nil {
-		u.ended = true
+		v.promise(u, -1)
+		u.retired = true
+		v.promise(u, 1)
 		v.releaseShare(u)
 	}
 }
 
-// renewClaim returns the part that is for misses. A user that has retired still
-// has those seats drawn anew that it has picked, since the next will take as many.
-func (v *View) renewClaim(u *user) (forMisses int) {
-	// A pressed node's users take every unused seat that is in nobody's share, and would leave none for the next.
-	u.retired = u.ended && !v.need.pressing()
+// renewClaim returns the part of the claim that is for misses.
+func (u *user) renewClaim() (forMisses int) {
 	if u.claim, forMisses = u.pace.claim(); u.retired {
 		u.claim, forMisses = min(u.claim, u.pace.picks()), 0
 	}
 	return forMisses
-}
-
-func (u *user) mostShare() int {
-	if u.retired {
-		return min(u.owned, u.claim)
-	}
-	return u.claim
 }
 
 func (p *pace) picks() (sum int) {

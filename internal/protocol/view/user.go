@@ -35,9 +35,9 @@ type Client struct {
 // user is what the view knows of a Client, or of all unstated callers together.
 type user struct {
 	client *Client
-	// A user that has ended asks no more. For retired, see retire.go.
-	stated, ended, retired bool
-	pace                   pace
+	// A user that has retired asks no more.
+	stated, retired bool
+	pace            pace
 	// owned counts the seats that it was the first to take, until they end. For claim and share, see demand.go.
 	owned, claim, share int
 	// unmet are seats that others have taken while the node is pressed. Some may have ended.

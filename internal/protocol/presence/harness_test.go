@@ -66,6 +66,8 @@ type line struct {
 	newcomers int
 	// lingering is a port that is no longer forwarded, but where the peers' own ports still have flows.
 	lingering prefix.Host
+	// losesKnocks drops what peers send from any port but their own.
+	losesKnocks bool
 	// drawnFrom is when peers begin to challenge it.
 	drawnFrom time.Duration
 	// meddle, if set, returns where a peer sends the ping that it was asked for.
@@ -155,6 +157,9 @@ func (l *line) seenBy(peer prefix.Host) prefix.Host {
 
 // passes reports whether a packet reaches the node.
 func (l *line) passes(from, to prefix.Host) bool {
+	if l.losesKnocks && from.Port != port {
+		return false
+	}
 	if to == l.forwarded && from.Port == port && l.diverted && from.Lo >= peerAt(l.newcomers).Lo {
 		return false
 	}

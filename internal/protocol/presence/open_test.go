@@ -32,6 +32,26 @@ func TestAForwardedPortIsConfirmedThoughNoProbeGetsAReply(t *testing.T) {
 	knownbug.Shows(t, "open-port-never-confirmed", verdict == Unknown, "it is %v", verdict)
 }
 
+func TestAForwardedPortIsConfirmedWhereKnocksShowNothing(t *testing.T) {
+	for name, hinder := range map[string]func(*line){
+		"its router filters by address": func(l *line) {
+			l.byAddress, l.probe = true, func(peers []prefix.Host) { l.NoteProbe(peers[0], true) }
+		},
+		"its peers' knocks are dropped": func(l *line) { l.outside, l.losesKnocks = withPort(home, 41_000), true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLine(t, 20, home)
+			l.forwarded = home
+			hinder(l)
+			if l.run(2 * promised); l.now-l.sampled[home] > step {
+				t.Error("it is not sampled")
+			}
+			_, verdict := l.Verdict()
+			knownbug.Shows(t, "open-port-never-confirmed", verdict == Unknown, "it is %v", verdict)
+		})
+	}
+}
+
 func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) {
 	l := restarted(t, 2000)
 	l.knocksUnder = tinyNetwork

@@ -12,7 +12,7 @@ Gossipsub queues 32 messages for a peer, and 32 to be validated. It announces no
 
 ## Fix
 
-The queues hold 4,096 and 1,024. Once a peer has had over 32 waiting for 15 s, its stream skips all but the newest 32, until it has caught up. Changes of topics or of the mesh are never skipped. Messages that name the host as their author are skipped only if the queue stays long for 30 s.
+The queues hold 4,096 and 1,024. Once a peer has had over 32 waiting for 15 s, its stream skips all but the newest 32, until it has caught up. Changes of topics or of the mesh are never skipped. The host's own messages are skipped only if the queue stays long for 30 s.
 
 ## What failed
 
@@ -28,4 +28,4 @@ Not built: ending the session of a peer that is a minute behind. That would empt
 
 ## Cost
 
-Those bursts took a host from 35 to 94 MB. A peer that is slow, or paused for a minute, added 4 MB or less. An application's tracer sees a skipped message as sent. A slow inline validator can now be 1,024 messages behind, as the default kind always could.
+Those bursts took a host from 35 to 94 MB. A peer that is slow, or paused for a minute, added 4 MB or less. An application's tracer sees a skipped message as sent. A slow inline validator can now be 1,024 messages behind, which is [an open bug](gossip-slow-validator.md).

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +33,24 @@ type backlog struct {
 	longSince time.Time
 	// overSince is when it last did so. Dropping has not brought it back since.
 	overSince time.Time
+	// own has the hashes of the host's latest messages, for those that don't name it as their author.
+	own     [4 * shortQueue]uint64
+	nextOwn int
+}
+
+var hashSeed = maphash.MakeSeed()
+
+func (b *backlog) noteOwn(m *pb.Message) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.own[b.nextOwn] = maphash.Bytes(hashSeed, m.GetData())
+	b.nextOwn = (b.nextOwn + 1) % len(b.own)
+}
+
+func (b *backlog) isOwn(m *pb.Message) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return peer.ID(m.GetFrom()) == b.self || slices.Contains(b.own[:], maphash.Bytes(hashSeed, m.GetData()))
 }
 
 // add counts RPCs that have joined the queue, or left it if n is negative.
@@ -69,6 +88,6 @@ func (b *backlog) drops(frame []byte) bool {
 		return false
 	}
 	changes := len(rpc.GetSubscriptions()) + len(rpc.GetControl().GetGraft()) + len(rpc.GetControl().GetPrune())
-	own := slices.ContainsFunc(rpc.GetPublish(), func(m *pb.Message) bool { return peer.ID(m.GetFrom()) == b.self })
+	own := slices.ContainsFunc(rpc.GetPublish(), b.isOwn)
 	return changes == 0 && (!own || stuck)
 }

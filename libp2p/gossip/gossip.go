@@ -65,7 +65,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
-	trace, isNeighbour := tracer{l.sessions, map[string]bool{}}, l.sessions.isNeighbour
+	trace, isNeighbour := newTracer(l.sessions), l.sessions.isNeighbour
 	queues := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(longQueue), pubsub.WithValidateQueueSize(validateQueue)}
 	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Concat(queues, more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)

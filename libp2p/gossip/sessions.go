@@ -190,14 +190,14 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	return outgoing{out, current, current.out}, nil
 }
 
-// queued notes a change in the length of gossipsub's queue for a peer. Until a session
-// has its outgoing stream, that may still be the last session's queue.
-func (s *sessions) queued(id peer.ID, change int) {
+// backlogOf returns nil until a peer's session has its outgoing stream, since gossipsub may still be filling the last session's queue.
+func (s *sessions) backlogOf(id peer.ID) *backlog {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if current := s.live(id); current != nil && current.out != nil {
-		current.out.add(change)
+	if current := s.live(id); current != nil {
+		return current.out
 	}
+	return nil
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.

@@ -1,9 +1,11 @@
 package gossip
 
 import (
+	"sync/atomic"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 )
@@ -13,6 +15,12 @@ type tracer struct {
 	sessions *sessions
 	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
+	// passedOn is the latest message from another host.
+	passedOn *atomic.Pointer[pb.Message]
+}
+
+func newTracer(s *sessions) tracer {
+	return tracer{s, map[string]bool{}, new(atomic.Pointer[pb.Message])}
 }
 
 // shows hides callers in the other topics. Those have no mesh, and gossipsub would publish to
@@ -25,17 +33,31 @@ func (t tracer) Join(topic string)                             { t.hasMesh[topic
 func (t tracer) Leave(topic string)                            { delete(t.hasMesh, topic) }
 func (t tracer) OnNewOutboundStream(id peer.ID, _ protocol.ID) { t.sessions.inUse(id) }
 
-func (t tracer) SendRPC(_ *pubsub.RPC, id peer.ID) { t.sessions.queued(id, 1) }
+// DeliverMessage is told only of others' messages, each just before it is passed on.
+func (t tracer) DeliverMessage(m *pubsub.Message) { t.passedOn.Store(m.Message) }
+
+func (t tracer) SendRPC(rpc *pubsub.RPC, id peer.ID) {
+	b := t.sessions.backlogOf(id)
+	if b == nil {
+		return
+	}
+	// An answer to a request has a control part.
+	if sent := rpc.GetPublish(); len(sent) == 1 && rpc.GetControl() == nil && sent[0] != t.passedOn.Load() {
+		b.noteOwn(sent[0])
+	}
+	b.add(1)
+}
 
 func (t tracer) SendRPCCompleted(_ *pubsub.RPC, id peer.ID, _ time.Duration) {
-	t.sessions.queued(id, -1)
+	if b := t.sessions.backlogOf(id); b != nil {
+		b.add(-1)
+	}
 }
 
 func (tracer) OnClosedOutboundStream(peer.ID)        {}
 func (tracer) Graft(peer.ID, string)                 {}
 func (tracer) Prune(peer.ID, string)                 {}
 func (tracer) ValidateMessage(*pubsub.Message)       {}
-func (tracer) DeliverMessage(*pubsub.Message)        {}
 func (tracer) RejectMessage(*pubsub.Message, string) {}
 func (tracer) DuplicateMessage(*pubsub.Message)      {}
 func (tracer) UndeliverableMessage(*pubsub.Message)  {}

@@ -1,0 +1,21 @@
+# A slow inline validator makes gossip hold much, and pass on old messages
+
+Open. Found by a tester of gossip. It came with the fix of [gossip-burst-lost](gossip-burst-lost.md).
+
+## How it showed
+
+At ten messages a second, a host of one core had a validator `WithValidatorInline` that took 1 s. It fell 150 s behind, and the others delivered 171 old messages again in 30 s. On 0.8.1 it stayed 18 s behind. At three blocks of 500 KB a second it took over 640 MiB, for 102.
+
+## Cause
+
+1,024 messages may wait for their check, whatever their age or size, and every peer's copy counts. Such an application needs `pubsub.WithValidateQueueSize(32)`.
+
+## Why the queue stays
+
+With 32 again, a host that must ask for its messages got 34 of a burst of 200. That loses data with the defaults, while this takes an overloaded validator of a kind that is not the default.
+
+Not built: ignoring a message that has waited too long. Gossipsub still runs the later inline validators on it, so the queue would stay full, and the host would deliver nothing.
+
+## Test
+
+`TestAHostWithASlowInlineValidatorPassesOnNoOldBlocks`, expected to fail.

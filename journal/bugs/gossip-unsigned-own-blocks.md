@@ -1,0 +1,23 @@
+# A slow gossip host drops its own blocks if they name no author
+
+Fixed. Found by a tester of gossip. It came with the fix of [gossip-burst-lost](gossip-burst-lost.md), and was never released.
+
+## How it showed
+
+With `WithNoAuthor`, a host behind a NAT on 1 Mbit/s got 83 to 88% of its own blocks out, where 0.8.1 got 95 to 98%.
+
+## Cause
+
+Its own messages were known only by their author.
+
+## Fix
+
+A message that gossipsub sends unasked, and has not just had from a peer, is the host's own too. Each stream remembers the latest 128.
+
+## Test
+
+`TestAHostKeepsItsOwnBlocksForASlowPeerThoughTheyNameNoAuthor`.
+
+## Cost
+
+1 KiB for each peer.

@@ -1046,7 +1046,7 @@ The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHea
 
 ## Bursts of gossip
 
-`TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst must reach a host that has to ask for it.
+`TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst, to a host that has to ask for it, is expected to fail.
 
 ## Second readings for 0.8.2
 

@@ -1,6 +1,6 @@
 # A slow inline validator makes gossip hold much, and pass on old messages
 
-Open. Found by a tester of gossip. It came with the fix of [gossip-burst-lost](gossip-burst-lost.md).
+Fixed by undoing its cause, which was never released. Found by a tester of gossip. It came with the fix of [gossip-burst-lost](gossip-burst-lost.md).
 
 ## How it showed
 
@@ -8,14 +8,14 @@ At ten messages a second, a host of one core had a validator `WithValidatorInlin
 
 ## Cause
 
-1,024 messages may wait for their check, whatever their age or size, and every peer's copy counts. Such an application needs `pubsub.WithValidateQueueSize(32)`.
+At 850cc55f 1,024 messages could wait for their check, whatever their age or size, and every peer's copy counted.
 
-## Why the queue stays
+## Fix
 
-With 32 again, a host that must ask for its messages got 34 of a burst of 200. That loses data with the defaults, while this takes an overloaded validator of a kind that is not the default.
+That queue is back at gossipsub's 32, so part of a burst can be lost again.
 
 Not built: ignoring a message that has waited too long. Gossipsub still runs the later inline validators on it, so the queue would stay full, and the host would deliver nothing.
 
 ## Test
 
-`TestAHostWithASlowInlineValidatorPassesOnNoOldBlocks`, expected to fail.
+`TestAHostWithASlowInlineValidatorPassesOnNoOldBlocks`.

@@ -4,7 +4,7 @@ Fixed. Found by a tester of the clients.
 
 ## How it showed
 
-At ten messages a second, a host that was nobody's neighbour lost 23 of 479 in four outages of 2 s. Now it loses none, nor in pauses of 7 or 20 s.
+At ten messages a second, a host that was nobody's neighbour lost 23 of 479 in four outages of 2 s. Now it loses none, nor in pauses of 7 or 20 s. What it then fetches comes as a burst, of which [a busier host can still lose a part](gossip-burst-lost.md).
 
 ## Cause
 

@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// A message is sent or announced to a peer only once, so the queues must hold a whole burst.
-	// longQueue is how many RPCs may wait for one peer, and validateQueue how many messages for their check.
-	longQueue     = 4096
-	validateQueue = 1024
+	// A message is sent or announced to a peer only once, so its queue must hold a whole burst.
+	// longQueue is how many RPCs may wait for one peer.
+	longQueue = 4096
 	// A peer that has had more than shortQueue waiting for burstTime is slow, and gets only the newest.
 	// Gossipsub forgets a message after two minutes, so everyone would take a copy that late for a new message.
 	shortQueue = 32

@@ -66,7 +66,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
 	trace, isNeighbour := newTracer(l.sessions), l.sessions.isNeighbour
-	queues := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(longQueue), pubsub.WithValidateQueueSize(validateQueue)}
+	queues := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(longQueue)}
 	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Concat(queues, more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
 	if err != nil {

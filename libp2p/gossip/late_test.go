@@ -61,7 +61,9 @@ func TestAHostWithASlowInlineValidatorPassesOnNoOldBlocks(t *testing.T) {
 		slow := func(ctx context.Context, _ peer.ID, _ *pubsub.Message) bool { return wait(ctx, time.Second) }
 		r := newRow(t, 50e6, 50e6, pubsub.WithValidateWorkers(1), pubsub.WithDefaultValidator(slow, pubsub.WithValidatorInline(true)))
 		late, oldest := r.showsLateBlocks(t, func() { publishEvery(t, r.first, heartbeat, burst, 8) })
-		knownbug.Shows(t, "gossip-slow-validator", late, "a block came after %v", oldest)
+		if late {
+			t.Errorf("a block came after %v", oldest)
+		}
 	})
 }
 

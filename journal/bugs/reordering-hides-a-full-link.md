@@ -1,6 +1,6 @@
 # A full link is not found if packets are reordered before its queue
 
-Fixed. Found by the audit's trial `links`, whose own link had that fault.
+Fixed, except on [a far too thin link](reordered-thin-link-stays-full.md). Found by the audit's trial `links`, whose own link had that fault.
 
 ## How it showed
 

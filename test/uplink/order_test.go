@@ -1,11 +1,14 @@
 package uplink
 
 import (
+	"context"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -82,6 +85,38 @@ func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
 					if share := p.ShareIn(15 * time.Second); share < 0.99 {
 						t.Fatalf("it gives %.0f%% after spell %d", 100*share, spell)
 					}
+				}
+			})
+		})
+	}
+}
+
+// It shows by chance, so there are several voters. About a fifth of their votes fit.
+func TestAFarTooThinLinkThatReordersIsFoundFullInTwentySeconds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("every case would be skipped")
+	}
+	var mute atomic.Bool
+	t.Cleanup(func() {
+		knownbug.Shows(t, "reordered-thin-link-stays-full", mute.Load(), "a voter gives under a tenth of its votes")
+	})
+	for rate := 140.0; rate < 200; rate += 10 {
+		t.Run(fmt.Sprint(rate), func(t *testing.T) {
+			harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+				link := &modem{bitsPerSecond: 0.45e6, queue: 2 * time.Second}
+				harness.SetReply(t, p.Node, string(make([]byte, 900)), time.Hour)
+				p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
+				p.Background(func(ctx context.Context) { p.Challenge(ctx, 30) })
+				p.Ask(len(p.Hosts), rate)
+				time.Sleep(8 * time.Second)
+				p.Locked(func() {
+					p.Detour = 70 * time.Millisecond
+					p.Uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.Now, size) }
+				})
+				time.Sleep(20 * time.Second)
+				share := p.ShareIn(10 * time.Second)
+				if t.Logf("it gives %.0f%% of its votes", 100*share); share < 0.1 {
+					mute.Store(true)
 				}
 			})
 		})

@@ -170,3 +170,11 @@ Among 700 nodes the standard deviation was 1.31 points, where independent draws 
 - 1,581 of 6,626 starts in the loss took over 60 s, against 10 of 155 among 1,500 prefixes.
 
 Two earlier tries gave no verdict. With `--memory 68` the collector ran without pause, since a pressed node is over twice as large. The other was stopped for want of time.
+
+## The worst depth on 0.8.1
+
+`worst-depth.toml --nodes 50000 --seed 901153 --memory 98` took about 95 minutes on ten cores, and 88 GiB. Without `--memory`, an earlier try had filled the machine.
+
+Attackers held 13.3% of the prefixes that were left, and got 13.2% of 1.0 billion samples. Of the 20,122 nodes that filled a window, the worst had 14.4%. Verified and independence held. The loss never ends, so Steady and Recovers are not judged.
+
+17,806 of the 46,204 survivors refused at some time, half of them within 18 s. Over the part of the loss that it served, however short, the worst node had 17.4%: that is [the thin window](bugs/k2-timed-cuts.md), for which the judge allows. An earlier run at 26.3%, with the seed 411222, had 14.6% in a full window, and over half of its nodes stopped.

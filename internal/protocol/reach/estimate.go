@@ -57,7 +57,7 @@ func (m *Meter) estimate(needed float64) {
 	// were open at the verdict say more: they are all later, and were not picked for their luck.
 	age := m.patience
 	if age == patience {
-		age = usualAnswer
+		age = hopeAge
 	}
 	fresh := m.latest(age, m.newest-age-m.judged)
 	if m.lag = 0; m.verdict == tooFew && settled.tries < leastTries && fresh.tries >= fewestTries {

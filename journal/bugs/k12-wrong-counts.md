@@ -33,6 +33,16 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 
 The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. No count can be exact then. Since [soundings begin sooner](k21-late-notice.md#since-open-tries-count), the three cuts above quote at most 12, 23 and 120. A deeper one is noticed before many are made, and quotes up to 75 for 45 of 300. A round's reach has the same luck. On a full uplink it is low because answers really are lost.
 
+Two ways to use more of the tries failed. These are the least, the median and the most of 150 first refusals:
+
+| Tries | 45 of 300 | The same, with peers 750 ms slower | 20 of 60, with such peers |
+|---|---|---|---|
+| **The open ones, from an age of 1.25 s** | 25; 44; 75 | 25; 45; 70 | 17; 19; 24 |
+| Also the settled ones (not committed) | 20; 44; 68 | | |
+| From an age of 0.75 s (0251406c) | 29; 45; 58 | 24; 39; 51 | 12; 15; 18 |
+
+The last trades chance for a bias, since slow peers have yet to answer.
+
 The census needed more draws to find a cut than its node did, so in the first 20 s only three fifths of its intervals held the truth. It now drops a count that the node has disproved (`TestACensusIsNotBehindItsNodesRefusal`). Until the node refuses, it tells of the past, so the three fifths of those 20 s have not risen. The counts of 4 ± 2 and 1 ± 2 for 9 fit [a false step](census-false-step.md), which is fixed.
 
 ## Tests

@@ -96,3 +96,32 @@ func TestASmallCrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight(t *testing.T
 	weight := s.liveWeight()
 	knownbug.Shows(t, "left-crowd-keeps-the-caps", weight < 9800, "the living count for %.0f", weight)
 }
+
+func TestProvidersThatWereMostlyOutOfReachHaveTheirWeightAtTheHeal(t *testing.T) {
+	t.Parallel()
+	for seed, crowd := range []int{0, 0, 3000} {
+		s := amongClouds(t, 15_000, 4, crowd, uint64(seed))
+		whole := s.prefixes
+		s.prefixes = 13_800 + 130
+		s.passWhile(true, 110*time.Second)
+		// The draws themselves forget about a seventh of them.
+		if s.prefixes = whole; s.liveWeight() < 14_600 {
+			t.Errorf("siege %d: the living count for %.0f", seed, s.liveWeight())
+		}
+	}
+}
+
+func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(8) {
+		s := amongClouds(t, 5000, 1, 400, seed)
+		s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
+		s.pass(15 * time.Minute)
+		s.prefixes = 4900
+		s.pass(time.Duration(2+seed) * 25 * time.Second)
+		s.neighbours = nil
+		if s.pass(time.Minute); s.known() < s.prefixes*99/100-s.hostile/4 {
+			t.Errorf("siege %d: it knows %d hosts of %d", seed, s.known(), s.prefixes)
+		}
+	}
+}

@@ -83,7 +83,7 @@ func (c *Core) uncover(now Instant) {
 	} else if c.serving && c.past.relearned != 0 && c.view.StillEmptied() {
 		c.learn.RenewAgain()
 	}
-	if c.past.renewing && !c.learn.Renewing() {
+	if c.past.renewing && !c.learn.Renewing() && (c.learn.RenewedForCrowd() || !c.view.Emptied() && c.view.StillEmptied()) {
 		c.view.Accustom()
 	}
 	c.past.renewing = c.learn.Renewing()

@@ -6,7 +6,7 @@ import (
 )
 
 // A capped AS's weight is spread over its dead prefixes too, and draws find only a few of those each minute.
-// So where many of its draws are silent, a renewal keeps only the prefixes that lists name or that answer.
+// So where many of its draws are silent, a renewal drops prefixes that no list names, down to the cap.
 // Lists name an AS's prefixes several times as often as it counts for, so that lowers no count.
 
 const (
@@ -37,11 +37,8 @@ func (l *Learner) Missed(host prefix.Host) {
 	}
 	s := l.silences[as]
 	if s.draws = min(s.draws+1, desertedAt); s.draws == desertedAt {
-		if s.deserted {
-			l.RenewAgain()
-		} else {
-			l.Renew(false)
-		}
+		l.RenewAgain()
+		l.renewal.again = l.renewal.again && s.deserted
 		s.deserted = true
 	}
 	l.silences[as] = s
@@ -101,7 +98,10 @@ func (l *Learner) forgetDeserters() {
 	}
 	for _, as := range order {
 		delete(l.silences, as)
-		for _, host := range gone[as] {
+		for _, host := range l.pick(gone[as], len(gone[as])) {
+			if l.memory.CappedAS(host) == 0 {
+				break // the rest take no weight from the living, and may return
+			}
 			l.memory.Forget(l.x.Rules.Of(host), host, false)
 		}
 	}

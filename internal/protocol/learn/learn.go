@@ -78,6 +78,8 @@ type Learner struct {
 	renewal        renewal
 	coverage       coverage
 	silences       map[uint32]silence
+	// crowdLeft is when the latest renewal for a crowd began.
+	crowdLeft time.Duration
 }
 
 // New returns a learner that has no seeds yet.
@@ -89,6 +91,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now},
 		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap}, silences: map[uint32]silence{},
+		crowdLeft: now - renewalGap,
 	}
 	l.silent.hash = l.relay.hash
 	return l

@@ -43,11 +43,13 @@ type renewal struct {
 	lists  int
 }
 
-// Renew begins a renewal, unless one is recent. In haste the node also reads at once, while lists may still name the dead.
+// Renew begins a renewal for a crowd, unless such a one is recent. In haste the node also reads at once, while lists may still name the dead.
 func (l *Learner) Renew(haste bool) {
 	r, now := &l.renewal, l.x.Now()
-	l.RenewAgain()
-	r.again = false
+	if now >= l.crowdLeft+renewalGap {
+		l.beginRenewal(false)
+		l.crowdLeft = now
+	}
 	if haste && !r.hastened && now < r.reading {
 		r.hastened, r.owed = true, l.listsOfAReading()
 	}
@@ -55,11 +57,17 @@ func (l *Learner) Renew(haste bool) {
 
 // RenewAgain is Renew for a sign that has outlasted a renewal. More may have left during that, or the silent prefixes may be lost.
 func (l *Learner) RenewAgain() {
-	r, now := &l.renewal, l.x.Now()
-	if now < r.ends-renewalTime+renewalGap {
-		return
+	if l.x.Now() >= l.renewal.ends-renewalTime+renewalGap {
+		l.beginRenewal(true)
 	}
-	*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second, again: true}
+}
+
+// RenewedForCrowd reports whether Renew began the latest renewal.
+func (l *Learner) RenewedForCrowd() bool { return l.crowdLeft == l.renewal.ends-renewalTime }
+
+func (l *Learner) beginRenewal(again bool) {
+	r, now := &l.renewal, l.x.Now()
+	*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second, again: again}
 	if l.x.Rules.AS != nil {
 		r.living = map[prefix.Key]bool{}
 	}

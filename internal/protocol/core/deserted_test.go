@@ -115,7 +115,8 @@ func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
 		s := amongClouds(t, 5000, 1, 400, seed)
-		s.neighbours = func(i int) int { return 20 * (i % 4 / 3) }
+		// The provider has no guests, or its silence would be that of a first crowd.
+		s.neighbours = func(i int) int { return 20 * (min(i, 4900) % 4 / 3) }
 		s.pass(15 * time.Minute)
 		s.prefixes = 4900
 		s.pass(time.Duration(2+seed) * 25 * time.Second)

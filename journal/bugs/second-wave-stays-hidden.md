@@ -12,7 +12,7 @@ At the end of [a renewal](crowd-loss-called-split.md) a node takes the share of 
 
 ## Fix
 
-If that share is still over 2%, a serving node renews again, 2 minutes after the last time.
+If that share is still over 2%, a serving node renews again, 2 minutes after the last time. At first that held up the renewal for a new crowd, which [now goes first](left-crowd-keeps-the-caps.md#what-failed).
 
 ## Test
 

@@ -1148,3 +1148,15 @@ Two of those records are second runs, after an error in their setup:
 Run again on idle cores at 7c4b6ad6, four of the five held every check. `ways` still failed `independent polls`, which was [a bug](bugs/ended-streams-keep-seats.md). The others were not traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
 
 Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven held. The others were starved by up to 10 s, and say little but that [no vote was wrong](judged-again.md).
+
+## A tester's record of 0.8.2
+
+184 voting daemons of 6412e987 ran for 603 s, and 54 of them began on 0.7.1. There were 137 restarts, pauses, cuts, a loss of 21.7% and a split. All 10.6 million returned peers were verified and fresh, and all 5.4 million votes true. No window of 5 minutes was full; the worst shorter one was 13.6% hostile.
+
+**13 of its 70 rules were flagged.** Its five cores were full for 170 s, in which its link lagged by up to 57 s, and most flags fell there. Three are leads that nobody has traced:
+
+- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. Dropped results may be discounted too late.
+- 20 votes were lost outside the spells, where one lost packet should cost none.
+- Twice the usual size read zero after an upgrade.
+
+A calm record of 320 s at 37dd9a1f held 59 of 60 rules, and lost 18 such votes.

@@ -1155,7 +1155,7 @@ Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven
 
 **13 of its 70 rules were flagged.** Its five cores were full for 170 s, in which its link lagged by up to 57 s, and most flags fell there. Three are leads that nobody has traced:
 
-- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. Dropped results may be discounted too late.
+- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. By reading, polls overlap, so one that is dropped has already counted as rest for those that began after it.
 - 20 votes were lost outside the spells, where one lost packet should cost none.
 - Twice the usual size read zero after an upgrade.
 

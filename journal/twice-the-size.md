@@ -32,3 +32,7 @@ Every promise held in both, and nothing was changed for them.
 ## The full size once more
 
 `tessellate --seed 427021` kept every promise on the finished product (980aaf50), in 5.8 core-hours. [The results](../docs/results.md#fairness) have its figures. Its slowest start took 50.0 s, where three other launches of this size had 43.9 to 51.2 s. Such a node starts among the first, and waits 18 s for the floor.
+
+## On 0.8.2
+
+`tessellate --nodes 50000 --seed 901709 --measures --memory 85` kept every promise at 37dd9a1f, in 38 minutes on 11 to 22 cores. The seed was fresh, and this was its only run. The results page now has its figures, which are within 2.8 s and 0.1 points of those of the seed 427021. A serving node writes to 2,600 addresses in 30 s, where it wrote to 2,300. One change to the core came later: 44e9ab2b, to renewals.

@@ -27,3 +27,16 @@ The method is the same. The old runs' cores waited 0.1, 2.2 and 4.8 s for their 
 **The medians of the first two rows are 9 and 10% higher,** and over the old range. In the first and third pairs the gap is 2 to 5%, traffic is within 1.5%, and both builds got 99.98% of the votes or more.
 
 In the second new run the fast voter got an `expired` refusal, which ends its row. That run lasted 8 s longer than any other, and its other daemons had 2 to 4% more traffic and 99.89% of the votes. That fits a stall of the whole machine, but was not traced. [A schedule now reports more such stalls](bugs/stale-polls-silence-schedule.md).
+
+## At 00e5e36d
+
+The method is the same, and no run's cores waited over 0.3 s for their host.
+
+| Row | 7507e34d | 00e5e36d |
+|---|---|---|
+| Flooded sampler | 35.7, 37.0, 33.7 | 33.3, 35.5, 35.3 |
+| Voter | 106.5, 109.3, 100.9 | 104.3, 107.0, 106.9 |
+| Voter at 20 rounds | 52.0, 53.3, 49.0 | 49.9, 53.1, 52.5 |
+| Library | 17.1, 16.4, 15.3 | 17.5, 16.2, 15.7 |
+
+Each median is inside the old range. In the worst pair the new build is 3 to 7% dearer. Traffic is within 1%, and both builds got 99.98% of the votes.

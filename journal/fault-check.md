@@ -1160,3 +1160,12 @@ Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven
 - Twice the usual size read zero after an upgrade.
 
 A calm record of 320 s at 37dd9a1f held 59 of 60 rules, and lost 18 such votes.
+
+A test of the first lead in virtual time proved nothing. It told seats by address and expiry, and found repeats without any stall too.
+
+## A whole run at 00e5e36d
+
+`audit/run` now gives its five busiest trials half of the machine. It took 991 s on 32 idle cores, and **498 of 500 checks held**, with all of those five trials'. Neither failure was traced, and neither record was starved.
+
+- `links`: one node stated a reach of 0.69 for 0.7 s, where it was 0.85 to 0.97.
+- `fast`: in one of 130,137 rounds, a stream gave one seat too soon.

@@ -236,9 +236,11 @@ func Converge(t testing.TB, nodes []*Node) {
 	})
 }
 
-// Await polls four times a second, as a client would.
+// Await polls four times a second, as a client would. In a bubble it does so between
+// the nodes' steps, so that what done has seen still holds for the test's next call.
 func Await(t testing.TB, limit time.Duration, what string, done func() bool) {
 	t.Helper()
+	time.Sleep(time.Nanosecond)
 	for deadline := time.Now().Add(limit); !done(); time.Sleep(250 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("not within %v: %s", limit, what)

@@ -11,6 +11,7 @@ func TestNoNodeStepsJustAfterAwaitReturns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const last = 200
 		var steps atomic.Int64
+		defer time.Sleep(time.Minute) // until the steps end
 		go func() {
 			for range last {
 				time.Sleep(250 * time.Millisecond)
@@ -21,8 +22,7 @@ func TestNoNodeStepsJustAfterAwaitReturns(t *testing.T) {
 			earlier := seen
 			Await(t, time.Second, "a step", func() bool { seen = steps.Load(); return seen > earlier })
 			if synctest.Wait(); steps.Load() != seen {
-				t.Errorf("step %d came at the instant of Await's return", steps.Load())
-				return
+				t.Fatalf("step %d came at the instant of Await's return", steps.Load())
 			}
 		}
 	})

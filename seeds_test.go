@@ -42,7 +42,7 @@ func TestBadSeedsNeverStopANode(t *testing.T) {
 		}
 		began := time.Now()
 		n := m.Start(harness.Address(10), config)
-		if state := n.Status().Seeds[0].State; time.Since(began) != 0 || state != peersample.SeedResolving {
+		if state := n.Status().Seeds[0].State; time.Since(began) != harness.StartTakes || state != peersample.SeedResolving {
 			t.Errorf("Start took %v, and the first seed is %s", time.Since(began), state)
 		}
 		time.Sleep(2 * time.Minute)

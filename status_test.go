@@ -101,14 +101,12 @@ func TestLANInsideOneSubnetWorksWithLongerPrefixes(t *testing.T) {
 	})
 }
 
-// It is seeded, since at one step in 22,000 a node has not drawn some peer lately, and so has only two verified.
+// It can fail on other seeds: at one step in 22,000 a node has not drawn some peer lately, and so has only two verified.
 func TestFourNodesAreToldThatEightAreNeeded(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		m.Seeded = true
 		var nodes []*harness.Node
 		for i := range 4 {
 			nodes = append(nodes, m.Start(harness.Address(i), harness.Member()))
-			time.Sleep(time.Microsecond)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()

@@ -23,11 +23,10 @@ import (
 )
 
 // Network is a lossless network in memory, in the virtual time of a synctest bubble.
+// Its nodes' randomness follows -seed, and no two step at one instant, so that most runs repeat.
 type Network struct {
-	T     testing.TB
-	Epoch time.Time
-	// Seeded gives each node the same randomness in every run. The run repeats if no two start at one instant.
-	Seeded bool
+	T      testing.TB
+	Epoch  time.Time
 	starts atomic.Uint64
 
 	Mu    sync.Mutex
@@ -162,6 +161,9 @@ func Member() peersample.Config {
 	return peersample.Config{Private: true, Seeds: []string{Address(0).String()}}
 }
 
+// StartTakes sets a node's steps apart from those of the next node, and from the test's calls.
+const StartTakes = time.Microsecond
+
 func (m *Network) Start(addr netip.AddrPort, config peersample.Config) *Node {
 	m.T.Helper()
 	return m.StartSkewed(addr, config, 0)
@@ -172,9 +174,7 @@ func (m *Network) StartSkewed(addr netip.AddrPort, config peersample.Config, ske
 	n := &Node{Port: m.Listen(addr), Addr: addr}
 	n.WallOffset.Store(int64(skew))
 	config.Network = cmp.Or(config.Network, "test")
-	if config.Transport = n.Port; m.Seeded {
-		config.Transport = seededPort{n.Port, m.starts.Add(1)}
-	}
+	config.Transport = seededPort{n.Port, m.starts.Add(1)}
 	config.Logger = slog.New(slog.NewTextHandler(&n.Logs, nil))
 	config.Clock = func() time.Duration { return time.Since(m.Epoch) + 100*time.Hour + skew }
 	config.WallClock = func() time.Time { return time.Now().Add(time.Duration(n.WallOffset.Load())) }
@@ -185,6 +185,7 @@ func (m *Network) StartSkewed(addr netip.AddrPort, config peersample.Config, ske
 		m.T.Fatal(err)
 	}
 	m.T.Cleanup(func() { CloseNode(m.T, n.Node) })
+	time.Sleep(StartTakes)
 	return n
 }
 

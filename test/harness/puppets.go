@@ -84,7 +84,7 @@ type deed struct {
 	do func()
 }
 
-var PuppetSeed = flag.Uint64("seed", 1, "the seed of the tests among puppets, and of their node")
+var PuppetSeed = flag.Uint64("seed", 1, "the seed of the nodes and the puppets")
 
 var puppetMaster = prefix.V4(30<<24|1, 7946)
 

@@ -17,7 +17,9 @@ const (
 	slowRun = 4
 	// After inOrder timings in a row, the usual trials are believed again.
 	inOrder = 4
-	// The burst is slowBurst of the replies so far, for which the pause has made room. The node uses slowShare of so rough a timing.
+	// On a swamped link the node's other packets take most of what the pause frees, so that is swampedStretch times as long.
+	swampedStretch = 3
+	// The burst is slowBurst of the replies of a usual pause, for which that has made room. The node uses slowShare of so rough a timing.
 	slowBurst, slowShare = 0.15, 0.85
 )
 
@@ -29,7 +31,11 @@ type lag struct {
 	quick, timings int
 	// due is what is left of a run.
 	due int
+	// swampedUntil is confirmTime after a trial last lost half of a volley, and had the rest overdue. Distance or loss alone does not do that.
+	swampedUntil time.Duration
 }
+
+func (l *lag) swamped(now time.Duration) bool { return now < l.swampedUntil }
 
 func (l *lag) restart(now time.Duration) { l.since, l.quick, l.due = now, 0, 0 }
 
@@ -40,7 +46,10 @@ func (l *lag) hurries() bool { return l.due > 0 || l.quick > 0 && l.patience <= 
 func (u *uplink) noteLag(now time.Duration, t *trial) {
 	l := &u.lag
 	if u.fell == now || now-l.noted > 2*longestRetrial {
-		*l = lag{since: now, patience: lagTime, timings: l.timings}
+		*l = lag{since: now, patience: lagTime, timings: l.timings, swampedUntil: now}
+	}
+	if t.ahead.until(Witnesses/3) > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
+		l.swampedUntil = now + confirmTime
 	}
 	took, _ := t.behind.behind(t.ahead)
 	switch l.noted = now; {
@@ -48,7 +57,7 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 		if by, agreed := t.before.behind(t.ahead); agreed && by < leastTiming {
 			l.restart(now) // it is distance, or another program's queue
 		}
-	case u.futile && (l.quick == 0 || t.drained()):
+	case u.futile && (l.quick == 0 && !l.swamped(now) || t.drained()):
 	case !u.futile && took >= leastTiming:
 		l.quick, l.timings = 0, l.timings+1
 		u.disordered = u.disordered && l.timings < inOrder
@@ -66,18 +75,21 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 // slowDown makes a new trial a slow one, if one is due, or if a limit that only those can renew is about to lapse.
 // A delay that swings in step with them can pass for a queue, so such a limit is also tried as soon as pings are prompt.
 func (u *uplink) slowDown(now time.Duration, t *trial) {
-	pause := 2 * trialTime
+	pause, share := 2*trialTime, slowBurst
 	switch limited := u.limited(now); {
 	case u.lag.due > 0:
 		if u.lag.due, t.beyond = u.lag.due-1, false; !limited {
 			pause += trialTime // repeats leave little of the link to drain the queue
+			if u.lag.swamped(now) {
+				pause, share = swampedStretch*pause, share/swampedStretch
+			}
 		}
 	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:
 		t.planned, t.beyond = u.rate*roomTime.Seconds(), true
 	default:
 		return
 	}
-	t.slow, t.ends, u.released = true, now+pause/2, now+pause+3*trialTime
+	t.slow, t.share, t.ends, u.released = true, share, now+pause/2, now+pause+3*trialTime
 }
 
 // proceed takes a slow trial's next step, and reports whether it was the last.
@@ -92,7 +104,7 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		if t.beyond {
 			t.between = 0 // no queue stands, so that has left
 		} else {
-			t.planned = slowBurst * t.admitted
+			t.planned = max(t.share*t.admitted, firstBurst)
 		}
 		t.burst = t.release(config, t.planned)
 		t.between += t.burst

@@ -75,7 +75,7 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	past := now - limitTime
 	return uplink{
 		capacity: newCapacity(now),
-		lag:      lag{noted: past},
+		lag:      lag{noted: past, swampedUntil: now},
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,

@@ -122,3 +122,44 @@ func TestAFarTooThinLinkThatReordersIsFoundFullInTwentySeconds(t *testing.T) {
 		})
 	}
 }
+
+// The queue drops pings as readily as replies, and callers challenge more often while it is long. A fifth to a third of the votes fit.
+func TestALinkThatReordersAndLosesMostPingsIsFoundFullInAMinute(t *testing.T) {
+	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
+		for _, rate := range []float64{85, 110, 140, 180} {
+			t.Run(fmt.Sprint(queue, ", ", rate), func(t *testing.T) {
+				harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+					link := &modem{bitsPerSecond: 0.47e6, queue: time.Hour}
+					var challenge func()
+					challenge = func() {
+						gap := time.Second / 40
+						if link.free.Sub(p.Now) > queue/2 {
+							gap /= 3
+						}
+						p.ChallengeOnce(p.Hosts[p.Random.IntN(len(p.Hosts))], func() {})
+						p.After(time.Duration(p.Random.ExpFloat64()*float64(gap)), challenge)
+					}
+					harness.SetReply(t, p.Node, string(make([]byte, 900)), time.Hour)
+					p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
+					p.Locked(challenge)
+					p.Ask(len(p.Hosts), rate)
+					time.Sleep(8 * time.Second)
+					p.Locked(func() {
+						p.Detour = 70 * time.Millisecond
+						p.Uplink = func(size int) (time.Duration, bool) {
+							if link.free.Sub(p.Now) > queue {
+								return 0, true
+							}
+							return link.carryAt(p.Now, size)
+						}
+					})
+					time.Sleep(time.Minute)
+					votes, _ := p.VotesIn(20 * time.Second)
+					if t.Logf("it gives %.0f votes a second", votes); votes < 12 {
+						t.Error("that is under 12")
+					}
+				})
+			})
+		}
+	}
+}

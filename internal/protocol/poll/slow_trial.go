@@ -17,9 +17,10 @@ const (
 	slowRun = 4
 	// After inOrder timings in a row, the usual trials are believed again.
 	inOrder = 4
-	// On a swamped link the node's other packets take most of what the pause frees, so that is swampedStretch times as long.
-	swampedStretch = 3
-	// The burst is slowBurst of the replies of a usual pause, for which that has made room. The node uses slowShare of so rough a timing.
+	// On a swamped link the node's other packets take most of what a pause frees. So that lasts as long as a ping, up to longestPause.
+	longestPause = 9 * trialTime
+	// The burst is slowBurst of the replies so far, for which the pause has made room. A longer pause does not add to it.
+	// The node uses slowShare of so rough a timing.
 	slowBurst, slowShare = 0.15, 0.85
 )
 
@@ -31,7 +32,7 @@ type lag struct {
 	quick, timings int
 	// due is what is left of a run.
 	due int
-	// swampedUntil is confirmTime after a trial last lost half of a volley, and had the rest overdue. Distance or loss alone does not do that.
+	// swampedUntil is confirmTime after a trial last found the link so.
 	swampedUntil time.Duration
 }
 
@@ -48,13 +49,13 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 	if u.fell == now || now-l.noted > 2*longestRetrial {
 		*l = lag{since: now, patience: lagTime, timings: l.timings, swampedUntil: now}
 	}
-	if t.ahead.until(Witnesses/3) > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
+	if t.swampedAfter() != Never {
 		l.swampedUntil = now + confirmTime
 	}
 	took, _ := t.behind.behind(t.ahead)
 	switch l.noted = now; {
 	case t.slow:
-		if by, agreed := t.before.behind(t.ahead); agreed && by < leastTiming {
+		if by, agreed := t.before.behind(t.ahead); agreed && by < leastTiming && !l.swamped(now) {
 			l.restart(now) // it is distance, or another program's queue
 		}
 	case u.futile && (l.quick == 0 && !l.swamped(now) || t.drained()):
@@ -81,7 +82,8 @@ func (u *uplink) slowDown(now time.Duration, t *trial) {
 		if u.lag.due, t.beyond = u.lag.due-1, false; !limited {
 			pause += trialTime // repeats leave little of the link to drain the queue
 			if u.lag.swamped(now) {
-				pause, share = swampedStretch*pause, share/swampedStretch
+				long := min(max(u.gauge.latest, pause), longestPause)
+				pause, share = long, share*pause.Seconds()/long.Seconds()
 			}
 		}
 	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:

@@ -98,7 +98,21 @@ func (t *trial) release(config *Config, size float64) (sent float64) {
 
 // over reports whether the answers have had their time.
 func (t *trial) over(now time.Duration) bool {
-	return t.ahead.answers+t.behind.answers == 2*Witnesses || now-t.behind.sent-verdictTime >= t.ahead.until(Witnesses/3)
+	waited := now - t.behind.sent - verdictTime
+	return t.ahead.answers+t.behind.answers == 2*Witnesses || waited >= t.ahead.until(Witnesses/3) || waited/2 >= t.swampedAfter()
+}
+
+// swampedAfter returns how long a third of the witnesses took to answer at all, if that is overdue and half of a volley is
+// missing. Otherwise it returns Never. A queue that overflows does both, and neither distance nor loss alone does.
+func (t *trial) swampedAfter() time.Duration {
+	var quickest volley
+	for i := range quickest.took {
+		quickest.took[i] = min(t.before.took[i], t.ahead.took[i], t.behind.took[i])
+	}
+	if took := quickest.until(Witnesses / 3); took > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
+		return took
+	}
+	return Never
 }
 
 // drained reports whether the pause has shortened a queue, or ended its overflow.

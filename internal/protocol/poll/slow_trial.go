@@ -32,7 +32,7 @@ type lag struct {
 	quick, timings int
 	// due is what is left of a run.
 	due int
-	// swampedUntil is confirmTime after a trial last found the link so.
+	// swampedUntil is confirmTime after a trial last found a link without a limit so.
 	swampedUntil time.Duration
 }
 
@@ -49,7 +49,7 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 	if u.fell == now || now-l.noted > 2*longestRetrial {
 		*l = lag{since: now, patience: lagTime, timings: l.timings, swampedUntil: now}
 	}
-	if t.swampedAfter() != Never {
+	if !u.limited(now) && t.swampedAfter() != Never {
 		l.swampedUntil = now + confirmTime
 	}
 	took, _ := t.behind.behind(t.ahead)
@@ -83,7 +83,7 @@ func (u *uplink) slowDown(now time.Duration, t *trial) {
 			pause += trialTime // repeats leave little of the link to drain the queue
 			if u.lag.swamped(now) {
 				long := min(max(u.gauge.latest, pause), longestPause)
-				pause, share = long, share*pause.Seconds()/long.Seconds()
+				pause, share, t.least = long, share*pause.Seconds()/long.Seconds(), firstBurst
 			}
 		}
 	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:
@@ -106,7 +106,7 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		if t.beyond {
 			t.between = 0 // no queue stands, so that has left
 		} else {
-			t.planned = max(t.share*t.admitted, firstBurst)
+			t.planned = max(t.share*t.admitted, t.least)
 		}
 		t.burst = t.release(config, t.planned)
 		t.between += t.burst

@@ -46,8 +46,8 @@ type trial struct {
 	steps          int
 	between, burst float64
 	middle         *volley
-	// share is how much of the replies so far its burst is to have.
-	share float64
+	// share is how much of the replies so far its burst is to have, and least how many bytes if there are so many.
+	share, least float64
 }
 
 type letter struct {

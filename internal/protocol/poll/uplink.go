@@ -240,9 +240,6 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	case loaded && !u.futile:
 		wait = alertPause
 	}
-	if u.limited(now) {
-		wait = max(wait, time.Duration(12*3*volleySize/u.rate*float64(time.Second))) // pings take a twelfth of the limit at most
-	}
 	if len(u.trials) > 0 {
 		wait = max(wait, min((now-u.trials[0].before.sent)/2, calmPause)) // the link is down, or its queue is deep
 	}

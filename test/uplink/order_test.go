@@ -64,6 +64,16 @@ func TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily(t *testing.T) {
 
 // The swing has about the period of a run of slow trials, so each may meet the same phase.
 func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
+	wantVotesAfterSwings(t, 0, 10*time.Second)
+}
+
+// The trial that should lift a false limit may meet what is left of the swing.
+func TestALinkWithRoomGivesItsVotesSoonAfterASwingHasFaded(t *testing.T) {
+	wantVotesAfterSwings(t, 10*time.Second, 20*time.Second)
+}
+
+// wantVotesAfterSwings has the round trip swing widely for 20 s, a little for fade, and then rest before the votes are counted.
+func wantVotesAfterSwings(t *testing.T, fade, rest time.Duration) {
 	const ms = time.Millisecond
 	for period := 1500 * ms; period < 1900*ms; period += 25 * ms {
 		t.Run(fmt.Sprint(period), func(t *testing.T) {
@@ -75,13 +85,17 @@ func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
 					var move func()
 					move = func() {
 						at := p.Now.Sub(began)
-						if p.Distance = 0; at < 20*time.Second {
-							p.Distance = time.Duration(975+225*math.Sin(2*math.Pi*at.Seconds()/period.Seconds())) * ms / 2
+						middle, swing := 975.0, 225.0
+						if at >= 20*time.Second {
+							middle, swing = 100, 100
+						}
+						if p.Distance = 0; at < 20*time.Second+fade {
+							p.Distance = time.Duration(middle+swing*math.Sin(2*math.Pi*at.Seconds()/period.Seconds())) * ms / 2
 							p.After(10*ms, move)
 						}
 					}
 					p.Locked(move)
-					time.Sleep(30 * time.Second)
+					time.Sleep(20*time.Second + fade + rest)
 					if share := p.ShareIn(15 * time.Second); share < 0.99 {
 						t.Fatalf("it gives %.0f%% after spell %d", 100*share, spell)
 					}

@@ -17,6 +17,8 @@ const (
 	slowRun = 4
 	// After inOrder timings in a row, the usual trials are believed again.
 	inOrder = 4
+	// The first trial beyond a limit may meet the end of a swing, so the second follows after doubtTime.
+	doubtTime = 10 * time.Second
 	// On a swamped link the node's other packets take most of what a pause frees. So that lasts as long as a ping, up to longestPause.
 	longestPause = 9 * trialTime
 	// The burst is slowBurst of the replies so far, for which the pause has made room. A longer pause does not add to it.
@@ -148,7 +150,9 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	switch rate := max(slowShare*t.sent/took.Seconds(), leastRate); {
 	case t.before.sent < c.fell:
 	case t.beyond && later >= leastTiming && rate < agreement*c.rate:
-		c.limitedUntil, c.doubtful = now+limitTime, false
+		if c.limitedUntil = now + limitTime; c.doubtful {
+			c.limitedUntil, c.doubtful = now+confirmTime+doubtTime, false
+		}
 	case t.beyond:
 		c.limitedUntil = now
 	case c.limited(now):

@@ -74,11 +74,7 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 	if b.lone.samples > 0 && now-b.lone.at < loneMemory {
 		if b.several.samples > 0 {
 			further := max(b.several.mean-b.lone.mean, 0) / b.more.mean
-			costs := 2.0
-			if (shedding || q.taken-q.arrived > longestBatch/2) && b.lone.mean > 2*further {
-				costs = 4 // a longer batch may just keep up
-			}
-			allowed = min(time.Duration(costs*(b.lone.mean-further)), longestBatch)
+			allowed = min(time.Duration(2*(b.lone.mean-further)), longestBatch)
 		}
 		took = max(took, time.Duration(b.lone.mean))
 	}

@@ -4,7 +4,8 @@ import "time"
 
 // The answers to a batch are sent together, so a batch has as many queries as the application answers in batchTime.
 // But part of that time may be spent once for each batch, on a round trip or a sync, and smaller batches would then
-// answer fewer and none sooner. So a batch may also take twice that part, which a lone query and a larger batch show.
+// answer fewer and none sooner. So a batch may also take twice that part, which a lone query and a larger batch show,
+// or four times if that is still brief.
 
 const (
 	batchTime = 50 * time.Millisecond
@@ -71,16 +72,21 @@ func (b *batching) fit(now time.Duration, q *keptQuery, shedding bool) {
 		b.more.add(now, float64(q.place-1))
 	}
 	var allowed time.Duration // by the cost for each batch
-	if b.lone.samples > 0 && now-b.lone.at < loneMemory {
+	timed := b.lone.samples > 0 && now-b.lone.at < loneMemory
+	if timed {
 		if b.several.samples > 0 {
 			further := max(b.several.mean-b.lone.mean, 0) / b.more.mean
-			allowed = min(time.Duration(2*(b.lone.mean-further)), longestBatch)
+			fixed := time.Duration(b.lone.mean - further)
+			allowed = min(max(2*fixed, min(4*fixed, 2*batchTime)), longestBatch)
 		}
 		took = max(took, time.Duration(b.lone.mean))
 	}
 	fits := int(max(allowed, batchTime) * time.Duration(q.place) / took)
 	if allowed > took {
 		fits = max(fits, q.place+1, b.batch)
+	}
+	if shedding && !timed {
+		fits = 1 // only a lone query can show a fixed cost
 	}
 	b.batch = min(max(fits, 1), mostTaken)
 }

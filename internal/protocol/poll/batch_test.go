@@ -174,3 +174,17 @@ func TestAFixedCostThatVariesWidelyShrinksNoBatch(t *testing.T) {
 	share := shareInTime(t, 1, 1, func(int) time.Duration { return time.Duration(random.ExpFloat64() * float64(60*time.Millisecond)) })
 	knownbug.Shows(t, "small-fixed-cost-gets-lone-queries", share < 0.97, "it answered %.3f in time", share)
 }
+
+// Batches of seven would keep up, and those of two or three would not.
+func TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt(t *testing.T) {
+	for _, a := range []taker{{25, 9}, {30, 8}, {30, 11}, {35, 9}, {40, 10}} {
+		for _, burst := range []int{1, 15} {
+			share := shareInTime(t, 1, burst, func(queries int) time.Duration {
+				return (a.fixed + a.each*time.Duration(queries)) * time.Millisecond
+			})
+			if share < 0.97 {
+				t.Errorf("with %d ms for each batch, %d for each query and bursts of %d, it answered %.3f in time", a.fixed, a.each, burst, share)
+			}
+		}
+	}
+}

@@ -38,6 +38,8 @@ type Status struct {
 	LivePrefixes     int `json:"livePrefixes"`
 	UsualPrefixes    int `json:"usualPrefixes"`
 	RequiredPrefixes int `json:"requiredPrefixes"`
+	// LargestPrefixes is the largest usual size that the node has kept, even if a confirmation has set it aside.
+	LargestPrefixes int `json:"largestPrefixes"`
 	// Reach is as in a Round.
 	Reach float64 `json:"reach"`
 	// Floor is the floor in force.
@@ -204,6 +206,7 @@ func (n *Node) Status() Status {
 		DrawsPerSecond:     c.DrawsPerSecond,
 		LivePrefixes:       c.Live,
 		UsualPrefixes:      c.Usual,
+		LargestPrefixes:    c.Largest,
 		RequiredPrefixes:   c.Required,
 		Reach:              c.Reach,
 		NetworkFile:        file,

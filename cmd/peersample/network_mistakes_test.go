@@ -128,6 +128,9 @@ func TestANodeThatOnlyItsFloorHaltsMayChangeKeys(t *testing.T) {
 		if haltedByFloor(&pb.StatusResponse{LivePrefixes: sizes[0], UsualPrefixes: sizes[1]}, int(sizes[2])) != want {
 			t.Errorf("live, usual and next floor %v do not give %v", sizes, want)
 		}
+		if haltedByFloor(&pb.StatusResponse{LivePrefixes: sizes[0], LargestPrefixes: sizes[1]}, int(sizes[2])) != want {
+			t.Errorf("live, a size that is set aside and next floor %v do not give %v", sizes, want)
+		}
 	}
 }
 

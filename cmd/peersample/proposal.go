@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,8 +119,9 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 }
 
 // haltedByFloor reports whether a node that refuses still reaches its usual network, as under a thief's floor.
+// Such a floor's confirmation sets the usual size aside, and a halted node learns no other.
 func haltedByFloor(status *pb.StatusResponse, nextFloor int) bool {
-	usual := int(status.GetUsualPrefixes())
+	usual := int(cmp.Or(status.GetUsualPrefixes(), status.GetLargestPrefixes()))
 	return usual > 0 && int(status.GetLivePrefixes()) >= max(nextFloor, core.RightFloor(usual))
 }
 

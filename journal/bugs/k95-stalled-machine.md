@@ -22,3 +22,7 @@ We stopped all of the test's processes at random:
 A machine that starves the daemon and spares the test can still fail it.
 
 In virtual time 20 runs had one trace. Of 40 seeds, one gives just under 97% behind the policer, where the median is 98.7%. Its peers are up to 300 ms away, and the real test's are near.
+
+## Cost
+
+On a machine that stalls, the test in real time can miss a loss of as many votes as twice its stalls hold.

@@ -19,3 +19,7 @@ d42c2d56 gave `step` an origin just after its parent's, which beats a repeat and
 ## Tests
 
 `TestRelease080KeepsAnOutrankedStepOfTheUnmovedFloor` is expected to fail.
+
+## Cost
+
+None, since the attempt was reverted.

@@ -197,3 +197,20 @@ func TestARunThatIgnoresPublishersLeavesTheKeptFiles(t *testing.T) {
 		})
 	}
 }
+
+// By that size `network rotate` tells a thief's floor from a cut.
+func TestANodeThatAConfirmedFloorHaltsStillStatesItsLargestSize(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		m.Crowd(0, 12)
+		alice := harness.NewPublisher(t, 1)
+		n := m.Start(harness.Address(12), peersample.Config{NetworkFile: alice.File(1, 10, 0)})
+		harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 12 })
+		time.Sleep(5 * time.Second)
+		theft := alice.Sign(t, append(alice.File(2, 1000, 0), confirmedAgo(0)...))
+		harness.WantNoError(t, n.Publish(theft, peersample.PublishOptions{Force: true}))
+		time.Sleep(time.Minute)
+		if s := n.Status(); s.Serving || s.UsualPrefixes != 0 || s.LargestPrefixes != 12 {
+			t.Errorf("%+v", s)
+		}
+	})
+}

@@ -1966,6 +1966,8 @@ type StatusResponse struct {
 	LivePrefixes     int32 `protobuf:"varint,10,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UsualPrefixes    int32 `protobuf:"varint,11,opt,name=usual_prefixes,json=usualPrefixes,proto3" json:"usual_prefixes,omitempty"`
 	RequiredPrefixes int32 `protobuf:"varint,12,opt,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
+	// The largest usual size that the node has kept, even if a confirmation has set it aside.
+	LargestPrefixes int32 `protobuf:"varint,63,opt,name=largest_prefixes,json=largestPrefixes,proto3" json:"largest_prefixes,omitempty"`
 	// The live prefixes that the node reaches, as a share of 1.25 times the floor,
 	// or of its usual ones if they are more and no fresh confirmation sets them aside.
 	Reach float64 `protobuf:"fixed64,13,opt,name=reach,proto3" json:"reach,omitempty"`
@@ -2160,6 +2162,13 @@ func (x *StatusResponse) GetUsualPrefixes() int32 {
 func (x *StatusResponse) GetRequiredPrefixes() int32 {
 	if x != nil {
 		return x.RequiredPrefixes
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetLargestPrefixes() int32 {
+	if x != nil {
+		return x.LargestPrefixes
 	}
 	return 0
 }
@@ -4281,7 +4290,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
-	"\rStatusRequest\"\xce\f\n" +
+	"\rStatusRequest\"\xf9\f\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -4301,7 +4310,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\rlive_prefixes\x18\n" +
 	" \x01(\x05R\flivePrefixes\x12%\n" +
 	"\x0eusual_prefixes\x18\v \x01(\x05R\rusualPrefixes\x12+\n" +
-	"\x11required_prefixes\x18\f \x01(\x05R\x10requiredPrefixes\x12\x14\n" +
+	"\x11required_prefixes\x18\f \x01(\x05R\x10requiredPrefixes\x12)\n" +
+	"\x10largest_prefixes\x18? \x01(\x05R\x0flargestPrefixes\x12\x14\n" +
 	"\x05reach\x18\r \x01(\x01R\x05reach\x12)\n" +
 	"\x05seeds\x18\x0e \x03(\v2\x13.peersample.v1.SeedR\x05seeds\x12\x16\n" +
 	"\x06listen\x18\x0f \x01(\tR\x06listen\x12\x18\n" +

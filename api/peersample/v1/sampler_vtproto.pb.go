@@ -1707,6 +1707,13 @@ func (m *StatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LargestPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestPrefixes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.KnownFields != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownFields))
 		i--
@@ -4509,6 +4516,9 @@ func (m *StatusResponse) SizeVT() (n int) {
 	}
 	if m.KnownFields != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownFields))
+	}
+	if m.LargestPrefixes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestPrefixes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10189,6 +10199,25 @@ func (m *StatusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownFields |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LargestPrefixes", wireType)
+			}
+			m.LargestPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LargestPrefixes |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

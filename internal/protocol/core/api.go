@@ -194,9 +194,9 @@ type Status struct {
 	Pressed bool
 	// Choked says that more draws have lately filled its router or link, so that it keeps to its floor for now.
 	Choked bool
-	// Live, Usual and Required count prefixes that answer.
-	Live, Usual, Required int
-	Reach                 float64
+	// These count prefixes that answer. Largest is the largest usual size, even if that is set aside.
+	Live, Usual, Largest, Required int
+	Reach                          float64
 	// Floor is the floor in force, and Families are those in which peers reply.
 	Floor    int
 	Families prefix.Family

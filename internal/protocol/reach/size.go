@@ -128,6 +128,9 @@ func (s *Size) Usual() float64 {
 	return 0
 }
 
+// Largest returns the largest size that the node has kept, whatever was confirmed since, or zero.
+func (s *Size) Largest() float64 { return Usual{Sizes: s.sizes}.Largest() }
+
 // counted returns the size of which a share is required, or zero if the floor counts alone.
 func (s *Size) counted() float64 {
 	size := s.dayLong.counted(s.floors)

@@ -37,4 +37,4 @@ CI no longer tries other keys and draws in these tests: that takes `-seed`.
 
 ## Left
 
-In one of ten runs, half a minute later, a dry run of the same file gave no such refusal. `Publish` then goes by the census's draws, and we take this for their noise among 15 prefixes. It was not traced.
+Once its census is firm, after 20 s or more, `Publish` takes the provider's share from the draws. On eight seeds those put its 5 prefixes at 3.9 to 6.7, so the count was 10 to 12, and on three seeds the floor of 12 passed for a while. The check is only as exact as the census. The test publishes within about 8 s, when the count is from memory.

@@ -1,11 +1,11 @@
 package gossip
 
 import (
-	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
 
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -17,14 +17,17 @@ const (
 	// longQueue is how many RPCs may wait for one peer.
 	longQueue = 4096
 	// A peer that has had more than shortQueue waiting for burstTime is slow, and gets only the newest.
-	// Gossipsub forgets a message after two minutes, so everyone would take a copy that late for a new message.
 	shortQueue = 32
 	burstTime  = 15 * time.Second
+	// Gossipsub forgets a message after two minutes, so everyone would take a copy that late for a new message.
+	// One may wait for maxWait, and take 30 s to write, both on its way to a slow host and on its way from there.
+	maxWait = 30 * time.Second
 )
 
-// backlog follows the length of gossipsub's queue for one stream, to tell a burst from a slow peer.
+// backlog follows gossipsub's queue for one stream, to tell a burst from a slow peer, and old messages from new.
 type backlog struct {
-	self peer.ID
+	self   peer.ID
+	spread *spread
 
 	mu      sync.Mutex
 	waiting int
@@ -32,24 +35,50 @@ type backlog struct {
 	longSince time.Time
 	// overSince is when it last did so. Dropping has not brought it back since.
 	overSince time.Time
-	// own has the hashes of the host's latest messages, for those that don't name it as their author.
-	own     [4 * shortQueue]uint64
-	nextOwn int
+	// parcels has the RPCs with messages. They leave in this order, though others may overtake them.
+	parcels []parcel
+	// early is an RPC that has left before it was noted.
+	early *pubsub.RPC
+	// skipped is whether the latest RPC was dropped.
+	skipped bool
 }
 
-var hashSeed = maphash.MakeSeed()
-
-func (b *backlog) noteOwn(m *pb.Message) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.own[b.nextOwn] = maphash.Bytes(hashSeed, m.GetData())
-	b.nextOwn = (b.nextOwn + 1) % len(b.own)
+// parcel is an RPC with messages that waits for a peer.
+type parcel struct {
+	rpc    *pubsub.RPC
+	queued time.Time
 }
 
-func (b *backlog) isOwn(m *pb.Message) bool {
+// join notes an RPC that gossipsub has just queued.
+func (b *backlog) join(rpc *pubsub.RPC) {
+	b.add(1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return peer.ID(m.GetFrom()) == b.self || slices.Contains(b.own[:], maphash.Bytes(hashSeed, m.GetData()))
+	if len(rpc.GetPublish()) > 0 && rpc != b.early {
+		b.parcels = append(b.parcels, parcel{rpc, time.Now()})
+	}
+	b.early = nil
+}
+
+// leave notes an RPC that gossipsub has written, whether or not the stream dropped it.
+func (b *backlog) leave(rpc *pubsub.RPC) {
+	b.add(-1)
+	if len(rpc.GetPublish()) == 0 {
+		return
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.skipped {
+		for _, m := range rpc.GetPublish() {
+			b.spread.note(m, false)
+		}
+	}
+	i := slices.IndexFunc(b.parcels, func(p parcel) bool { return p.rpc == rpc })
+	if i < 0 {
+		b.early = rpc
+	}
+	clear(b.parcels[:i+1])
+	b.parcels = b.parcels[i+1:]
 }
 
 // add counts RPCs that have joined the queue, or left it if n is negative.
@@ -68,18 +97,15 @@ func (b *backlog) add(n int) {
 	}
 }
 
-// overdue reports whether the peer is slow, and whether dropping others' messages has failed to help.
-func (b *backlog) overdue() (slow, stuck bool) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.waiting > shortQueue && time.Since(b.longSince) >= burstTime, time.Since(b.overSince) >= 2*burstTime
-}
-
-// drops reports whether to skip frame, the oldest RPC. Like gossipsub, it gives up no change of topics or of a mesh.
+// drops reports whether to skip frame, the next RPC. Like gossipsub, it gives up no change of topics or of a mesh.
 // The host's own messages go last, since nobody else has them.
 func (b *backlog) drops(frame []byte) bool {
-	slow, stuck := b.overdue()
-	if !slow {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.skipped = false
+	slow := b.waiting > shortQueue && time.Since(b.longSince) >= burstTime
+	old := len(b.parcels) > 0 && b.isOld(b.parcels[0])
+	if !slow && !old {
 		return false
 	}
 	var rpc pb.RPC
@@ -87,6 +113,20 @@ func (b *backlog) drops(frame []byte) bool {
 		return false
 	}
 	changes := len(rpc.GetSubscriptions()) + len(rpc.GetControl().GetGraft()) + len(rpc.GetControl().GetPrune())
-	own := slices.ContainsFunc(rpc.GetPublish(), b.isOwn)
-	return changes == 0 && (!own || stuck)
+	isParcel := len(rpc.GetPublish()) > 0 && len(b.parcels) > 0
+	own := slices.ContainsFunc(rpc.GetPublish(), b.namesSelf) || isParcel && slices.ContainsFunc(b.parcels[0].rpc.GetPublish(), b.spread.isOwn)
+	stuck := time.Since(b.overSince) >= 2*burstTime // dropping others' messages has failed to help
+	b.skipped = changes == 0 && (isParcel && old || slow && (!own || stuck))
+	return b.skipped
 }
+
+// isOld reports whether a parcel has waited so long that some host may forget one of its messages before it arrives.
+// The host itself forgets its own, and would take one that names no author for new when it comes back.
+func (b *backlog) isOld(p parcel) bool {
+	waited := time.Since(p.queued)
+	return waited >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
+		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= 3*maxWait
+	})
+}
+
+func (b *backlog) namesSelf(m *pb.Message) bool { return peer.ID(m.GetFrom()) == b.self }

@@ -101,12 +101,7 @@ func subscribe(t *testing.T, ps *pubsub.PubSub, name string) (*pubsub.Topic, *pu
 
 func TestASlowHostsOwnBlocksAreDroppedLast(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
-		frameBy := func(author string) []byte {
-			body, err := proto.Marshal(&pb.RPC{Publish: []*pb.Message{{From: []byte(author)}}})
-			must(t, err)
-			return protowire.AppendBytes(nil, body)
-		}
-		b, own, other := backlog{self: "self"}, frameBy("self"), frameBy("other")
+		b, own, other := backlog{self: "self"}, frameBy(t, "self"), frameBy(t, "other")
 		b.add(shortQueue)
 		for range 100 {
 			b.add(5)
@@ -120,4 +115,10 @@ func TestASlowHostsOwnBlocksAreDroppedLast(t *testing.T) {
 			t.Error("its own blocks can grow old in the queue")
 		}
 	})
+}
+
+func frameBy(t *testing.T, author string) []byte {
+	body, err := proto.Marshal(&pb.RPC{Publish: []*pb.Message{{From: []byte(author)}}})
+	must(t, err)
+	return protowire.AppendBytes(nil, body)
 }

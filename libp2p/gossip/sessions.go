@@ -30,6 +30,7 @@ type sessions struct {
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
 	prompt  func(peer.ID)
 	callers callerStreams
+	spread  *spread
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -186,7 +187,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = &backlog{self: current.conn.LocalPeer()}
+	current.out = &backlog{self: current.conn.LocalPeer(), spread: s.spread}
 	return outgoing{out, current, current.out}, nil
 }
 

@@ -1,11 +1,9 @@
 package gossip
 
 import (
-	"sync/atomic"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
-	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 )
@@ -15,13 +13,9 @@ type tracer struct {
 	sessions *sessions
 	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
-	// passedOn is the latest message from another host.
-	passedOn *atomic.Pointer[pb.Message]
 }
 
-func newTracer(s *sessions) tracer {
-	return tracer{s, map[string]bool{}, new(atomic.Pointer[pb.Message])}
-}
+func newTracer(s *sessions) tracer { return tracer{s, map[string]bool{}} }
 
 // shows hides callers in the other topics. Those have no mesh, and gossipsub would publish to
 // a few peers at random, whatever their handicap.
@@ -34,23 +28,17 @@ func (t tracer) Leave(topic string)                            { delete(t.hasMes
 func (t tracer) OnNewOutboundStream(id peer.ID, _ protocol.ID) { t.sessions.inUse(id) }
 
 // DeliverMessage is told only of others' messages, each just before it is passed on.
-func (t tracer) DeliverMessage(m *pubsub.Message) { t.passedOn.Store(m.Message) }
+func (t tracer) DeliverMessage(m *pubsub.Message) { t.sessions.spread.note(m.Message, true) }
 
 func (t tracer) SendRPC(rpc *pubsub.RPC, id peer.ID) {
-	b := t.sessions.backlogOf(id)
-	if b == nil {
-		return
+	if b := t.sessions.backlogOf(id); b != nil {
+		b.join(rpc)
 	}
-	// An answer to a request has a control part.
-	if sent := rpc.GetPublish(); len(sent) == 1 && rpc.GetControl() == nil && sent[0] != t.passedOn.Load() {
-		b.noteOwn(sent[0])
-	}
-	b.add(1)
 }
 
-func (t tracer) SendRPCCompleted(_ *pubsub.RPC, id peer.ID, _ time.Duration) {
+func (t tracer) SendRPCCompleted(rpc *pubsub.RPC, id peer.ID, _ time.Duration) {
 	if b := t.sessions.backlogOf(id); b != nil {
-		b.add(-1)
+		b.leave(rpc)
 	}
 }
 

@@ -1,15 +1,44 @@
 # A slow gossip host with few, large blocks brings old ones back
 
-Open. Found by a tester of gossip.
+Open where a block passes several slow hosts in a row, and fixed for one slow host. Found by a tester of gossip.
 
 ## How it showed
 
-A host on 200 kbit/s that publishes 250 KB every 2 s sends blocks that are over two minutes old. A peer that had one by another way has forgotten it, and delivers it again.
+One of ten hosts had 1 Mbit/s up, and published 250 KB every 6 s. After four minutes the others delivered a block again, since they had forgotten it. Now they do none in six and a half.
 
 ## Cause
 
-[A slow peer's queue](gossip-burst-lost.md) is cut to 32, as long as gossipsub's own. That many large blocks can be minutes of a link. No fix has been tried.
+[A slow peer's queue](gossip-burst-lost.md) is cut to 32, as long as gossipsub's own. That many large blocks can be minutes of a link, and gossipsub forgets a message after two.
 
-## Test
+## What is mended
 
-`TestASlowHostWithFewLargeBlocksSendsNoOldOnes`, expected to fail.
+A stream skips a message that has waited 30 s. With gossipsub's 30 s for a write, a copy is under two minutes on its way to a slow host and on from there.
+
+The host's own message is skipped only 30 s after its first copy has left, since until then nobody else has it. One that names no author is also skipped after 90 s, because the host would forget it, and take it for new when it came back.
+
+The queue's messages are now known by identity, so none is hashed for each peer to tell the host's own.
+
+## What is left
+
+A message does not carry its age, so each overloaded link can add its wait. Behind five in a row, each half as fast as the last, a block came after 170 s, for 340 before. That takes hosts which get it from no quicker peer. A slow validator adds its time too.
+
+Not built: remembering messages for longer. That only moves the limit, and an application whose IDs are hashes could not repeat a message for as long. It can choose so, with `pubsub.WithSeenMessagesTTL`.
+
+## Tests
+
+`TestASlowHostWithFewLargeBlocksSendsNoOldOnes` and `TestASlowPeerGetsNoBlockThatOthersHaveForgotten` fail without the fix. `TestBlocksThatNobodyElseHasWaitForASlowLink` guards the host's own. `TestARowOfEverSlowerHostsPassesOnNoOldBlocks` is expected to fail.
+
+## Cost
+
+A slow host misses what it would have had late. Among six hosts in virtual time, with blocks of 250 KB and one host on 1 Mbit/s:
+
+| | Before | Now |
+|---|---|---|
+| It is sent 3 at once | All | All |
+| It is sent 10 at once | All, within 82 s | 5 |
+| It is sent 20 at once | All, and a sound host delivers 21 | 6, and 20 |
+| It is sent 80, one in 6 s | It delivers 99, and a sound host 115 | 77, and 80 |
+| It publishes 20 at once | All arrive | All arrive |
+| It publishes 80, one in 6 s | A sound host delivers 128 | 80 |
+
+A slow host's own block is lost if its first copy goes to a peer that passes nothing on, and every other stream is over 30 s behind. Without an author, so is whatever its link can't send in 90 s.

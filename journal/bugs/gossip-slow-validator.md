@@ -12,10 +12,14 @@ At 850cc55f 1,024 messages could wait for their check, whatever their age or siz
 
 ## Fix
 
-That queue is back at gossipsub's 32, so part of a burst can be lost again.
+That queue is back at gossipsub's 32, as in 0.8.1. The tester's host then was 10 s behind after five and a half minutes, and nothing was delivered again. With the large blocks it took 118 MiB, for 97 on 0.8.1.
 
 Not built: ignoring a message that has waited too long. Gossipsub still runs the later inline validators on it, so the queue would stay full, and the host would deliver nothing.
 
 ## Test
 
 `TestAHostWithASlowInlineValidatorPassesOnNoOldBlocks`.
+
+## Cost
+
+A receiver can [lose part of a burst](gossip-burst-lost.md) again.

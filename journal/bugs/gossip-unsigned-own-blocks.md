@@ -12,7 +12,7 @@ Its own messages were known only by their author.
 
 ## Fix
 
-A message that gossipsub sends unasked, and has not just had from a peer, is the host's own too. Each stream remembers the latest 128.
+A message that the host has not had from a peer is its own too.
 
 ## Test
 
@@ -20,4 +20,4 @@ A message that gossipsub sends unasked, and has not just had from a peer, is the
 
 ## Cost
 
-1 KiB for each peer.
+An entry in a table for each message that gossipsub holds.

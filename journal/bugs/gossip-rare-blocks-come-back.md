@@ -20,7 +20,7 @@ The queue's messages are now known by identity, so none is hashed for each peer 
 
 ## What is left
 
-A message does not carry its age, so each overloaded link can add its wait. Behind five in a row, each half as fast as the last, a block came after 170 s, for 340 before. That takes hosts which get it from no quicker peer. A slow validator adds its time too.
+A message does not carry its age, so each overloaded link can add its wait. Behind five in a row, each half as fast as the last, a block came after 170 s, for 340 before. That takes hosts which get it from no quicker peer. A slow validator adds its time too, and a caller can ask for a message up to 30 s late.
 
 Not built: remembering messages for longer. That only moves the limit, and an application whose IDs are hashes could not repeat a message for as long. It can choose so, with `pubsub.WithSeenMessagesTTL`.
 

@@ -35,6 +35,10 @@ type Sight struct {
 	OneFamily bool
 	// UnderUsual says that the usual size makes the node refuse, whatever its floor.
 	UnderUsual bool
+	// Refusing says that the node does not serve, and CatchingUp that it is still counting.
+	Refusing, CatchingUp bool
+	// Final says that the file is a complete change of keys that has been overtaken. Nobody can make it again with a later date.
+	Final bool
 	// Rules say what the node counts as a prefix.
 	Rules    prefix.Rules
 	HasASMap bool
@@ -96,20 +100,24 @@ func doubtDate(f *netfile.File, s Sight) error {
 	if 2*f.MinPrefixes < s.Live-s.Stale { // no daily swing explains that
 		live = s.Live - s.Stale
 	}
+	alone := len(f.Differences(s.Unit())) == 0 && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor)
 	switch v := floor.Judge(f.MinPrefixes, live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
-	case takesBack(f.Confirmed, s.Confirmed, s.Now):
+	case s.takesBack(f.Confirmed, s.Confirmed):
 		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
-	case v.TooLow && len(f.Differences(s.Unit())) == 0 && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor):
+	case alone && v.TooLow:
 		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
+	case alone && (s.CatchingUp || s.Refusing && f.MinPrefixes == s.Floor && s.Live < s.Floor):
+		return fmt.Errorf("nodes would go by its confirmed floor alone, and this node can't tell if that is too low, having counted only %d prefixes so far: publish it at a node that serves", s.Live)
 	}
 	return nil
 }
 
 // takesBack reports whether a date is earlier than the one in force, unless that is in the future.
-func takesBack(date, inForce netfile.Date, now time.Time) bool {
-	return date.Time().Before(inForce.Time()) && inForce.Time().Before(now.Add(clocksDiffer))
+// A final file loses only the dates of a timer that it replaces: [netfile.Chain.DoubtList] tells of any others.
+func (s *Sight) takesBack(date, inForce netfile.Date) bool {
+	return !s.Final && date.Time().Before(inForce.Time()) && inForce.Time().Before(s.Now.Add(clocksDiffer))
 }
 
 // doubtFloor has nothing against the floor in force, nor against a step towards the right one that

@@ -20,7 +20,7 @@ func DoubtOthers(f, inForce *netfile.File, s Sight) error {
 		narrower, wider := unit.Within(node), node.Within(unit)
 		switch {
 		case unit == node:
-		case had && takesBack(date, dateBefore, s.Now):
+		case had && s.takesBack(date, dateBefore):
 			return fmt.Errorf("it takes back the confirmation of %s from nodes that count %v, so a halt that this has ended could return", dateBefore, unit)
 		case date != dateBefore && date.Time().After(s.Now.Add(clocksDiffer)):
 			return fmt.Errorf("for nodes that count %v it is confirmed at %s, which by this node's clock is in the future", unit, date)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -212,5 +213,47 @@ func TestANodeThatAConfirmedFloorHaltsStillStatesItsLargestSize(t *testing.T) {
 		if s := n.Status(); s.Serving || s.UsualPrefixes != 0 || s.LargestPrefixes != 12 {
 			t.Errorf("%+v", s)
 		}
+	})
+}
+
+func TestNoNodeConfirmsAnOutgrownFloorBeforeItHasCounted(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice := harness.NewPublisher(t, 1)
+		config := peersample.Config{NetworkFile: alice.File(1, 9, 0), StateDir: t.TempDir()}
+		m.Crowd(0, 30)
+		n := m.Start(harness.Address(30), config)
+		harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 30 })
+		confirmation := alice.Sign(t, append(alice.File(2, 9, 0), confirmedAgo(0)...))
+		doubted := func() {
+			harness.WantText(t, n.Publish(confirmation, peersample.PublishOptions{DryRun: true}), "floor alone")
+		}
+		harness.CloseNode(t, n.Node)
+		n = m.Start(harness.Address(30), config)
+		harness.During(time.Minute, doubted)
+
+		m.SetMeddler(func(from, _ *netip.AddrPort, _ []byte) bool { return *from != n.Addr })
+		time.Sleep(45 * time.Second)
+		harness.During(time.Minute, doubted)
+	})
+}
+
+func TestAChangeOfTheTimersKeyOutlastsThatTimersConfirmation(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice, timer, next := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2), harness.NewPublisher(t, 3)
+		text := fmt.Appendf(alice.File(1, 8, 0), "rotation = 1\ntimers = [%q]\n%s", timer.Public, confirmedAgo(time.Hour))
+		first, err := netfile.Parse(text)
+		harness.WantNoError(t, err)
+		n := m.Following(text, 11)[0]
+		step, err := first.Step(map[string]any{"confirmed": netfile.DateOf(time.Now())})
+		harness.WantNoError(t, err)
+		harness.WantNoError(t, n.Publish(timer.Sign(t, step), peersample.PublishOptions{}))
+
+		publishAs := func(serial int) error {
+			change, err := first.Change(map[string]any{"serial": serial, "rotation": 2, "proposal": alice.Public, "timers": []string{next.Public}}, nil)
+			harness.WantNoError(t, err)
+			return n.Publish(alice.Sign(t, change), peersample.PublishOptions{})
+		}
+		harness.WantText(t, publishAs(3), "takes back") // it was made after the timer's file
+		harness.WantNoError(t, publishAs(2))
 	})
 }

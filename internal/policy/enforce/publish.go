@@ -43,10 +43,11 @@ func (e *Enforcer) Publish(ctx context.Context, signed []byte, force, dryRun boo
 func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	var inForce bool
+	var inForce, final bool
 	var list error
 	e.Driver.Do(func(*core.Core, core.Instant) {
 		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
+		final = f.Proposal != "" && !f.IsDraft() && f.Serial <= e.Chain.Newest().Serial
 		list, f = e.Chain.DoubtList(f), e.Chain.Outcome(f)
 	})
 	// A publisher gives the file to several nodes, and it may outrun her.
@@ -54,6 +55,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 		return err
 	}
 	sight := e.sight(f)
+	sight.Final = final
 	var move error
 	if !f.DisownsMove(e.File, sight.Unit()) {
 		move = errors.Join(f.DoubtMove(e.File), policy.DoubtOthers(f, e.File, sight))
@@ -139,6 +141,7 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
 		s.Now = c.WallClock()
+		s.Refusing, s.CatchingUp = status.Refusal != nil, status.Refusal != nil && errors.Is(status.Refusal, core.ErrCatchingUp)
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
 		if factor == 0 || floor > status.Required { // no draw shows what a higher cap would add

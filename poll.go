@@ -206,11 +206,10 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 }
 
 // end cancels the poll unless it is done. Used says whether its caller has had an outcome to act on,
-// however many votes were in by then. If not, the round is missed.
+// however many votes were in by then. If not, the round is missed. The result is final only after this.
 func (p *openPoll) end(used bool) {
-	p.running.Cancel()
-	if !used {
-		p.running.Miss()
+	if p.running.End(used) {
+		p.result.TooSoon = p.result.Distinct
 	}
 }
 

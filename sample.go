@@ -82,7 +82,7 @@ type Round struct {
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
 	// TooSoon is how many of those may repeat the caller's last 19 rounds other than by chance.
-	// It is zero unless demand has just jumped, or is beyond what the node draws.
+	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
 	TooSoon int
 	// Reach is the live prefixes that the node reaches, as a share of 1.25 times the floor,
 	// or of its usual ones if they are more and no fresh confirmation sets them aside.

@@ -61,7 +61,8 @@ const longestSkip = 3 * time.Second
 // the schedule that it replaces. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
-// until a second after its timeout is dropped. So the reader never acts on old votes.
+// until a second after its timeout is dropped. So the reader never acts on old votes. The results
+// that were drawn while it waited say TooSoon.
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
 // and [ErrExpired] if a poll goes stale that began when an event was already overdue.
@@ -165,10 +166,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 			}
 		}
 		event, ok := s.takeEvent()
-		if ok && event.Expired(s.node.config.WallClock()) {
-			if event.Votes != nil {
-				s.dropped.Add(1)
-			}
+		if event.Arrived != nil && event.Expired(s.node.config.WallClock()) {
 			event = PollEvent{Number: event.Number, Refusal: ErrExpired}
 		}
 		if ok {
@@ -270,8 +268,11 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 			s.open = s.open[1:]
 			return PollEvent{Number: p.number, Refusal: p.refusal}, true
 		case i == 0 && p.done:
-			p.end(true)
-			s.open = s.open[1:]
+			expired := p.result.Expired(s.node.config.WallClock())
+			p.end(!expired)
+			if s.open = s.open[1:]; expired {
+				return PollEvent{Number: p.number, Refusal: ErrExpired}, true
+			}
 			return PollEvent{Number: p.number, PollResult: p.result}, true
 		}
 	}

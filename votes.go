@@ -50,7 +50,7 @@ func (c *Client) Votes(ctx context.Context, request PollRequest) iter.Seq2[PollE
 var errStopped = errors.New("stopped")
 
 // pollNow makes one poll. Unless show is nil, it gets the round and each vote, until it returns false.
-func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(PollEvent) bool) (_ PollResult, err error) {
+func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(PollEvent) bool) (result PollResult, err error) {
 	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
 		return PollResult{}, err
 	}
@@ -63,6 +63,9 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 	voted := false
 	defer func() {
 		p.end(err == nil || voted && (errors.Is(err, errStopped) || errors.Is(err, context.Canceled)))
+		if err == nil {
+			result = p.result
+		}
 	}()
 	// handOver is the one check that everything passes on its way to the caller.
 	handOver := func(event PollEvent) error {

@@ -46,6 +46,8 @@ type pace struct {
 	came, number uint64
 	// settled is the place of the latest event that has been either used or added to dropped.
 	settled uint64
+	// earlyUpTo is that of the last which the daemon may have drawn before it heard of the latest drop.
+	earlyUpTo uint64
 	// bunchEnd is the place of the last event that was asked for as part of a bunch.
 	bunchEnd uint64
 	// asked has a reading of clock.Now for each event that has been asked for and has not come.
@@ -128,12 +130,14 @@ func (p *pace) arrived(number uint64, late bool) turn {
 }
 
 // use says that the reader gets an event, and so will get none of those before it that it has not had.
-func (t turn) use() {
+// It reports whether the event was drawn as if one of those would be used.
+func (t turn) use() (early bool) {
 	p := t.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.dropUpTo(t.place - 1)
 	p.settled = max(p.settled, t.place)
+	return t.place <= p.earlyUpTo
 }
 
 // end returns how many rounds the daemon has yet to be told of, as its stream ends. Any
@@ -148,7 +152,7 @@ func (p *pace) end() (dropped int) {
 func (p *pace) dropUpTo(place uint64) {
 	if place > p.settled {
 		p.dropped.Add(int(place - p.settled))
-		p.settled = place
+		p.settled, p.earlyUpTo = place, p.came+uint64(len(p.asked))
 	}
 }
 

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // startedPace returns a pace at the usual interval, and how many events it has asked for, with the first.
@@ -71,6 +73,36 @@ func TestEventsAgeCountsFromWhenItWasAskedFor(t *testing.T) {
 		}
 		if awaited := turn.done(false); awaited != (number == 4) {
 			t.Errorf("after event %d, awaited is %v", number, awaited)
+		}
+	}
+}
+
+func TestRoundsThatAFarDaemonDrewBeforeItHeardOfADropSayTooSoon(t *testing.T) {
+	c, err := New("unix:unused")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	for trip, want := range map[time.Duration][]uint64{0: nil, 300 * time.Millisecond: {6, 7}} {
+		p, _ := startedPace(trip, 0, true)
+		p.dropped = new(missed.Rounds)
+		var early []uint64
+		for number := uint64(1); number < 12; number++ {
+			a := arrival{turn: p.arrived(number, false), earliest: clock.Now(), due: clock.Now() + time.Hour}
+			if number == 5 && trip > 0 {
+				continue // the next has overtaken it
+			}
+			a.Round = peersample.Round{Peers: []peersample.Peer{{ExpiresAt: time.Now().Add(time.Hour)}}, Distinct: 1}
+			event, err := c.vet(t.Context(), peersample.Request{Count: 1}, a)
+			if err != nil || event.Refusal != nil {
+				t.Fatal(err, event.Refusal)
+			}
+			if a.turn.done(true); event.TooSoon > 0 {
+				early = append(early, number)
+			}
+		}
+		if !slices.Equal(early, want) {
+			t.Errorf("at a round trip of %v, the rounds %v say so, want %v", trip, early, want)
 		}
 	}
 }

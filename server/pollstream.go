@@ -32,6 +32,8 @@ type pollStream struct {
 	owed map[uint64]bool
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
 	dropped missed.Rounds
+	// The polls up to earlyUpTo were drawn as if a result would be used that was not sent.
+	earlyUpTo uint64
 	// unsure has when the latest results went to a reader that is not paced. It may hang up at the first of them.
 	unsure []time.Time
 	// stopListening returns once all that the reader has reported is in dropped.
@@ -56,11 +58,16 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 				return err
 			}
 		}
-		skipped = uint64((s.service.now()-s.began)/s.schedule.Interval) + 1
+		skipped = s.present()
 		if sleep(ctx, s.start(skipped+1)-s.service.now()); ctx.Err() != nil {
 			return whyEnded(ctx)
 		}
 	}
+}
+
+// present returns the number of the latest poll that is due.
+func (s *pollStream) present() uint64 {
+	return uint64((s.service.now()-s.began)/s.schedule.Interval) + 1
 }
 
 // start returns when a poll is due.
@@ -110,8 +117,14 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	c, isVote := s.call, event.Arrived != nil
 	// A poll may have started after it was due. The node knows when, and has just found the event fresh.
 	staleAt := max(fresh.PollEnd(s.start(event.Number), s.schedule.Timeout), s.service.now()+readerCheck)
+	wasResult := event.Votes != nil
 	if err := s.service.prepareVotes(ctx, &event, staleAt, &s.dropped); err != nil {
 		return err
+	}
+	if wasResult && event.Votes == nil {
+		s.earlyUpTo = s.present()
+	} else if event.Number <= s.earlyUpTo {
+		event.TooSoon = event.Distinct
 	}
 	switch {
 	case !isVote:

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"iter"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -74,29 +75,22 @@ func (n numbering) Polls(ctx context.Context, schedule peersample.PollSchedule) 
 // The node's clock jumps by 20 s, which Go's does not. Later the reader stalls until the schedule is replaced.
 func TestPollsNumbersRiseAfterASuspend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		rooms, fake := newRooms(), new(fakeNode)
-		reader := &call{rooms: &rooms, multiplexed: true, occupant: occupant{conn: new(conn)}}
-		ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), callKey{}, reader))
-		defer hangUp()
+		s, ctx, hangUp := newBarePollStream(t)
 		var sent, last uint64
 		var suspended time.Duration
-		s := &pollStream{
-			service: newService(fake, fake.newClient, fake.newClient()), call: reader, share: new(pollShare),
-			schedule: peersample.PollSchedule{PollRequest: asking(20, ""), Interval: 50 * time.Millisecond},
-			send: func(m *pb.StreamPollsResponse) error {
-				if m.GetNumber() <= last {
-					t.Errorf("poll %d follows poll %d", m.GetNumber(), last)
-				}
-				switch sent, last = sent+1, m.GetNumber(); sent {
-				case 10:
-					suspended = 20 * time.Second
-				case 20:
-					time.Sleep(3 * time.Second)
-				case 30:
-					hangUp()
-				}
-				return nil
-			},
+		s.send = func(m *pb.StreamPollsResponse) error {
+			if m.GetNumber() <= last {
+				t.Errorf("poll %d follows poll %d", m.GetNumber(), last)
+			}
+			switch sent, last = sent+1, m.GetNumber(); sent {
+			case 10:
+				suspended = 20 * time.Second
+			case 20:
+				time.Sleep(3 * time.Second)
+			case 30:
+				hangUp()
+			}
+			return nil
 		}
 		began := time.Now()
 		s.service.now = func() time.Duration { return time.Since(began) + suspended }
@@ -104,4 +98,52 @@ func TestPollsNumbersRiseAfterASuspend(t *testing.T) {
 			t.Errorf("the stream ended after %d polls: %v", sent, err)
 		}
 	})
+}
+
+// lateResults has drawn three polls when the first is handed over, and that one's peers have just expired.
+type lateResults struct{ user }
+
+func (lateResults) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+	return func(yield func(peersample.PollEvent, error) bool) {
+		sleep(ctx, 2*schedule.Interval)
+		for number, lasts := uint64(1), time.Duration(0); ; number, lasts = number+1, time.Minute {
+			votes := []peersample.Vote{{Peer: peersample.Peer{ExpiresAt: time.Now().Add(lasts)}}}
+			if !yield(peersample.PollEvent{Number: number, PollResult: peersample.PollResult{Votes: votes, Distinct: 1}}, ctx.Err()) {
+				return
+			}
+			sleep(ctx, schedule.Interval)
+		}
+	}
+}
+
+func TestResultsThatWereDrawnBehindOneThatExpiresInTheServerSayTooSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var early []uint64
+		s, ctx, hangUp := newBarePollStream(t)
+		s.send = func(m *pb.StreamPollsResponse) error {
+			if m.GetResult().GetTooSoon() > 0 {
+				early = append(early, m.GetNumber())
+			}
+			if m.GetNumber() == 6 {
+				hangUp()
+			}
+			return nil
+		}
+		if err := s.run(ctx, lateResults{}); !slices.Equal(early, []uint64{2, 3}) {
+			t.Errorf("the results %v say so, and the stream ended with %v", early, err)
+		}
+	})
+}
+
+// newBarePollStream returns one without a socket, on the clock of a bubble. It lacks its send.
+func newBarePollStream(t *testing.T) (_ *pollStream, _ context.Context, hangUp func()) {
+	rooms, fake, began := newRooms(), new(fakeNode), time.Now()
+	reader := &call{rooms: &rooms, multiplexed: true, occupant: occupant{conn: new(conn)}}
+	ctx, hangUp := context.WithCancel(context.WithValue(t.Context(), callKey{}, reader))
+	s := &pollStream{
+		service: newService(fake, fake.newClient, fake.newClient()), call: reader, share: new(pollShare),
+		schedule: peersample.PollSchedule{PollRequest: asking(20, ""), Interval: 50 * time.Millisecond},
+	}
+	s.service.now = func() time.Duration { return time.Since(began) }
+	return s, ctx, hangUp
 }

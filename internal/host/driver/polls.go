@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
@@ -66,13 +67,18 @@ type Poll struct {
 	// collected counts the settled ballots that Collect has passed on.
 	collected int
 	user      *User
+	// After staleAt nobody can use its outcome. That is never for an eager poll, whose caller may have stopped at a vote.
+	staleAt core.Instant
+	// behindMiss says that a round which counted as rest for its peers has since been missed.
+	behindMiss bool
 }
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
 func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Round, core.Instant)) (*Poll, error) {
-	started := &Poll{driver: d, user: round.User}
+	started := &Poll{driver: d, user: round.User, staleAt: poll.Never}
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		d.miss(round.User, round.Missed)
+		round.User.missStalePolls(now)
 		if u := round.User; u != nil && !u.Nameless {
 			request.Owner.User = u
 		}
@@ -92,8 +98,16 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 		}
 		use(dealt, now)
 		p.demand.noteOwn(now, &request)
-		started.poll, err = p.Start(now, request)
-		return err
+		if started.poll, err = p.Start(now, request); err != nil {
+			return err
+		}
+		if !request.Eager {
+			started.staleAt = fresh.PollEnd(now, request.Timeout)
+		}
+		if u := round.User; u != nil {
+			u.open = append(u.open, started)
+		}
+		return nil
 	})
 }
 
@@ -110,16 +124,15 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 	return p.poll.Done()
 }
 
-// Cancel ends a poll, unless it is done.
-func (p *Poll) Cancel() {
-	p.driver.Do(func(_ *core.Core, now core.Instant) { p.driver.polls.Cancel(now, p.poll) })
-}
-
-// Miss is Driver.Miss for the poll's own round. Call it at most once.
-func (p *Poll) Miss() {
-	if p.user != nil {
-		p.driver.Do(func(c *core.Core, _ core.Instant) { c.Discount(&p.user.dealt, len(p.poll.Ballots)) })
-	}
+// End cancels a poll, unless it is done. If its outcome goes unused, its round is missed, as by Driver.Miss.
+// It reports whether its peers may have come too soon, since an earlier poll of its user was missed while it was open.
+func (p *Poll) End(used bool) (behindMiss bool) {
+	p.driver.Do(func(_ *core.Core, now core.Instant) {
+		p.driver.polls.Cancel(now, p.poll)
+		p.user.settle(p, used)
+		behindMiss = p.behindMiss
+	})
+	return behindMiss
 }
 
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.

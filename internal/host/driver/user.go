@@ -1,6 +1,10 @@
 package driver
 
-import "github.com/tessellate/peersample/internal/protocol/core"
+import (
+	"slices"
+
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
 
 // User is a caller whose rounds follow each other, so that a peer can be dealt to it again after a rest.
 // The zero value is ready for use with one driver. Nil stands for a caller that has not said who it is.
@@ -11,6 +15,8 @@ type User struct {
 	dealt core.Client
 	// size is the number of distinct peers in its latest round.
 	size int
+	// open has its polls that are neither used nor missed yet, oldest first. Each was dealt as if those before it would be used.
+	open []*Poll
 }
 
 // Request asks for a round.
@@ -49,6 +55,30 @@ func (d *Driver) Retire(user *User) {
 func (d *Driver) miss(user *User, rounds int) {
 	if user != nil && rounds > 0 {
 		d.core.Discount(&user.dealt, min(rounds, mostMissed)*user.size)
+	}
+}
+
+// settle notes whether one of the user's polls has been used, unless that is known. The caller holds mu.
+func (u *User) settle(p *Poll, used bool) {
+	if u == nil {
+		return
+	}
+	i := slices.Index(u.open, p)
+	if i < 0 {
+		return
+	}
+	if u.open = slices.Delete(u.open, i, i+1); !used {
+		p.driver.core.Discount(&u.dealt, len(p.poll.Ballots))
+		for _, later := range u.open[i:] {
+			later.behindMiss = true
+		}
+	}
+}
+
+// missStalePolls keeps a new poll from counting on those whose callers, after a pause, have yet to wake and drop them.
+func (u *User) missStalePolls(now core.Instant) {
+	for u != nil && len(u.open) > 0 && now > u.open[0].staleAt {
+		u.settle(u.open[0], false)
 	}
 }
 

@@ -156,9 +156,12 @@ func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQ
 }
 
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
-	s.takes.endUpTo(m.GetEndsTakes())
 	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
-		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
+		if err := s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()); err != nil {
+			return failure(ctx, err)
+		}
+		s.takes.endUpTo(m.GetEndsTakes())
+		return nil
 	})
 	return &pb.SetReplyResponse{Revision: revision}, err
 }

@@ -106,3 +106,15 @@ func TestACallersWordOnItsTakesOutlastsALateOneAndCallersThatPass(t *testing.T) 
 		t.Errorf("%d callers and %d calls are remembered", len(all.over), len(all.open))
 	}
 }
+
+func TestARefusedReplyEndsNoTake(t *testing.T) {
+	r, id := newRig(t), &pb.CallID{Caller: 1, Number: 1}
+	api, revision := r.grpc(t), r.service.subjects.reply.revision
+	for _, ifRevision := range []*uint64{nil, new(uint64), &revision} {
+		_, refusal := api.SetReply(t.Context(), &pb.SetReplyRequest{IfRevision: ifRevision, EndsTakes: id})
+		_, ended := api.TakeQueries(t.Context(), &pb.TakeQueriesRequest{Call: id})
+		if fits := ifRevision == &revision; (refusal == nil) != fits || (ended != nil) != fits {
+			t.Errorf("SetReply gave the error %v, and then TakeQueries %v", refusal, ended)
+		}
+	}
+}

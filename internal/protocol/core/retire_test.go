@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // jobs take four rounds a second, as one new user after another, beside a steady user.
@@ -15,6 +13,8 @@ type jobs struct {
 	// Each user lasts so long, and takes its rounds in bunches that are so far apart.
 	lasts, apart    time.Duration
 	theirs, steadys dealtTooSoon
+	// draws a second are those at the end.
+	draws int
 }
 
 type dealtTooSoon struct{ samples, tooSoon float64 }
@@ -51,6 +51,7 @@ func (j *jobs) run(t *testing.T, lost float64) {
 	o.idle(time.Minute)
 	j.theirs, j.steadys = dealtTooSoon{}, dealtTooSoon{}
 	o.idle(time.Minute)
+	j.draws = o.victim.view.DrawsPerSecond()
 }
 
 func TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth(t *testing.T) {
@@ -72,13 +73,22 @@ func TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth(t *testing.T) {
 	}
 }
 
-func TestJobsWithNewNamesCostASteadyUserItsSeats(t *testing.T) {
+func TestJobsWithNewNamesCostASteadyUserNoSeats(t *testing.T) {
 	t.Parallel()
-	j := jobs{steadyRounds: 1, lasts: time.Second, apart: time.Second, retire: true}
-	if j.run(t, 0); j.steadys.share() != 0 {
-		t.Fatalf("beside jobs that retire, it got %+v", j.steadys)
+	for _, lost := range []float64{0, 17, 23} {
+		for _, steadyRounds := range []int{1, 3} {
+			for _, j := range []jobs{
+				{lasts: 2 * Step, apart: Step}, {lasts: 2 * Step, apart: 2 * Step},
+				{lasts: time.Second, apart: Step}, {lasts: time.Second, apart: time.Second}, {lasts: 2 * time.Second, apart: Step},
+			} {
+				t.Run(fmt.Sprint(lost, steadyRounds, j.lasts, j.apart), func(t *testing.T) {
+					t.Parallel()
+					j.steadyRounds = steadyRounds
+					if j.run(t, lost); j.theirs.samples < 4000 || max(j.theirs.share(), j.steadys.share()) > 0.01 || j.draws > 200 {
+						t.Errorf("the jobs got %+v, and the steady user %+v, at %d draws a second", j.theirs, j.steadys, j.draws)
+					}
+				})
+			}
+		}
 	}
-	j.retire = false
-	j.run(t, 0)
-	knownbug.Shows(t, "new-names-take-seats", j.steadys.share() > 0.01, "%.2f of its peers came too soon", j.steadys.share())
 }

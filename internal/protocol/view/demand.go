@@ -60,6 +60,9 @@ func (v *View) weighDemand() {
 	now, sum, missing := v.x.Now(), 0, 0
 	v.users = slices.DeleteFunc(v.users, func(u *user) bool {
 		u.pace.moveTo(now)
+		if u.hasLapsed(now) {
+			v.setRetired(u, true)
+		}
 		forMisses := u.renewClaim()
 		missing += forMisses
 		if sum += u.claim - forMisses; u.claim == 0 && u.owned == 0 {

@@ -35,9 +35,10 @@ type Client struct {
 // user is what the view knows of a Client, or of all unstated callers together.
 type user struct {
 	client *Client
-	// A user that has retired asks no more.
-	stated, retired bool
-	pace            pace
+	// A user that has retired is not expected to ask again.
+	stated, retired       bool
+	firstAsked, lastAsked time.Duration
+	pace                  pace
 	// owned counts the seats that it was the first to take, until they end. For claim and share, see demand.go.
 	owned, claim, share int
 	// unmet are seats that others have taken while the node is pressed. Some may have ended.
@@ -90,10 +91,13 @@ func (v *View) userOf(now time.Duration, c *Client) *user {
 		c = &v.unstated
 	}
 	if c.user == nil {
-		c.user = &user{client: c, stated: c != &v.unstated, pace: pace{began: now}}
+		c.user = &user{client: c, stated: c != &v.unstated, firstAsked: now, pace: pace{began: now}}
 		v.users = append(v.users, c.user)
 		v.adoptFirst(c)
 		v.recallLent(c)
+	}
+	if c.user.lastAsked = now; c.user.retired {
+		v.setRetired(c.user, false)
 	}
 	return c.user
 }

@@ -1153,9 +1153,9 @@ Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven
 
 184 voting daemons of 6412e987 ran for 603 s, and 54 of them began on 0.7.1. There were 137 restarts, pauses, cuts, a loss of 21.7% and a split. All 10.6 million returned peers were verified and fresh, and all 5.4 million votes true. No window of 5 minutes was full; the worst shorter one was 13.6% hostile.
 
-**13 of its 70 rules were flagged.** Its five cores were full for 170 s, in which its link lagged by up to 57 s, and most flags fell there. Three are leads that nobody has traced:
+**13 of its 70 rules were flagged.** Its five cores were full for 170 s, in which its link lagged by up to 57 s, and most flags fell there. Three are leads, of which only the first was traced:
 
-- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. By reading, polls overlap, so one that is dropped has already counted as rest for those that began after it.
+- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. That was [a bug](bugs/results-behind-a-dropped-one.md).
 - 20 votes were lost outside the spells, where one lost packet should cost none.
 - Twice the usual size read zero after an upgrade.
 
@@ -1165,7 +1165,7 @@ A test of the first lead in virtual time proved nothing. It told seats by addres
 
 ## A whole run at 00e5e36d
 
-`audit/run` now gives its five busiest trials half of the machine. It took 991 s on 32 idle cores, and **498 of 500 checks held**, with all of those five trials'. Neither failure was traced, and neither record was starved.
+`audit/run` now gives its five busiest trials half of the machine. It took 991 s on 32 idle cores, and **498 of 500 checks held**, with all of those five trials'. Neither failing record was starved.
 
-- `links`: one node stated a reach of 0.69 for 0.7 s, where it was 0.85 to 0.97.
-- `fast`: in one of 130,137 rounds, a stream gave one seat too soon.
+- `links`: one node stated a reach of 0.69 for 0.7 s, where the judge takes it for 0.85 to 0.97. [That bound is too high](bugs/reach-behind-an-upload.md#a-reach-of-069).
+- `fast`: in one of 130,137 rounds, a stream marked [one seat too soon](bugs/one-seat-beside-a-greedy-caller.md).

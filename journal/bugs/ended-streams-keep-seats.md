@@ -16,7 +16,7 @@ Two guesses were wrong: that results which the reader never took were counted as
 
 A nameless stream's user retires with it. Its claim shrinks to the seats that it has picked, so that the draws follow a series of streams. What is left of its share is open to any user that is short of a hand, and to no other.
 
-A name's user does not retire, since its next stream carries on from it. A program that takes a new name each second is so still [dear](new-names-take-seats.md). One that replaces a nameless stream after a minute is still [a jump in demand](k79-dependent-after-a-jump.md), which has a few percent of its samples marked.
+A name's user does not retire with its stream, since the next carries on from it, but [by its silence](new-names-take-seats.md). A program that replaces a nameless stream after a minute is still [a jump in demand](k79-dependent-after-a-jump.md), which has a few percent of its samples marked.
 
 ## What failed
 

@@ -1,6 +1,6 @@
-# Short jobs with new names have a steady caller's peers marked
+# Short jobs with new names had a steady caller's peers marked
 
-Open. Found by a tester of [the fix for nameless streams](ended-streams-keep-seats.md).
+Fixed. Found by a tester of [the fix for nameless streams](ended-streams-keep-seats.md).
 
 ## How it showed
 
@@ -8,16 +8,18 @@ One job at a time took four rounds a second, each under a new name. A steady cal
 
 ## Cause
 
-A name that has had two rounds claims 200 seats for a tenure. Forty such are [over the cap](k77-dependent-at-the-cap.md), so all claims are cut to one level, which is under the steady caller's hand.
+A name that has had two rounds claimed 200 seats for a tenure. Forty such are [over the cap](k77-dependent-at-the-cap.md), so all claims were cut to one level, which is under the steady caller's hand.
 
-## What was tried
+## Fix
 
-Nameless streams had this effect too, and now give their seats up as they end. Nothing was tried for names, of which the node can't tell that they have ended.
+The node can't tell that a name has ended. But a user that has been silent for a second longer than it ever asked now retires, as a nameless stream does: it claims only the seats that it has picked. Its next request undoes that. One that asks seldom or in bursts so retires only in its first pause, in which the draws hold their peak.
+
+On real daemons no peer of the steady caller is marked in any of the tester's five cases, at 138 to 153 draws a second.
 
 ## Test
 
-`TestJobsWithNewNamesCostASteadyUserItsSeats`, expected to fail.
+`TestJobsWithNewNamesCostASteadyUserNoSeats`, whose 30 cases all fail without the fix.
 
 ## Cost
 
-None yet.
+None found. In the core's model, nine kinds of user that pause were each run alone and beside three kinds of neighbour, with and without a loss of 22%. Each had as many peers marked as before.

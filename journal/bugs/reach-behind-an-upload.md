@@ -11,3 +11,15 @@ The one other node was the thin voter, which had [not found its link full](reord
 ## Change
 
 The recorder notes the least share that the modem drops, and the judge [allows for that](../changed-tests.md#the-stated-reach-behind-a-full-modem).
+
+## A reach of 0.69
+
+The check still failed once, in [a whole run](../fault-check.md#a-whole-run-at-00e5e36d). An upload of twice the link's rate had just ended, in whose last 18 s the voter got no vote. A second after the low figure it logged that too few prefixes answer. When a node finds that, its estimate starts again from the tries that showed it, and those were made in the upload.
+
+The judge takes the modem to drop half of the packets, so that three tries reach seven eighths of the peers. But half is only the least that it drops. In a second record every challenge was counted on both sides of two modems. In spans of 4 s of the upload 31 to 63% got through, and in five of ten spans under 40%. Three tries at 31 to 39% reach 0.67 to 0.77.
+
+So 0.69 is a figure that the link can give, and the judge's lower bound is too high. The check is unchanged, since a lower bound would be an allowance. A true one needs a recorder that counts what each modem drops. Until then `links` can fail so by chance.
+
+## Cost
+
+None.

@@ -117,3 +117,26 @@ func TestAResultThatOvertakesAPollWhichIsThenGivenUpIsNotMarked(t *testing.T) {
 		knownbug.Shows(t, "results-behind-a-dropped-one", !saysTooSoon(result), "the second says that %d came too soon", result.TooSoon)
 	})
 }
+
+// After a pause, a new call may run before those whose polls have gone stale in it.
+func TestCallersThatHaveYetToDropStalePollsSpoilNoNewOne(t *testing.T) {
+	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
+		const pause = 2 * time.Second
+		ctx, wake := context.WithCancel(t.Context())
+		ended := make(chan error)
+		go func() {
+			_, err := p.Poll(ctx, harness.AskTwenty)
+			ended <- err
+		}()
+		time.Sleep(peersample.DefaultInterval)
+		p.Stall.Store(int64(pause + peersample.DefaultInterval))
+		time.Sleep(pause)
+		await, _ := startedPoll(t, p)
+		if wake(); !errors.Is(<-ended, context.Canceled) {
+			t.Fatal("the first poll did not outlast the pause")
+		}
+		if saysTooSoon(await()) {
+			t.Error("the second is marked")
+		}
+	})
+}

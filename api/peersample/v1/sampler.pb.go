@@ -170,7 +170,7 @@ type SampleResponse struct {
 	// Present, and true, only if the node is cut off.
 	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// How many of the distinct peers may repeat the caller's last 19 rounds other than by chance.
-	// It is zero unless demand has just jumped, or is beyond what the node draws.
+	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
 	TooSoon       int32 `protobuf:"varint,5,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -133,6 +133,9 @@ func (l *Learner) write(b []byte, f form) wire.Tips {
 		// The end of a list may not fit.
 		hosts = l.insertCrowds(hosts, len(hosts)/3)
 	}
+	if own := l.self.Uncounted(); !own.IsZero() {
+		hosts = slices.Insert(hosts, 0, own)
+	}
 	tips, _ := wire.AppendList(b, hosts, room, f.packed)
 	return tips
 }

@@ -85,6 +85,7 @@ type Presence struct {
 	probe      Probe
 	filters    [families]filter
 	summons    summons
+	uncounted  uncounted
 }
 
 // New returns the presence of a node that has just started.

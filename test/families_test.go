@@ -73,7 +73,7 @@ func TestANodeThatCountsIPv4NamesItsIPv6AddressOnlyInAMove(t *testing.T) {
 	}
 	peerOf := func(name, settings string) *rig.Daemon {
 		file := filepath.Join(t.TempDir(), "network.toml")
-		rig.Must(t, os.WriteFile(file, []byte(settings+"min-prefixes = 20\nfamily = 'ipv4'\n"), 0o600))
+		rig.Must(t, os.WriteFile(file, []byte(settings+"serial = 2\nmin-prefixes = 20\nfamily = 'ipv4'\n"), 0o600))
 		site, _ := start(name, "--network-file", file)
 		_, d := start("the peer of "+name, "--seed", at(site.IPv4), "--min-prefixes", "20")
 		return d

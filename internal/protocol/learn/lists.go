@@ -111,7 +111,7 @@ func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
 	return kind
 }
 
-// write appends a list of hosts that the node has itself lately heard from.
+// write appends a list of hosts that the node has itself lately heard from, and any address of its own that no peer sees.
 func (l *Learner) write(b []byte, f form) wire.Tips {
 	var scratch [wire.MaxPacked + keptRoom + 2*mostMarks]prefix.Host
 	hosts, room := scratch[:0], wire.TipRoom

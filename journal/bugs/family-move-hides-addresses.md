@@ -28,7 +28,7 @@ Every 10 s the node reads the address from the interface at which peers pull it.
 
 ## Cost
 
-- Each list is 18 bytes longer, or has that much less room, for as long as the file keeps `moved-min-prefixes`. Anyone who pulls it learns the host's IPv6 address, as anyone did while it counted both.
+- Each list is 18 bytes longer, or has that much less room, for as long as the file keeps `moved-min-prefixes`. Anyone who pulls it learns the host's IPv6 address, even if the node has joined since the move.
 - The node can't tell whether a firewall closes that address. If so, a node that counts both pings it in vain, and may drop that list. In a model of 1,000 hosts that all named closed ones, it still served 10 s after its start.
 
 ## What is left

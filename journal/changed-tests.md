@@ -1048,6 +1048,8 @@ The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHea
 
 `TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst, to a host that has to ask for it, is expected to fail.
 
+`TestASlowHostWithFewLargeBlocksSendsNoOldOnes` now demands what was an expected failure, with the same blocks. A helper of `TestASlowHostsOwnBlocksAreDroppedLast` has moved into a function.
+
 ## Second readings for 0.8.2
 
 By a model that wrote none of these changes.
@@ -1063,3 +1065,6 @@ By a model that wrote none of these changes.
 ## A move between families
 
 `TestALoneNodeThatCountsBothFamiliesFindsThemOrServesOnceAllCountAlike` now demands [what was an expected failure](bugs/family-move-hides-addresses.md), within a minute where it had two. Its nodes are told their IPv6 addresses, as a daemon is. A larger network is expected to fail.
+## Seeds for the network in memory
+
+Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.

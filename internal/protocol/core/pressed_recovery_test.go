@@ -119,3 +119,19 @@ func TestReaderThatHangsGetsShortSpellsUnderTheFloor(t *testing.T) {
 	got := o.during(5 * time.Minute)
 	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < leastMargin, "the %.0f samples that it is dealt have a margin of %.1f", got.all, got.margin())
 }
+
+func TestReaderWithLittleTimeBetweenTwoSlowSpellsStaysRefused(t *testing.T) {
+	t.Parallel()
+	barred := 0
+	for seed := range uint64(6) {
+		o := pressedWithUsualCaller(t, seed)
+		o.retrySlowly(time.Second)
+		o.during(time.Duration(100+o.random.IntN(80)) * time.Second)
+		o.ask = func() { o.round(&o.victim.client) }
+		o.during(time.Duration(30+o.random.IntN(30)) * time.Second)
+		o.retrySlowly(time.Second)
+		o.during(250 * time.Second)
+		barred += oneIf(o.recoverPace().all == 0)
+	}
+	knownbug.Shows(t, "retrying-slow-caller-unfair", barred > 0, "%d of 6 get nothing in the second minute", barred)
+}

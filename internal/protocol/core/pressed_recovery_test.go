@@ -133,5 +133,5 @@ func TestReaderWithLittleTimeBetweenTwoSlowSpellsStaysRefused(t *testing.T) {
 		o.during(250 * time.Second)
 		barred += oneIf(o.recoverPace().all == 0)
 	}
-	knownbug.Shows(t, "retrying-slow-caller-unfair", barred > 0, "%d of 6 get nothing in the second minute", barred)
+	knownbug.Shows(t, "second-slow-spell-bars-reader", barred > 0, "%d of 6 get nothing in the second minute", barred)
 }

@@ -21,7 +21,7 @@ func newHabit(now time.Duration) habit { return habit{since: now, paidUntil: now
 func (h *habit) take(now time.Duration, samples float64) {
 	if now > h.paidUntil+leastLag {
 		h.since, h.paidUntil = now, now
-	} else if now-h.since >= settledTime || now < h.trustedUntil && now-h.since >= trialTime {
+	} else if now-h.since >= settledTime {
 		h.trustedUntil = now + keptTime
 	}
 	h.paidUntil = min(h.paidUntil+lasting(samples, habitPace), now+mostAhead)

@@ -1,6 +1,6 @@
 # An application with 20 ms for each batch gets one query a call
 
-Open for two related kinds of application, below. The case that was found is fixed. Found by a tester of the clients.
+Open for a fixed cost that varies widely. The case that was found is fixed, and so are applications that can only just keep up. Found by a tester of the clients.
 
 ## How it showed
 
@@ -14,17 +14,21 @@ A batch grows while it takes under [twice the fixed cost](batches-shrink-to-one.
 
 The rule holds for any fixed cost.
 
+An application that could only just keep up had two more faults. Its batches stopped at twice the fixed cost. And if it was never idle, they shrank to two but not to one, so that the fixed cost was never timed. A batch may now take four times that cost, up to 100 ms, and an application whose queries are shed gets a lone one if none has been timed for 30 s.
+
+On daemons, 30 ms for each batch and 7 for each query gave 86.0% of the votes, and now give 99.6%. With 25 and 8 it was 78.9%, and is 99.7%.
+
 ## Tests
 
-`TestASmallCostForEachBatchShrinksNoBatch` draws 20 applications. `TestAFixedCostThatVariesWidelyShrinksNoBatch` is expected to fail.
+`TestASmallCostForEachBatchShrinksNoBatch` draws 20 applications. `TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt` has ten, which gave 73 to 88%. `TestAFixedCostThatVariesWidelyShrinksNoBatch` is expected to fail.
 
 ## Cost
 
-Of 22 applications in a model, none lost over 0.2 points.
+Of 22 applications in a model, none lost over 0.2 points. With the longer batches, none of 21 lost over 0.5.
 
 ## What is left
 
 The figures are the model's, at 60 queries a second.
 
-- One slow batch shrinks the next, so a fixed cost that is exponential with a mean of 60 ms gives 82%. 262ba4c1 counted no batch as slower than usual. That gave only 93%, and took 16 workers of 220 ms from 89.2% to 87.8%, so it was reverted.
-- A batch stops growing at twice the fixed cost, where a longer one might just keep up. 30 ms for each batch and 8 for each query give 85%. Longer batches [have failed before](batches-shrink-to-one.md#what-failed), and were not tried again.
+- One slow batch shrinks the next, so a fixed cost that is exponential with a mean of 60 ms gives 90%, and gave 82% before the longer batches. 262ba4c1 counted no batch as slower than usual. That gave only 93%, and took 16 workers of 220 ms from 89.2% to 87.8%, so it was reverted.
+- 690f56bd allowed four times the fixed cost up to 350 ms, for an application that is behind. That gave the same one 99%, but took one that is too slow, with 30 ms and 16 for each query, from 47% to 16% in bursts. It was reverted. So an application whose fixed cost is over 50 ms still gets batches of twice that.

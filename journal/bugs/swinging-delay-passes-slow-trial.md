@@ -12,12 +12,16 @@ For 20 s a voter's round trip swung between 750 and 1,200 ms, with a period of a
 
 ## Fix
 
-That trial now also comes as soon as pings are prompt, until one has renewed the limit. A swing can still set a limit while it lasts, but no vote makes the default timeout then.
+That trial now also comes as soon as pings are prompt, until one has renewed the limit. A second tester let the swing fade, to 200 ms for 10 s. That trial could then renew the limit by chance, and three voters gave 28 to 64% for 45 s. So the first renewal is now tried again after 10 s.
+
+A swing can still set a limit while it lasts, but no vote makes the default timeout then.
 
 ## Cost
 
-A link that is really full and reorders packets has one more slow trial. Over four seeds, six such links carried from 3 points less of what fits to 5 more.
+A link that is really full and reorders packets has two more slow trials. With the first, over four seeds, six such links carried from 3 points less of what fits to 5 more. COSTX
 
 ## Test
 
 `TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` wants 99% from 10 s after each swing, for 16 periods. Before the fix six of them gave 14 to 27% from 5 s on. Its first form wanted 95% from then, which two seeds of four missed by up to a point.
+
+`TestALinkWithRoomGivesItsVotesSoonAfterASwingHasFaded` wants the same from 20 s after a fade. Without the second trial, four periods gave 15 to 30%.

@@ -12,13 +12,13 @@ For 20 s a voter's round trip swung between 750 and 1,200 ms, with a period of a
 
 ## Fix
 
-That trial now also comes as soon as pings are prompt, until one has renewed the limit. A second tester let the swing fade, to 200 ms for 10 s. That trial could then renew the limit by chance, and three voters gave 28 to 64% for 45 s. So the first renewal is now tried again after 10 s.
+That trial now also comes as soon as pings are prompt, until one has renewed the limit. A second tester let the swing fade, to 200 ms for 10 s. That trial could then renew the limit by chance, and three voters gave 28 to 64% for 45 s. So the first renewal is now tried again after 10 s. The script now gives every vote at 14 voters after six fades.
 
 A swing can still set a limit while it lasts, but no vote makes the default timeout then.
 
 ## Cost
 
-A link that is really full and reorders packets has two more slow trials. With the first, over four seeds, six such links carried from 3 points less of what fits to 5 more. COSTX
+A link that is really full and reorders packets has two more slow trials. With the first, over four seeds, six such links carried from 3 points less of what fits to 5 more. With the second, two links carried 80% of what fits over six seeds, for 83%. The worst case had 71%.
 
 ## Test
 

@@ -1069,4 +1069,6 @@ By a model that wrote none of these changes.
 
 Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
 
+## A swing that fades
+
 `TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` shares its body with a new test of a swing that fades. Its own periods, times and limit are the same.

@@ -177,10 +177,10 @@ func TestAFixedCostThatVariesWidelyShrinksNoBatch(t *testing.T) {
 
 // Batches of seven would keep up, and those of two or three would not.
 func TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt(t *testing.T) {
-	for _, a := range []taker{{25, 9}, {30, 8}, {30, 11}, {35, 9}, {40, 10}} {
+	for _, a := range []struct{ fixed, each int }{{25, 9}, {30, 8}, {30, 11}, {35, 9}, {40, 10}} {
 		for _, burst := range []int{1, 15} {
 			share := shareInTime(t, 1, burst, func(queries int) time.Duration {
-				return (a.fixed + a.each*time.Duration(queries)) * time.Millisecond
+				return time.Duration(a.fixed+a.each*queries) * time.Millisecond
 			})
 			if share < 0.97 {
 				t.Errorf("with %d ms for each batch, %d for each query and bursts of %d, it answered %.3f in time", a.fixed, a.each, burst, share)

@@ -1068,3 +1068,7 @@ By a model that wrote none of these changes.
 ## Seeds for the network in memory
 
 Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
+
+## The date of a move's old floor
+
+`TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted` expected a move that is given both floors to confirm both. [That was a bug](bugs/move-confirms-outgrown-floor.md). It now expects the old date there, and has a new case for both floors in a later file, which still confirms both.

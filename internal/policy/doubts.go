@@ -100,7 +100,7 @@ func doubtDate(f *netfile.File, s Sight) error {
 	if 2*f.MinPrefixes < s.Live-s.Stale { // no daily swing explains that
 		live = s.Live - s.Stale
 	}
-	alone := len(f.Differences(s.Unit())) == 0 && !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor)
+	alone := !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor)
 	switch v := floor.Judge(f.MinPrefixes, live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)

@@ -176,3 +176,23 @@ func TestOnTheWayBackToBothFamiliesAMovedNodeJudgesTheOthersFloor(t *testing.T) 
 		}
 	}
 }
+
+func TestNoStepOfAMoveConfirmsTooLowAFloorAtANodeThatHasNotMoved(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	for floor := 130; floor <= 180; floor += 10 { // of 300 prefixes, 200 of them IPv4
+		first := parsed(t, fmt.Sprintf("min-prefixes = %d\n", floor))
+		node, values := first.Unit(), map[string]any{"family": "ipv4", "min-prefixes": floor, "moved-min-prefixes": 160, "confirmed": netfile.DateOf(now)}
+		text, _ := first.Next(values)
+		move := parsed(t, string(text))
+		if _, confirmed, _ := move.FloorFor(node); confirmed != "" {
+			t.Errorf("the move confirms:\n%s", text)
+		}
+		if err := Doubts(move, sightIn(node, first, now)); err != nil {
+			t.Error(err)
+		}
+		text, _ = move.Next(values)
+		if err := Doubts(parsed(t, string(text)), sightIn(node, move, now)); !strings.Contains(fmt.Sprint(err), "floor alone") {
+			t.Errorf("%v:\n%s", err, text)
+		}
+	}
+}

@@ -251,7 +251,7 @@ func (f *File) checkMove(next *File, values map[string]any) error {
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.
-// The floor of the other nodes is confirmed only if both are given.
+// The floor of the other nodes is confirmed only if both are given, and the move has begun before.
 func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	body, editErr := setKeys(body, values)
 	next, err := Parse(body)
@@ -279,7 +279,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, floor
 	case !given:
 	case both:
-		if values["confirmed"] != nil {
+		if values["confirmed"] != nil && !moves {
 			values["unmoved-confirmed"] = next.Confirmed
 		}
 	case moves:

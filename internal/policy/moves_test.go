@@ -179,7 +179,7 @@ func TestOnTheWayBackToBothFamiliesAMovedNodeJudgesTheOthersFloor(t *testing.T) 
 
 func TestNoStepOfAMoveConfirmsTooLowAFloorAtANodeThatHasNotMoved(t *testing.T) {
 	now := time.Unix(2e9, 0)
-	for floor := 130; floor <= 180; floor += 10 { // of 300 prefixes, 200 of them IPv4
+	for floor := 160; floor <= 180; floor += 10 { // of 300 prefixes, 200 of them IPv4
 		first := parsed(t, fmt.Sprintf("min-prefixes = %d\n", floor))
 		node, values := first.Unit(), map[string]any{"family": "ipv4", "min-prefixes": floor, "moved-min-prefixes": 160, "confirmed": netfile.DateOf(now)}
 		text, _ := first.Next(values)

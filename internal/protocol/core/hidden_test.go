@@ -317,7 +317,7 @@ func TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime(t *testing.T) 
 	s.pass(10 * time.Minute)
 	s.neighbours = nil
 	s.pass(time.Minute)
-	s.prefixes, s.victim.uncoverAt = 6000, never/2 // no fresh start
+	s.prefixes, s.victim.relearnAt = 6000, never/2 // no fresh start
 	s.stepUnevenly()
 	live := 0
 	for i := range 5 {

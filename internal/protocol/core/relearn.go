@@ -14,7 +14,7 @@ import (
 const (
 	// Under leastAnswering of its draws answered, a memory can't fill the view.
 	leastAnswering = 0.25
-	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts.
+	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts in one halt.
 	relearnAfter = 5 * time.Second
 	relearnGap   = 2 * time.Minute
 	// A cut can look just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
@@ -41,10 +41,13 @@ func (c *Core) shedDead(now Instant) {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
 	c.past.wasAway = c.past.wasAway && !c.serving
-	if linkIsDead := now >= c.past.replied+hiddenAfter; linkIsDead || !c.gate.CutOff() {
+	if linkIsDead := now >= c.past.replied+hiddenAfter; c.serving {
+		// The last fresh start has worked. But it may have learned a crowd that has yet to leave, so the next need not wait.
+		c.uncoverAt = now + hiddenAfter
+	} else if linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
-	thinned := now+hiddenAfter >= c.uncoverAt && c.hostsHaveLeft(now)
+	thinned := now+hiddenAfter >= c.relearnAt && c.hostsHaveLeft(now)
 	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide()) {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // amongClouds returns a siege of so many counted prefixes. Each cloud has a tenth more tenants than its cap, and a part of the crowd.
@@ -123,6 +124,32 @@ func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
 		s.neighbours = nil
 		if s.pass(time.Minute); s.known() < s.prefixes*99/100-s.hostile/4 {
 			t.Errorf("siege %d: it knows %d hosts of %d", seed, s.known(), s.prefixes)
+		}
+	}
+}
+
+func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight(t *testing.T) {
+	t.Parallel()
+	const size, crowd, sieges = 1000, 500, 8
+	for _, baits := range []int{0, 120, 200} {
+		mean := 0.0
+		for seed := range uint64(sieges) {
+			s := amongClouds(t, size, 10, crowd, seed)
+			s.hostile, s.prefixes = size/10, size
+			s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
+				for i := range baits {
+					hosts = append(hosts, s.host(size-1-i))
+				}
+				for _, i := range s.random.Perm(crowd)[:[]int{wire.MaxPacked, 160, 70}[baits/100]] {
+					hosts = append(hosts, s.host(size+i))
+				}
+				return hosts
+			})
+			s.pass(2 * time.Minute)
+			mean += s.liveWeight() / sieges
+		}
+		if t.Log(baits, mean); mean < 0.97*size {
+			t.Errorf("behind %d baits the living count for %.0f", baits, mean)
 		}
 	}
 }

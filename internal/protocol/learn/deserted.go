@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -16,6 +17,8 @@ const (
 	desertedAt = 8
 	// Fewer than leastLists could all be attackers'. A reading asks for twice as many.
 	leastLists = 8
+	// A list spares its hosts in deserted ASes if sparedPings of them answer.
+	sparedPings = 3
 	// mostSilences is more ASes than can be at their caps under any sensible floor.
 	mostSilences = 1024
 )
@@ -66,12 +69,37 @@ func (l *Learner) noteLiving(host prefix.Host) {
 }
 
 // noteNamed is noteLiving for the hosts of a list, once lists no longer name those who have left.
+// Liars would go on naming those, so a random few must answer of the hosts that only this list spares.
 func (l *Learner) noteNamed(hosts []prefix.Host) {
-	if r := &l.renewal; r.living != nil && r.read && len(hosts) > 0 {
-		r.lists++
-		for _, host := range hosts {
+	r := &l.renewal
+	if r.living == nil || !r.read || len(hosts) == 0 {
+		return
+	}
+	var spared []prefix.Host
+	for _, host := range hosts {
+		if !l.silences[l.memory.CappedAS(host)].deserted {
 			l.noteLiving(host)
+		} else if l.x.Admits(host) && !r.living[l.x.Rules.Of(host)] {
+			spared = append(spared, host)
 		}
+	}
+	sample, ends := l.pick(spared, sparedPings), r.ends
+	awaited := len(sample)
+	if awaited == 0 {
+		r.lists++
+	}
+	for _, host := range sample {
+		l.x.Ping(host, func(reply *exchange.Reply) {
+			if reply == nil || r.ends != ends {
+				return
+			}
+			if awaited--; awaited == 0 {
+				r.lists++
+				for _, host := range spared {
+					l.noteLiving(host)
+				}
+			}
+		})
 	}
 }
 

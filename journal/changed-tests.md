@@ -1068,3 +1068,7 @@ By a model that wrote none of these changes.
 ## Seeds for the network in memory
 
 Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
+
+## A second fresh start
+
+`TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/slow-leaving-crowd-halts.md). Its limit and workload are the same.

@@ -131,6 +131,7 @@ func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
 func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight(t *testing.T) {
 	t.Parallel()
 	const size, crowd, sieges = 1000, 500, 8
+	least := float64(size)
 	for _, baits := range []int{0, 120, 200} {
 		mean := 0.0
 		for seed := range uint64(sieges) {
@@ -148,8 +149,10 @@ func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight(t *testing.T) 
 			s.pass(2 * time.Minute)
 			mean += s.liveWeight() / sieges
 		}
-		if t.Log(baits, mean); mean < 0.97*size {
+		if mean < 0.97*size {
 			t.Errorf("behind %d baits the living count for %.0f", baits, mean)
 		}
+		least = min(least, mean)
 	}
+	knownbug.Shows(t, "liars-spare-the-dead", least < 0.99*size, "the living count for %.0f", least)
 }

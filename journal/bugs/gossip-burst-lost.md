@@ -12,7 +12,7 @@ Gossipsub queues 32 messages for a peer, and 32 to be validated. It announces no
 
 ## What is mended
 
-A peer's queue holds 4,096. Once a peer has had over 32 waiting for 15 s, its stream skips all but the newest 32, until it has caught up. Changes of topics or of the mesh are never skipped. The host's own messages are skipped only if the queue stays long for 30 s.
+A peer's queue holds 4,096. Once a peer has had over 32 waiting for 15 s, its stream skips all but the newest 32, until it has caught up. Changes of topics or of the mesh are never skipped. The host's own messages are skipped only if the queue stays long for 30 s, and [another stream has taken them](gossip-same-own-blocks-dropped.md).
 
 ## What failed
 

@@ -22,6 +22,8 @@ const (
 	// Gossipsub forgets a message after two minutes, so everyone would take a copy that late for a new message.
 	// One may wait for maxWait, and take 30 s to write, both on its way to a slow host and on its way from there.
 	maxWait = 30 * time.Second
+	// ownWait is how long the host's own message is sure of its place while no copy has left.
+	ownWait = 3 * maxWait
 )
 
 // backlog follows gossipsub's queue for one stream, to tell a burst from a slow peer, and old messages from new.
@@ -41,6 +43,9 @@ type backlog struct {
 	early *pubsub.RPC
 	// skipped is whether the latest RPC was dropped.
 	skipped bool
+	// requests has copies of those that wait behind the host's own messages, since a peer answers only for keepTime.
+	// It answers each once, so the originals do no harm.
+	requests []byte
 }
 
 // parcel is an RPC with messages that waits for a peer.
@@ -54,6 +59,11 @@ func (b *backlog) join(rpc *pubsub.RPC) {
 	b.add(1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if wanted := rpc.GetControl().GetIwant(); len(wanted) > 0 && b.ownIsNext() {
+		if body, err := proto.Marshal(&pb.RPC{Control: &pb.ControlMessage{Iwant: wanted}}); err == nil {
+			b.requests = protowire.AppendBytes(b.requests, body)
+		}
+	}
 	if len(rpc.GetPublish()) > 0 && rpc != b.early {
 		b.parcels = append(b.parcels, parcel{rpc, time.Now()})
 	}
@@ -68,11 +78,7 @@ func (b *backlog) leave(rpc *pubsub.RPC) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.skipped {
-		for _, m := range rpc.GetPublish() {
-			b.spread.note(m, false)
-		}
-	}
+	b.noteSent(rpc)
 	i := slices.IndexFunc(b.parcels, func(p parcel) bool { return p.rpc == rpc })
 	if i < 0 {
 		b.early = rpc
@@ -114,10 +120,32 @@ func (b *backlog) drops(frame []byte) bool {
 	}
 	changes := len(rpc.GetSubscriptions()) + len(rpc.GetControl().GetGraft()) + len(rpc.GetControl().GetPrune())
 	isParcel := len(rpc.GetPublish()) > 0 && len(b.parcels) > 0
-	own := slices.ContainsFunc(rpc.GetPublish(), b.namesSelf) || isParcel && slices.ContainsFunc(b.parcels[0].rpc.GetPublish(), b.spread.isOwn)
+	own := slices.ContainsFunc(rpc.GetPublish(), b.namesSelf) || isParcel && b.ownIsNext()
 	stuck := time.Since(b.overSince) >= 2*burstTime // dropping others' messages has failed to help
-	b.skipped = changes == 0 && (isParcel && old || slow && (!own || stuck))
+	// All streams get stuck together, so each takes what no other has begun to send.
+	onlyCopy := isParcel && time.Since(b.parcels[0].queued) < ownWait && slices.ContainsFunc(b.parcels[0].rpc.GetPublish(), b.spread.isUnsent)
+	b.skipped = changes == 0 && (isParcel && old || slow && (!own || stuck && !onlyCopy))
+	if onlyCopy && stuck {
+		b.noteSent(b.parcels[0].rpc)
+	}
 	return b.skipped
+}
+
+// noteSent does nothing if the RPC was dropped. The caller holds mu.
+func (b *backlog) noteSent(rpc *pubsub.RPC) {
+	if !b.skipped {
+		for _, m := range rpc.GetPublish() {
+			b.spread.note(m, false)
+		}
+	}
+}
+
+// takeRequests returns the frames that go ahead of the queue.
+func (b *backlog) takeRequests() (frames []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	frames, b.requests = b.requests, nil
+	return frames
 }
 
 // isOld reports whether a parcel has waited so long that some host may forget one of its messages before it arrives.
@@ -125,8 +153,13 @@ func (b *backlog) drops(frame []byte) bool {
 func (b *backlog) isOld(p parcel) bool {
 	waited := time.Since(p.queued)
 	return waited >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
-		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= 3*maxWait
+		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= ownWait
 	})
+}
+
+// ownIsNext reports whether the first parcel has a message of the host's own. The caller holds mu.
+func (b *backlog) ownIsNext() bool {
+	return len(b.parcels) > 0 && slices.ContainsFunc(b.parcels[0].rpc.GetPublish(), b.spread.isOwn)
 }
 
 func (b *backlog) namesSelf(m *pb.Message) bool { return peer.ID(m.GetFrom()) == b.self }

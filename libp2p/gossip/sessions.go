@@ -234,8 +234,13 @@ type outgoing struct {
 	backlog *backlog
 }
 
-// Write skips the oldest RPCs of a slow peer. Gossipsub writes each in one call.
+// Write skips the oldest RPCs of a slow peer, and lets requests overtake. Gossipsub writes each in one call.
 func (o outgoing) Write(frame []byte) (int, error) {
+	if requests := o.backlog.takeRequests(); len(requests) > 0 {
+		if _, err := o.Stream.Write(requests); err != nil {
+			return 0, err
+		}
+	}
 	if o.backlog.drops(frame) {
 		return len(frame), nil
 	}

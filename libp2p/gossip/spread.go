@@ -45,6 +45,8 @@ func (s *spread) of(m *pb.Message) crossing {
 
 func (s *spread) isOwn(m *pb.Message) bool { return !s.of(m).came }
 
+func (s *spread) isUnsent(m *pb.Message) bool { return s.of(m).at.IsZero() }
+
 // age is zero for a message that has not left its author.
 func (s *spread) age(m *pb.Message) time.Duration {
 	if at := s.of(m).at; !at.IsZero() {

@@ -1,0 +1,23 @@
+# A slow gossip host drops the same own blocks on every stream
+
+Fixed. Found by a tester of the clients. It came with the fix of [gossip-burst-lost](gossip-burst-lost.md), and was never released.
+
+## How it showed
+
+A host's uplink carried five copies of each block that it published, but not eight. 22 of 400 reached nobody, where 0.8.1 lost up to 5. Now all reach everyone.
+
+## Cause
+
+All its queues grew together, and so skipped the same blocks. Gossipsub's full queues each dropped others, and one copy is enough.
+
+## Fix
+
+A long queue skips the host's own message only if another stream has begun to send it, or after 90 s.
+
+## Test
+
+`TestAnOverloadedHostGetsEachOfItsBlocksToSomeNeighbour`.
+
+## Cost
+
+Under such a load a block may go to one neighbour only, and is lost if that passes nothing on. A host whose link can't carry even one copy holds 90 s of its own blocks, for 30.

@@ -1,0 +1,42 @@
+package gossip
+
+import (
+	"testing"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/marcopolo/simnet"
+)
+
+// Its link carries over two copies of each block, but not four.
+func TestAnOverloadedHostGetsEachOfItsBlocksToSomeNeighbour(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const blocks = 400
+		seats := []seat{{200e3, []int{1, 2, 3, 4}}, {50e6, []int{2}}, {50e6, []int{3}}, {50e6, []int{4}}, {50e6, []int{1}}}
+		if came := len(delaysAmong(t, seats, time.Second/4, blocks, 2500)[1]); came != blocks {
+			t.Errorf("%d of %d came", came, blocks)
+		}
+	})
+}
+
+// Its own blocks are a minute of its link, and its neighbour keeps a message for half of that.
+func TestAHostsRequestsDoNotWaitForItsOwnBlocks(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		internet := newInternet(t)
+		neighbour := newHost(t, internet, 0, 0)
+		home := &member{Host: newHostOn(t, internet, simnet.LinkSettings{BitsPerSecond: 100e3}, 1, 0)}
+		from, _ := subscribe(t, joinOurs(t, neighbour, nil), topic)
+		own, blocks := subscribe(t, joinOurs(t, home.Host, []host.Host{neighbour}), topic)
+		go home.read(t.Context(), blocks)
+		settle()
+		const sent = 100
+		publishEvery(t, own, 0, 45, 16e3)
+		publishEvery(t, from, time.Second/2, sent, 200)
+		time.Sleep(time.Minute)
+		home.mu.Lock()
+		defer home.mu.Unlock()
+		if len(home.delays) != sent {
+			t.Errorf("%d of %d came", len(home.delays), sent)
+		}
+	})
+}

@@ -12,7 +12,7 @@ All its queues grew together, and so skipped the same blocks. Gossipsub's full q
 
 ## Fix
 
-A long queue skips the host's own message only if another stream has begun to send it, or after 90 s.
+A long queue skips the host's own message only if another stream has begun to send it, or after 40 s. With 90 s, a slow peer no longer caught up within a minute of a burst, as `TestASlowPeerMissesNoChangeOfTopicsAndThenGetsBurstsWholeAgain` demands.
 
 ## Test
 
@@ -20,4 +20,4 @@ A long queue skips the host's own message only if another stream has begun to se
 
 ## Cost
 
-Under such a load a block may go to one neighbour only, and is lost if that passes nothing on. A host whose link can't carry even one copy holds 90 s of its own blocks, for 30.
+Under such a load a block may go to one neighbour only, and is lost if that passes nothing on. A host whose link can't carry even one copy still skips some, as does one whose burst of over 32 takes its link more than 40 s.

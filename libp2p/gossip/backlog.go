@@ -22,8 +22,8 @@ const (
 	// Gossipsub forgets a message after two minutes, so everyone would take a copy that late for a new message.
 	// One may wait for maxWait, and take 30 s to write, both on its way to a slow host and on its way from there.
 	maxWait = 30 * time.Second
-	// ownWait is how long the host's own message is sure of its place while no copy has left.
-	ownWait = 3 * maxWait
+	// ownWait is how long the host's own message is sure of its place in a long queue, while no copy has left.
+	ownWait = 40 * time.Second
 )
 
 // backlog follows gossipsub's queue for one stream, to tell a burst from a slow peer, and old messages from new.
@@ -153,7 +153,7 @@ func (b *backlog) takeRequests() (frames []byte) {
 func (b *backlog) isOld(p parcel) bool {
 	waited := time.Since(p.queued)
 	return waited >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
-		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= ownWait
+		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= 3*maxWait
 	})
 }
 

@@ -1048,7 +1048,7 @@ The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHea
 
 `TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` now demands what was an expected failure, with the same burst. A second burst, to a host that has to ask for it, is expected to fail.
 
-`TestASlowHostWithFewLargeBlocksSendsNoOldOnes` now demands what was an expected failure, with the same blocks. A helper of `TestASlowHostsOwnBlocksAreDroppedLast` has moved into a function.
+A helper of `TestASlowHostsOwnBlocksAreDroppedLast` has moved into a function.
 
 ## Second readings for 0.8.2
 

@@ -1,6 +1,6 @@
 # A slow gossip host with few, large blocks brings old ones back
 
-Open where a block passes several slow hosts in a row, and fixed for one slow host. Found by a tester of gossip.
+Open where a block passes several slow hosts in a row, and for a slow author of blocks that name none. Fixed for the rest. Found by a tester of gossip.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ One of ten hosts had 1 Mbit/s up, and published 250 KB every 6 s. After four min
 
 A stream skips a message that has waited 30 s. With gossipsub's 30 s for a write, a copy is under two minutes on its way to a slow host and on from there.
 
-The host's own message is skipped only 30 s after its first copy has left, since until then nobody else has it. One that names no author is also skipped after 90 s, because the host would forget it, and take it for new when it came back.
+The host's own message is skipped only 30 s after its first copy has left, since until then nobody else has it.
 
 The queue's messages are now known by identity, so none is hashed for each peer to tell the host's own.
 
@@ -22,11 +22,13 @@ The queue's messages are now known by identity, so none is hashed for each peer 
 
 A message does not carry its age, so each overloaded link can add its wait. Behind five in a row, each half as fast as the last, a block came after 170 s, for 340 before. That takes hosts which get it from no quicker peer. A slow validator adds its time too, and a caller can ask for a message up to 30 s late.
 
+A first copy may still leave minutes late. If it names no author, its host can then take it for new when it comes back. At 4a234651 such a block was skipped after 90 s. That lost blocks which 0.8.1 got out, which is worse.
+
 Not built: remembering messages for longer. That only moves the limit, and an application whose IDs are hashes could not repeat a message for as long. It can choose so, with `pubsub.WithSeenMessagesTTL`.
 
 ## Tests
 
-`TestASlowHostWithFewLargeBlocksSendsNoOldOnes` and `TestASlowPeerGetsNoBlockThatOthersHaveForgotten` fail without the fix. `TestBlocksThatNobodyElseHasWaitForASlowLink` guards the host's own. `TestARowOfEverSlowerHostsPassesOnNoOldBlocks` is expected to fail.
+`TestASlowPeerGetsNoBlockThatOthersHaveForgotten` fails without the fix. `TestBlocksThatNobodyElseHasWaitForASlowLink` guards the host's own. `TestARowOfEverSlowerHostsPassesOnNoOldBlocks` and `TestASlowHostWithFewLargeBlocksSendsNoOldOnes` are expected to fail.
 
 ## Cost
 
@@ -41,4 +43,4 @@ A slow host misses what it would have had late. Among six hosts in virtual time,
 | It publishes 20 at once | All arrive | All arrive |
 | It publishes 80, one in 6 s | A sound host delivers 128 | 80 |
 
-A slow host's own block is lost if its first copy goes to a peer that passes nothing on, and every other stream is over 30 s behind. Without an author, so is whatever its link can't send in 90 s.
+A slow host's own block is lost if its first copy goes to a peer that passes nothing on, and every other stream is over 30 s behind.

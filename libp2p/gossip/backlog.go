@@ -149,11 +149,9 @@ func (b *backlog) takeRequests() (frames []byte) {
 }
 
 // isOld reports whether a parcel has waited so long that some host may forget one of its messages before it arrives.
-// The host itself forgets its own, and would take one that names no author for new when it comes back.
 func (b *backlog) isOld(p parcel) bool {
-	waited := time.Since(p.queued)
-	return waited >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
-		return b.spread.age(m) >= maxWait || !b.namesSelf(m) && waited >= 3*maxWait
+	return time.Since(p.queued) >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
+		return b.spread.age(m) >= maxWait
 	})
 }
 

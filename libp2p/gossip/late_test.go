@@ -12,6 +12,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/marcopolo/simnet"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // row is three hosts, each the neighbour of the one before. The middle one has the options.
@@ -69,9 +71,7 @@ func TestASlowHostWithFewLargeBlocksSendsNoOldOnes(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
 		r := newRow(t, 200e3, 50e6)
 		late, oldest := r.showsLateBlocks(t, func() { publishEvery(t, r.middle, 2*time.Second, 30, 250e3) })
-		if late {
-			t.Errorf("a block came after %v", oldest)
-		}
+		knownbug.Shows(t, "gossip-rare-blocks-come-back", late, "a block came after %v", oldest)
 	})
 }
 

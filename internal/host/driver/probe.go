@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -36,19 +37,19 @@ func (f *findings) note(from, first, second prefix.Host) bool {
 }
 
 // pairProbe has two peers try a port that has called only one of them, and notes who gets in.
-// A third can tell where that port is.
-type pairProbe func(ports [2]passingPort, first, second, third prefix.Host, found *findings) error
+// A third can tell where that port is. It returns the peer, if any, that has spoilt the try by not replying.
+type pairProbe func(ports [2]passingPort, first, second, third prefix.Host, found *findings) (absent prefix.Host, err error)
 
 // probe is a presence.Probe.
 func (d *Driver) probe(peers []prefix.Host) {
 	d.Go(func(ctx context.Context) {
 		var found findings
-		if d.probePairs(ctx, peers, probeByKnocks, &found); !found.replied.Load() {
+		if d.probeAmong(ctx, peers, 2, probeByKnocks, &found); !found.replied.Load() {
 			return
 		}
 		// It may be the host's own firewall that has dropped them all, and not the router.
-		if !found.called.Load() && !found.uncalled.Load() && len(peers) > 2 {
-			d.probePairs(ctx, peers, probeByPings, &found)
+		if !found.called.Load() {
+			d.probeAmong(ctx, peers, 3, probeByPings, &found)
 		}
 		d.Do(func(c *core.Core, _ core.Instant) {
 			c.NoteProbe(peers[0], found.called.Load() && !found.uncalled.Load())
@@ -56,65 +57,85 @@ func (d *Driver) probe(peers []prefix.Host) {
 	})
 }
 
-// probePairs tries the peers in pairs, side by side.
-func (d *Driver) probePairs(ctx context.Context, peers []prefix.Host, try pairProbe, found *findings) {
+// probeAmong tries the peers, and then again without those that were absent, as long as it has as many as a try needs.
+// Otherwise a few that have just left could spoil every pair.
+func (d *Driver) probeAmong(ctx context.Context, peers []prefix.Host, needs int, try pairProbe, found *findings) {
+	for len(peers) >= needs && !found.uncalled.Load() && ctx.Err() == nil {
+		absent := d.probePairs(ctx, peers, try, found)
+		present := slices.DeleteFunc(slices.Clone(peers), func(h prefix.Host) bool { return slices.Contains(absent, h) })
+		if len(present) == len(peers) {
+			return
+		}
+		peers = present
+	}
+}
+
+// probePairs tries the peers in pairs, side by side, and returns who was absent from each.
+func (d *Driver) probePairs(ctx context.Context, peers []prefix.Host, try pairProbe, found *findings) (absent []prefix.Host) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	absent = make([]prefix.Host, len(peers)/2)
 	var pairs sync.WaitGroup
 	for i := 1; i < len(peers); i += 2 {
 		pairs.Go(func() {
-			one, err := d.openPassingPort(ctx)
+			one, oneErr := d.openPassingPort(ctx)
 			other, otherErr := d.openPassingPort(ctx)
-			if err != nil || otherErr != nil || try([2]passingPort{one, other}, peers[i-1], peers[i], peers[(i+1)%len(peers)], found) != nil {
+			err := errors.Join(oneErr, otherErr)
+			if err == nil {
+				absent[i/2], err = try([2]passingPort{one, other}, peers[i-1], peers[i], peers[(i+1)%len(peers)], found)
+			}
+			if err != nil {
 				d.TransportErrors.Add(1)
 			}
 		})
 	}
 	pairs.Wait()
+	return absent
 }
 
-func probeByKnocks(ports [2]passingPort, first, second, _ prefix.Host, found *findings) error {
+func probeByKnocks(ports [2]passingPort, first, second, _ prefix.Host, found *findings) (absent prefix.Host, err error) {
 	reply, ok := ports[0].ping(first)
 	if !ok {
-		return nil
+		return first, nil
 	}
 	found.replied.Store(true)
-	other, ok := ports[1].ping(second)
-	if ok {
+	if other, ok := ports[1].ping(second); ok {
 		ports[1].send(second, &wire.Packet{Kind: wire.Push, Flags: wire.Knocks, Cookie: other.Cookie, Host: reply.Host})
+	} else {
+		absent = second
 	}
 	ports[0].send(first, &wire.Packet{Kind: wire.Push, Flags: wire.Check, Cookie: reply.Cookie})
 	ports[0].await(func(from prefix.Host, _ *wire.Packet) bool {
 		return from != first && found.note(from, first, second)
 	})
-	return nil
+	return absent, nil
 }
 
 // probeByPings has the peers come from their own ports, for which the host's firewall can be opened beforehand.
 // A packet that dies at the first hop does that, and leaves the router closed.
-func probeByPings(ports [2]passingPort, first, second, third prefix.Host, found *findings) error {
+func probeByPings(ports [2]passingPort, first, second, third prefix.Host, found *findings) (absent prefix.Host, err error) {
 	const pastRouters, discardPort = 3, 9
 	tried, asking := ports[0], ports[1]
 	outside, ok := tried.ping(third)
 	if !ok {
-		return nil
+		return third, nil
 	}
 	elsewhere := prefix.Host{Hi: first.Hi, Lo: first.Lo, Port: discardPort}
 	if err := errors.Join(tried.punch(first, 1), tried.punch(second, 1), tried.punch(elsewhere, pastRouters)); err != nil {
-		return err
+		return absent, err
 	}
 	// Without the second, a router that lets in everybody would seem to filter.
 	for _, peer := range []prefix.Host{second, first} {
 		reply, ok := asking.ping(peer)
 		if !ok || reply.Host.AnyPort() != outside.Host.AnyPort() {
-			return nil
+			return peer, nil
 		}
 		asking.send(peer, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: reply.Cookie, Host: outside.Host})
 	}
 	tried.await(func(from prefix.Host, _ *wire.Packet) bool {
 		return (from == first || from == second) && found.note(from, first, second)
 	})
-	return nil
+	return absent, nil
 }
 
 type passingPort struct {

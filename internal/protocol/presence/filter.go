@@ -14,6 +14,8 @@ const (
 	// probePeers are so many that attackers are seldom all of either half.
 	probePeers  = 8
 	probePeriod = 5 * time.Minute
+	// A node has drawn that many by fewProbePeersAfter, if there are any more to draw.
+	fewProbePeersAfter = 10 * time.Second
 )
 
 // Probe begins to find out whether a passing port lets in the knocks of the peers that it has called, and not
@@ -53,7 +55,7 @@ func (p *Presence) probeFilter(seen prefix.Host) {
 			}
 		}
 	}
-	if len(peers) >= 2 {
+	if len(peers) == probePeers || len(peers) >= 2 && now >= p.began+fewProbePeersAfter {
 		f.probed = sighting{seen, now}
 		p.probe(peers)
 	}

@@ -38,6 +38,16 @@ func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 	}
 }
 
+func TestTheFirstProbeWaitsForAsManyPeersAsThereAre(t *testing.T) {
+	for _, peers := range []int{2, 5, 9, 30, 900} {
+		l, probed := newLine(t, peers, home), 0
+		l.forwarded, l.probe = home, func(peers []prefix.Host) { probed = len(peers) }
+		if l.run(time.Minute); probed != min(peers, probePeers) {
+			t.Errorf("among %d it probes with %d", peers, probed)
+		}
+	}
+}
+
 func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 	for name, propose := range forwardings {
 		t.Run(name, func(t *testing.T) {

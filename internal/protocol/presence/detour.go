@@ -21,8 +21,6 @@ const (
 	detourAfter = 30 * time.Second
 	// A peer that stays away for shutOutAfter has not just lost a packet.
 	shutOutAfter = 4 * visitPeriod
-	// hushTime is longer than Linux keeps a flow.
-	hushTime = 130 * time.Second
 )
 
 type detour struct {
@@ -32,29 +30,6 @@ type detour struct {
 	// by is where the last one led, and when a peer last needed that although most come to the forwarded port.
 	by     sighting
 	absent absentee
-	// A node that has no port for a detour invites nobody until hushed, so that the old flows can end.
-	// It last had no reason to at unstranded.
-	hushed, unstranded time.Duration
-}
-
-// unvisited reports whether no peer comes to a node whose router gives each another port.
-func (p *Presence) unvisited() bool {
-	return !p.scattered.IsZero() && p.remembered < smallNetwork && !p.stands(p.visited[ipv4].of(p.candidate()))
-}
-
-func (p *Presence) isHushed() bool { return p.x.Now() < p.detour.hushed && p.unvisited() }
-
-func (p *Presence) followHush() {
-	d, now := &p.detour, p.x.Now()
-	if p.isHushed() {
-		p.Renew()
-	}
-	if p.isHushed() || !p.unvisited() || !p.stands(p.door(p.candidate()).knocked) {
-		d.unstranded = now
-	}
-	if now-d.unstranded >= shutOutAfter/2 {
-		d.hushed = now + hushTime
-	}
 }
 
 // absentee is a peer that has not come to the forwarded port since a time. It is asked again until it does, or falls silent.
@@ -87,7 +62,7 @@ func (p *Presence) onlyKnocksCome() bool {
 
 // visitFlags returns those that ask a peer to visit an address of the node.
 func (p *Presence) visitFlags(h prefix.Host) wire.Flags {
-	if (p.unvisited() || h == p.unconfirmed() && p.remembered < smallNetwork || p.visits[ipv4].passed && p.needsKnocks(h)) && p.x.Now() >= p.door(h).knocked+restTime/2 {
+	if (h == p.unconfirmed() && p.remembered < smallNetwork || p.visits[ipv4].passed && p.needsKnocks(h)) && p.x.Now() >= p.door(h).knocked+restTime/2 {
 		return wire.Introduce | wire.Knocks
 	}
 	return wire.Introduce
@@ -121,7 +96,6 @@ func (p *Presence) followAbsentee() {
 func (p *Presence) followDetour() {
 	d, now := &p.detour, p.x.Now()
 	p.followAbsentee()
-	p.followHush()
 	if !p.onlyKnocksCome() && now >= d.by.of(p.voted)+restTime {
 		d.clear = now
 	}

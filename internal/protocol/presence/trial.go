@@ -220,7 +220,7 @@ func (p *Presence) SparesStrangers(required float64) bool {
 func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 	candidate := p.claim(peer)
 	switch {
-	case candidate.IsZero() || candidate == peer.Observed || p.isHushed():
+	case candidate.IsZero() || candidate == peer.Observed:
 		return false
 	case candidate != p.advertised[familyOf(candidate)] && !sameIP(candidate, peer.Observed):
 		// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.

@@ -45,7 +45,6 @@ type visits struct {
 func (p *Presence) tested(family int) prefix.Host {
 	candidate := p.candidateIn(family)
 	switch {
-	case family == ipv4 && p.isHushed():
 	case family == ipv4 && !p.guess().IsZero():
 		return p.guess()
 	case family == ipv4 && !p.ownPortAside().IsZero():

@@ -4,7 +4,6 @@ import (
 	"net"
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -44,7 +43,6 @@ func (d *Driver) knockWhenAsked() {
 			if err != nil {
 				d.TransportErrors.Add(1)
 			}
-			d.Do(func(c *core.Core, _ core.Instant) { c.NoteKnock(err == nil) })
 		}
 	}
 }

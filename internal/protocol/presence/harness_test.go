@@ -42,7 +42,7 @@ type line struct {
 	// peers is the network's size. Knocking says that they can knock, and liars of them see the node at other.
 	peers, liars int
 	knocking     bool
-	// onePort says that the peers say that they can't, or if they are knocking that none leaves.
+	// onePort says that the peers say that they can't.
 	onePort bool
 	// forgetful peers are too busy to know whom they have met, and the first unattesting are of 0.8.0.
 	forgetful   bool
@@ -292,8 +292,7 @@ func (l *line) run(duration time.Duration) {
 		}
 		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
 			flags |= wire.Knocks
-		}
-		if l.onePort {
+		} else if l.onePort {
 			flags |= wire.OnePort
 		}
 		l.NoteList(flags)

@@ -36,8 +36,6 @@ type introducer struct {
 	onePort                            bool
 	helped                             limit.Recent
 	introductions, visits, own, knocks ration
-	// tried and sent say that the host has been given a knock, and has let one leave.
-	tried, sent bool
 }
 
 // ration bounds something that a node does for its callers: a little for anyone,
@@ -90,17 +88,10 @@ func (p *Presence) grant(r *ration, caller prefix.Host, turn uint64) bool {
 
 func (p *Presence) knocks() bool { return p.introducer.knock != nil && p.remembered < knockNetwork }
 
-// NoteKnock takes whether the host has let a knock leave. One that has is enough, since callers choose where they go.
-func (p *Presence) NoteKnock(sent bool) {
-	p.introducer.tried, p.introducer.sent = true, p.introducer.sent || sent
-}
-
 // ListFlags returns those of the reply to a pull.
 func (p *Presence) ListFlags() wire.Flags {
 	flags := p.ReplyFlags() | wire.Attests
 	switch {
-	case p.knocks() && p.introducer.tried && !p.introducer.sent:
-		return flags | wire.Knocks | wire.OnePort
 	case p.knocks():
 		return flags | wire.Knocks
 	case p.introducer.onePort:

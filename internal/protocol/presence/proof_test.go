@@ -73,38 +73,6 @@ func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 	}
 }
 
-func TestAmongPeersWhoseKnocksCannotLeaveAHomeIsSampledButNotTakenForOpen(t *testing.T) {
-	for _, peers := range []int{9, 30, 300} {
-		l := newLine(t, peers, none)
-		l.losesKnocks, l.onePort = true, true
-		l.wantNeverReachable(func() {})
-		l.forwarded = home
-		l.run(promised)
-		for range 60 {
-			if l.run(10 * time.Second); l.now-l.sampled[home] > time.Second {
-				t.Fatalf("among %d it is not sampled", peers)
-			}
-		}
-
-		l = newLine(t, peers, home)
-		l.outside, l.forwarded, l.losesKnocks, l.onePort = withPort(home, 41_000), home, true, true
-		l.run(promised)
-		l.forwarded, l.lingering = none, home
-		l.run(promised)
-		l.wantNeverReachable(func() {})
-	}
-}
-
-func TestANodeSaysThatItsKnocksCannotLeaveUntilOneHas(t *testing.T) {
-	l := newLine(t, 14, none)
-	for i, c := range []struct{ sent, says bool }{{false, true}, {false, true}, {true, false}, {false, false}} {
-		l.NoteKnock(c.sent)
-		if flags := l.ListFlags(); flags&wire.Knocks == 0 || (flags&wire.OnePort != 0) != c.says {
-			t.Errorf("after knock %d its flags are %#x", i, flags)
-		}
-	}
-}
-
 func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised, mapped prefix.Host

@@ -121,8 +121,7 @@ func (p *Presence) NoteList(flags wire.Flags) {
 	}
 	if flags&wire.Knocks != 0 {
 		p.knocking += 1 / p.lists
-	}
-	if flags&wire.OnePort != 0 {
+	} else if flags&wire.OnePort != 0 {
 		p.onePort += 1 / p.lists
 	}
 }
@@ -133,7 +132,6 @@ func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
 func (p *Presence) peersAttest() bool { return p.attesting > 2.0/3 }
 
 // nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
-// Peers that only try to knock count for peersKnock too, so a home is announced among them, but needs no less proof.
 func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }
 
 // isExempt reports whether an address that packets leave by is announced without strangers:
@@ -144,7 +142,7 @@ func (p *Presence) isExempt(h prefix.Host) bool {
 	}
 	// Where peers knock, they would have come. Earlier releases do so only in a tiny network, and don't say so.
 	door := p.door(h)
-	knocks := p.peersKnock() && !p.nobodyKnocks() || door.knocked != longAgo && p.remembered < tinyNetwork
+	knocks := p.peersKnock() || door.knocked != longAgo && p.remembered < tinyNetwork
 	return p.local(h) != nil || h == p.advertised[familyOf(h)] || !knocks && (h == p.mapped || door.entered != longAgo || p.nobodyKnocks())
 }
 
@@ -164,7 +162,7 @@ func (p *Presence) hasHadStranger(h prefix.Host) bool {
 		return p.stands(door.attested) || p.firstRun && !p.peersAttest()
 	case door.knocked == longAgo:
 		// Peers with one port say whether they have met the node. Among a few of an earlier release, no later stranger can come.
-		return !p.isEarly(door.surely) || !p.peersKnock() && (p.nobodyKnocks() || p.firstRun && p.remembered < tinyNetwork)
+		return !p.isEarly(door.surely) || p.nobodyKnocks() || p.firstRun && p.remembered < tinyNetwork && !p.peersKnock()
 	case !p.knocksProve(h):
 		return p.stands(door.surely) && !p.isEarly(door.surely)
 	}

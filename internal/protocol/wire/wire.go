@@ -118,7 +118,7 @@ const (
 	CatchingUp Flags = 0x04
 	// Knocks (Peers): the sender answers a Check with a ping from another port. (Push): send the subject one.
 	Knocks Flags = 0x10
-	// OnePort (Peers): it has no other port to knock from. With Knocks: it tries, but its host has let none leave.
+	// OnePort (Peers): it has no other port to knock from.
 	OnePort Flags = 0x20
 	// Attests (Peers): it sets Unmet, and the ping that an Introduce causes has the push's Receipt for a cookie.
 	Attests Flags = 0x40

@@ -57,6 +57,8 @@ type line struct {
 	scattering, direct, fair bool
 	// forwarded is an address at which anyone reaches the node.
 	forwarded prefix.Host
+	// calledFirst peers have come in there before the node called them, so its packets to them leave by it.
+	calledFirst int
 	// byAddress has the router let in every port of a peer that the node has called.
 	byAddress bool
 	// fleeting has the router forget a flow at once, so that a cookie is good only in its step.
@@ -149,6 +151,9 @@ func (l *line) anyPeer() prefix.Host { return peerAt(l.random.IntN(l.peers)) }
 
 // seenBy returns where a peer sees the node's packets come from.
 func (l *line) seenBy(peer prefix.Host) prefix.Host {
+	if peer.Lo < peerAt(l.calledFirst).Lo && peer.Is4() {
+		return l.forwarded
+	}
 	if l.scattering {
 		return withPort(l.outside, uint16(peer.Lo>>16)+20_000)
 	}
@@ -249,7 +254,7 @@ func (l *line) obey(p push) {
 	if p.Flags&wire.Knocks != 0 && l.knocking && l.knocksUnder == knockNetwork {
 		l.visit(withPort(p.to, uint16(30_000+l.pushes%30_000)), p.Host)
 	}
-	if p.Flags&wire.Introduce != 0 {
+	if p.Flags&wire.Introduce != 0 && p.Host != source {
 		l.named[p.Host] = true
 		subject := p.Host
 		if l.meddle != nil {

@@ -73,6 +73,19 @@ func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 	}
 }
 
+func TestPeersThatCalledFirstDoNotKeepAnOpenPortUnconfirmed(t *testing.T) {
+	for _, forwarded := range []prefix.Host{home, withPort(home, 4000), other} {
+		for _, scattering := range []bool{false, true} {
+			for calledFirst := 10; calledFirst <= 50; calledFirst += 10 {
+				l := newLine(t, 100, forwarded)
+				l.outside, l.forwarded, l.scattering, l.calledFirst = withPort(home, 41_000), forwarded, scattering, calledFirst
+				l.run(promised)
+				l.wantSampled(forwarded)
+			}
+		}
+	}
+}
+
 func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised, mapped prefix.Host

@@ -87,7 +87,7 @@ func (p *Presence) askForVisit(family int) {
 	// But attackers may be all who reply in a cut, so a port that has worked among fair draws is then kept.
 	peer := v.latest
 	if p.fair {
-		peer, _ = p.view.RandomHolder()
+		peer = p.drawVisitor(target)
 	} else if v.fairTests == sureLead && (v.passed || p.door(p.voted).entered != longAgo) {
 		return
 	}
@@ -119,6 +119,17 @@ func (p *Presence) askForVisit(family int) {
 			p.invite(r.Contact, target)
 		}
 	}})
+}
+
+// drawVisitor returns a holder to ask. One that has called first sees the node at the target, and so sends no ping there.
+// It is replaced only once, or attackers could be most of those that are left. Where a detour
+// may be needed it is not, since such peers are newcomers, and it is the others that must be heard.
+func (p *Presence) drawVisitor(target prefix.Host) exchange.Contact {
+	peer, _ := p.view.RandomHolder()
+	if peer.Observed == target && (!p.scattered.IsZero() || p.ownPortAside().IsZero()) {
+		peer, _ = p.view.RandomHolder()
+	}
+	return peer
 }
 
 func (p *Presence) invite(peer exchange.Contact, target prefix.Host) {

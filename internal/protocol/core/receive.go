@@ -81,7 +81,8 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	if p.Flags&wire.Knocks != 0 {
 		c.self.Knock(from, p.Host)
 	}
-	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
+	// The ration is not spent on a ping that would not be sent.
+	if p.Flags&wire.Introduce != 0 && c.learn.Heeds(from, p.Host) && c.self.MayVisit(from, p.Host) {
 		c.learn.Introduced(from, p.Host, wire.Receipt(p.Cookie))
 	}
 }

@@ -66,10 +66,15 @@ func (s *silent) heard(host prefix.Host) {
 	}
 }
 
-// Introduced pings the subject of a caller's Introduce.
-func (l *Learner) Introduced(caller, host prefix.Host, receipt uint64) {
+// Heeds reports whether the subject of a caller's Introduce would be pinged now.
+func (l *Learner) Heeds(caller, host prefix.Host) bool {
 	// A caller's own IP address is no hearsay. A node whose packets leave by another port has no other way to say that it is back.
-	if caller.AnyPort() != host.AnyPort() && l.rests(host) {
+	return caller.AnyPort() == host.AnyPort() || !l.rests(host)
+}
+
+// Introduced pings that subject.
+func (l *Learner) Introduced(caller, host prefix.Host, receipt uint64) {
+	if !l.Heeds(caller, host) {
 		return
 	}
 	l.silent.pinged(l.x.Now(), host)

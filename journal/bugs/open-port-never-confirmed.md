@@ -1,6 +1,6 @@
 # A forwarded port stays "not known" where knocks show nothing
 
-Open. Shown with daemons by a tester of homes. 0.8.0 had no probe, and said reachable.
+Open, after two attempts. Shown with daemons by a tester of homes. 0.8.0 had no probe, and said reachable.
 
 ## Cause
 
@@ -11,10 +11,23 @@ A tester of two fixes showed that each adds a case, which 0.8.1 called reachable
 - The router filters by address, and [the host has a firewall](host-firewall-fools-probe.md). Without one it was "not known" already.
 - The node's packets leave by another port, so [it needs a knock](unforwarded-stays-reachable.md), and every peer's firewall drops the knocks that it sends.
 
+If no peer at all can knock, a home that forwards the node's own port and meets no stranger fares worse. Among 11 daemons it was called unreachable, and was not sampled in 140 s. With two other homes that could knock, all of 20 sampled it within 61 s.
+
 ## Why it stays
 
-A probe without a reply could clear the router, but a closed home would then be [called reachable](host-firewall-fools-probe.md). Nothing was built.
+Only a packet from an address or port for which the router has no flow can tell an open port from a closed one. In each case none can come, so any rule that calls the open home reachable says the same of a [closed one](host-firewall-fools-probe.md). A newcomer to the network is such a sender.
 
-## Test
+## What failed
 
-`TestAForwardedPortIsConfirmedThoughNoProbeGetsAReply` and `TestAForwardedPortIsConfirmedWhereKnocksShowNothing`, which are expected to fail.
+A peer learns from the kernel that its own firewall has dropped a knock. Both attempts use that, and were tried with [a script](../finds/knockless-peers.py).
+
+- 254bc787 has such a peer say OnePort. The open port was called reachable after 14 s. But so was a closed one, 150 s after its rule was deleted.
+- e4078dda has it say both Knocks and OnePort, so that a home is announced among such peers but needs as much proof as before. No closed home was called reachable. But where a few peers could still knock, an open home lost its "reachable", and a closed one was announced and lost its "unreachable".
+
+## Cost
+
+Nothing has changed.
+
+## Tests
+
+`TestAForwardedPortIsConfirmedThoughNoProbeGetsAReply`, `TestAForwardedPortIsConfirmedWhereKnocksShowNothing` and `TestAForwardedPortIsSampledThoughNoKnockComes`, which are expected to fail.

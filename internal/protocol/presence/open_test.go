@@ -52,6 +52,15 @@ func TestAForwardedPortIsConfirmedWhereKnocksShowNothing(t *testing.T) {
 	}
 }
 
+func TestAForwardedPortIsSampledThoughNoKnockComes(t *testing.T) {
+	l := newLine(t, 20, none)
+	l.losesKnocks = true
+	l.run(promised)
+	l.forwarded = home
+	l.run(2 * promised)
+	knownbug.Shows(t, "open-port-never-confirmed", len(l.sampled) == 0, "it is sampled at %v", l.sampled)
+}
+
 func TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself(t *testing.T) {
 	l := restarted(t, 2000)
 	l.knocksUnder = tinyNetwork

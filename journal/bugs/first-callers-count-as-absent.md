@@ -4,7 +4,7 @@ Fixed, where up to half of the peers do. Found when a case of `TestRouters` fail
 
 ## How it showed
 
-A home advertised a forwarded address that its packets don't leave by, and joined a network that was about a minute old. All sampled it, but `status` said "not known" for over two minutes. Of 160 such homes among 14 daemons and others that came and went, 10 took over a minute.
+A home advertised a forwarded address that its packets don't leave by, and joined a network that was about a minute old. All sampled it, but `status` said "not known" for over two minutes. Of 176 such homes among 14 daemons and others that came and went, 10 took over a minute.
 
 ## Cause
 

@@ -31,20 +31,22 @@ type (
 
 // Census reports who holds the network's prefixes, from the node's draws of the last 5 minutes,
 // or since the network last changed size. It works while the node refuses, and sends no packet.
-func (n *Node) Census() Census {
-	var snapshot *census.Snapshot
+func (n *Node) Census() Census { return n.censusSnapshot().Report() }
+
+func (n *Node) censusSnapshot() (snapshot *census.Snapshot) {
 	n.driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
 		prefixes, held := c.Prefixes()
 		snapshot = n.census.Snapshot(now, &census.Subject{
-			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held,
+			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held, Providers: c.Providers(),
 			Rank: n.policy.File.Rank(), Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
 		})
 	})
-	return snapshot.Report()
+	return snapshot
 }
 
 func (n *Node) count(rules *prefix.Rules, floor int) (byFamily policy.ByFamily, quiet int, left float64) {
-	c := n.Census()
-	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes, census.LeftUnder(&c, rules, floor)
+	snapshot := n.censusSnapshot()
+	c := snapshot.Report()
+	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes, snapshot.LeftUnder(&c, rules, floor)
 }

@@ -17,6 +17,9 @@ func (c *Core) useMap() {
 	c.memory.SetRequired(c.gate.Size.Required())
 }
 
+// Providers returns how many prefixes the node knows in each AS that has several, dead or alive.
+func (c *Core) Providers() map[uint32]float64 { return c.memory.Providers() }
+
 // CountFactor returns by what the count of prefixes would be multiplied if the node required just
 // so many, since the cap on an AS follows that number. It is 1 unless an AS is over either cap.
 func (c *Core) CountFactor(required int) float64 {

@@ -79,6 +79,17 @@ func (p *Memory) WeightOf(key prefix.Key, as uint32) (weight float64) {
 	return cmp.Or(weight, p.quota.UsualWeight(as))
 }
 
+// Providers returns how many prefixes it has heard of in each AS that has several. It is empty without a map.
+func (p *Memory) Providers() map[uint32]float64 {
+	sizes := map[uint32]float64{}
+	if p.quota != nil {
+		for as, prefixes := range p.quota.Systems {
+			sizes[as] = float64(prefixes) * p.standsFor()
+		}
+	}
+	return sizes
+}
+
 // CappedAS returns a host's AS if that is over its cap, or else zero.
 func (p *Memory) CappedAS(h prefix.Host) uint32 {
 	if p.quota == nil {

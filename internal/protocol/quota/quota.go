@@ -100,6 +100,15 @@ func (q *Quota) CappedAS(host prefix.Host) uint32 {
 	return 0
 }
 
+// Systems yields each AS that a cap could limit, with the number of its prefixes.
+func (q *Quota) Systems(yield func(as uint32, prefixes int) bool) {
+	for as, s := range q.systems {
+		if s.over(leastCap) && !yield(as, int(s.prefixes)) {
+			return
+		}
+	}
+}
+
 // Set notes the hosts that a cell of the memory now has, and whether the first is proven.
 func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
 	for cell >= len(q.cells) {

@@ -22,6 +22,8 @@ type ideal struct {
 	live, dead []prefix.Host
 	status     core.Status
 	unasked    uint64
+	// unseen has the prefixes that it also remembers in each AS, and that no draw shows.
+	unseen func(as uint32) float64
 }
 
 func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
@@ -81,9 +83,15 @@ func (w *ideal) join(hosts []prefix.Host) {
 }
 
 func (w *ideal) report() Report {
-	node := &Subject{Status: w.status, Rank: ownRank, Held: 1}
+	node := &Subject{Status: w.status, Rank: ownRank, Held: 1, Providers: map[uint32]float64{}}
 	for _, host := range slices.Concat(w.live, w.dead) {
 		node.Prefixes = append(node.Prefixes, w.rules.Of(host))
+		node.Providers[w.rules.ASOf(host)]++
+	}
+	if w.unseen != nil {
+		for as := range node.Providers {
+			node.Providers[as] += w.unseen(as)
+		}
 	}
 	return w.Snapshot(w.now, node).Report()
 }

@@ -173,7 +173,7 @@ func (w *watch) expectTruth(t *testing.T) {
 
 func (n *watched) report() census.Report {
 	prefixes, held := n.Prefixes()
-	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock), Prefixes: prefixes, Held: held}).Report()
+	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock), Prefixes: prefixes, Held: held, Providers: n.Providers()}).Report()
 }
 
 func (n *watched) ranThroughout() bool {

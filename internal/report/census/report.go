@@ -103,6 +103,8 @@ type Subject struct {
 	// Prefixes are those in its memory, which has room for the share Held of all that it has heard of.
 	Prefixes []prefix.Key
 	Held     float64
+	// Providers says how many it has heard of in each AS that has several.
+	Providers map[uint32]float64
 }
 
 // Snapshot is a copy of what a recorder knows, and shares nothing with it that changes.
@@ -125,8 +127,7 @@ func (r *Recorder) Snapshot(now core.Instant, subject *Subject) *Snapshot {
 
 // Report is the other half, and needs no lock.
 func (s *Snapshot) Report() Report {
-	node := &s.subject
-	p := presentOf(s.draws, s.now).whileYoung(s.now-s.joined, latestPopulation(s.draws), node.Unheard).afterCut(&node.Status, s.now).afterRelearning(&node.Status, s.now)
+	node, p := &s.subject, s.present()
 	r := Report{
 		Network: node.Network, Node: node.ID, TakenAt: node.Time.UTC().Format(time.RFC3339), Grouping: grouping(&s.rules),
 		Serving: node.Refusal == nil, Pressed: node.Pressed, MinPrefixes: cmp.Or(node.Published, node.Floor), OneFamily: node.OneFamily,
@@ -151,7 +152,7 @@ func (s *Snapshot) Report() Report {
 
 	verdict := r.Verdict()
 	if verdict.Suggested < node.Required && (!r.Serving || r.Pressed || verdict.TooHigh) {
-		verdict.Suggested = r.underItsOwnCap(&s.rules, verdict.Suggested)
+		verdict.Suggested = s.providers(&r, &p, &s.rules).underItsOwnCap(r.LivePrefixes, verdict.Suggested)
 	}
 	r.SuggestedMinPrefixes = verdict.Suggested
 	if !r.firm() || r.OneFamily && verdict.Suggested < r.MinPrefixes {
@@ -159,6 +160,11 @@ func (s *Snapshot) Report() Report {
 	}
 	r.Advice = r.advise(node, verdict)
 	return r
+}
+
+func (s *Snapshot) present() present {
+	node := &s.subject.Status
+	return presentOf(s.draws, s.now).whileYoung(s.now-s.joined, latestPopulation(s.draws), node.Unheard).afterCut(node, s.now).afterRelearning(node, s.now)
 }
 
 // Verdict judges the floor in force by this census.

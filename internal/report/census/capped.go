@@ -1,6 +1,8 @@
 package census
 
 import (
+	"math"
+
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/quota"
@@ -11,6 +13,9 @@ import (
 // How often a provider was drawn is mostly luck. If that chose the providers which are over a cap, the lucky would
 // lose their luck and the others keep theirs, and each lower cap would take more. So the choice goes by how many
 // of a provider's prefixes the node knows, and by the share of them that answers.
+
+// The root of a number of draws has a standard error of a half. No provider's falls short by luckSigmas of those.
+const luckSigmas = 4.0
 
 // provider is what the draws say of an AS.
 type provider struct {
@@ -75,6 +80,9 @@ func (p *provider) weigh(known float64, remembered map[prefix.Key]bool, limit fl
 		// Draws then favour its proven prefixes, so those that were tried say little of the others.
 		p.weight = limit * p.answers / p.tries
 	}
+	// Its hosts may be in prefixes that others answer for. So it weighs no more than the worst of luck could hide.
+	unlucky := math.Sqrt(p.answers) + luckSigmas/2
+	p.weight = min(p.weight, unlucky*unlucky*p.counted/max(p.answers, 1))
 }
 
 // excess returns how much of the count is over a floor's cap. A provider that shares prefixes

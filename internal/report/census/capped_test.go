@@ -97,8 +97,7 @@ func TestAFloorIsRightUnderItsOwnCapHoweverNearItTheProvidersAre(t *testing.T) {
 			}
 			slices.Sort(shares)
 			least, middle, most := shares[0], shares[len(shares)/2], shares[len(shares)-1]
-			t.Logf("%.3f %.3f %.3f", least, middle, most)
-			if least < 0.75 || middle < 0.78 || middle > 0.815 || most > 0.85 {
+			if least < 0.76 || middle < 0.78 || middle > 0.815 || most > 0.84 {
 				t.Errorf("floors are %.3f to %.3f of the count, and %.3f in the middle", least, most, middle)
 			}
 		})

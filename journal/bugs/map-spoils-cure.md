@@ -24,4 +24,4 @@ None.
 
 ## What failed
 
-At first a provider was over the cap only if that many of its prefixes had been drawn. A tester of maps showed that this fails from 5,000 prefixes. Where draws seldom repeat, its estimate now decides.
+At first a provider was over the cap only if that many of its prefixes had been drawn. A tester of maps showed that this fails from 5,000 prefixes. Letting its draws decide [advised too low a floor](census-floor-spirals-down.md), so the memory now does.

@@ -91,7 +91,7 @@ func (all providers) excess(floor int) (over float64) {
 	limit := quota.Cap(float64(floor))
 	for _, p := range all {
 		// One whose dead keep it under the cap will have all of that, if enough of its prefixes live.
-		if max(p.weight, p.found) > limit {
+		if p.weight > 0 && max(p.weight, p.found) > limit {
 			over += p.counted * (1 - limit/p.weight)
 		}
 	}

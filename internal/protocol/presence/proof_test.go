@@ -38,6 +38,16 @@ func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
 	}
 }
 
+func TestTheFirstProbeWaitsForAsManyPeersAsThereAre(t *testing.T) {
+	for _, peers := range []int{2, 5, 9, 30, 900} {
+		l, probed := newLine(t, peers, home), 0
+		l.forwarded, l.probe = home, func(peers []prefix.Host) { probed = len(peers) }
+		if l.run(time.Minute); probed != min(peers, probePeers) {
+			t.Errorf("among %d it probes with %d", peers, probed)
+		}
+	}
+}
+
 func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 	for name, propose := range forwardings {
 		t.Run(name, func(t *testing.T) {
@@ -60,6 +70,19 @@ func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestPeersThatCalledFirstDoNotKeepAnOpenPortUnconfirmed(t *testing.T) {
+	for _, forwarded := range []prefix.Host{home, withPort(home, 4000), other} {
+		for _, scattering := range []bool{false, true} {
+			for calledFirst := 10; calledFirst <= 50; calledFirst += 10 {
+				l := newLine(t, 100, forwarded)
+				l.outside, l.forwarded, l.scattering, l.calledFirst = withPort(home, 41_000), forwarded, scattering, calledFirst
+				l.run(promised)
+				l.wantSampled(forwarded)
+			}
+		}
 	}
 }
 

@@ -187,11 +187,6 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	if followsRoutes {
 		d.Go(func(ctx context.Context) { n.address.FollowRoutes(ctx, families) })
 	}
-	if local.Rules.Family != 0 && c.Transport == nil && d.LocalAddr().Addr().IsUnspecified() {
-		d.Go(func(ctx context.Context) {
-			n.address.FollowUncounted(ctx, &n.rules, func() bool { return p.File.MovesFamily() })
-		})
-	}
 	if advertise.Name != "" {
 		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, advertise, &n.rules) })
 	}

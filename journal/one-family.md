@@ -21,7 +21,7 @@ In a model of those 24 hosts, the 10 then have their 42% of the samples to withi
 
 ## Moving a network
 
-A node still answers in the other family. Otherwise each node that moved would take a prefix from those that had not, and they would halt. For the same reason it [names its address there](bugs/family-move-hides-addresses.md).
+A node still answers in the other family. Otherwise each node that moved would take a prefix from those that had not, and they would halt.
 
 The file that announces the move reaches every node by itself, but its floor is in the new unit, and too low for a node that still counts both. So it has two floors.
 

@@ -3,8 +3,6 @@
 package test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -59,28 +57,4 @@ func testTooSmallAFamily(t *testing.T, w *world) {
 	site.AddIPv6()
 	site.RouteIPv6()
 	d.AwaitServing(time.Since(d.Started) + rig.Recovery)
-}
-
-// Each node that counts both families has one peer, which counts IPv4, and is given only that address of it.
-func TestANodeThatCountsIPv4NamesItsIPv6AddressOnlyInAMove(t *testing.T) {
-	slow(t)
-	w := &world{Internet: rig.NewInternet(t), program: rig.Current(t)}
-	start := func(name string, flags ...string) (*rig.Site, *rig.Daemon) {
-		site := w.Attach(rig.NewHost(t))
-		site.AddIPv6()
-		site.RouteIPv6()
-		return site, w.join(site.Host, name, flags...)
-	}
-	peerOf := func(name, settings string) *rig.Daemon {
-		file := filepath.Join(t.TempDir(), "network.toml")
-		rig.Must(t, os.WriteFile(file, []byte(settings+"serial = 2\nmin-prefixes = 20\nfamily = 'ipv4'\n"), 0o600))
-		site, _ := start(name, "--network-file", file)
-		_, d := start("the peer of "+name, "--seed", at(site.IPv4), "--min-prefixes", "20")
-		return d
-	}
-	settled, moving := peerOf("a node in no move", ""), peerOf("a node in a move", "moved-min-prefixes = 10\n")
-	moving.AwaitStatus(rig.Exposure, "it knows both addresses", func(s rig.Status) bool { return s.RememberedPrefixes == 2 })
-	if s := settled.AwaitStatus(rig.Exposure, "it knows its seed", func(s rig.Status) bool { return s.RememberedPrefixes > 0 }); s.RememberedPrefixes > 1 {
-		t.Errorf("an address is named that nobody counts: %+v", s)
-	}
 }

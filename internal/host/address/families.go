@@ -34,22 +34,17 @@ func Families(local netip.Addr, customTransport, private bool) (f prefix.Family,
 
 // FollowRoutes keeps the last families while the host is off the network.
 func (p *Proposer) FollowRoutes(ctx context.Context, last prefix.Family) {
-	for nextLook(ctx) {
+	for {
+		select {
+		case <-time.After(routesEvery):
+		case <-ctx.Done():
+			return
+		}
 		if f := hostFamilies(); f != 0 && f != last {
 			last = f
 			p.Driver.Do(func(c *core.Core, _ core.Instant) { c.SetFamilies(f) })
 			p.Log.Info("address families changed", "ipv4", f&prefix.IPv4 != 0, "ipv6", f&prefix.IPv6 != 0)
 		}
-	}
-}
-
-// nextLook waits until the host's addresses are to be read again, and reports whether the node still runs.
-func nextLook(ctx context.Context) bool {
-	select {
-	case <-time.After(routesEvery):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 
@@ -62,19 +57,10 @@ func hostFamilies() prefix.Family {
 
 // addressed counts private addresses too, since they may get out through a NAT.
 func addressed(addrs []net.Addr) (found prefix.Family) {
-	for _, a := range parsed(addrs) {
-		if a.IsGlobalUnicast() {
-			found |= prefix.From(netip.AddrPortFrom(a, 1)).Family()
+	for _, a := range addrs {
+		if p, err := netip.ParsePrefix(a.String()); err == nil && p.Addr().IsGlobalUnicast() {
+			found |= prefix.From(netip.AddrPortFrom(p.Addr(), 1)).Family()
 		}
 	}
 	return found
-}
-
-func parsed(addrs []net.Addr) (all []netip.Addr) {
-	for _, a := range addrs {
-		if p, err := netip.ParsePrefix(a.String()); err == nil {
-			all = append(all, p.Addr())
-		}
-	}
-	return all
 }

@@ -125,20 +125,3 @@ func TestNodesThatHaveMovedAreNotLeftWithoutAFloor(t *testing.T) {
 		wantError(t, made(t, moved.Next, values).DoubtMove(moved), "min-prefixes = 50")
 	}
 }
-
-func TestOnlyAFileWithFloorsForTwoFamiliesMovesTheFamily(t *testing.T) {
-	const moving, from = "moved-min-prefixes = 72\n", "unmoved-unit = 'family:%s,asmap:false,private:false,prefixes:16/28'\n"
-	for text, want := range map[string]bool{
-		"family = 'ipv4'\n":                                                     false,
-		"family = 'ipv4'\n" + moving:                                            true,
-		"family = 'ipv6'\n" + moving + fmt.Sprintf(from, "both"):                true,
-		"family = 'both'\n" + moving + fmt.Sprintf(from, "ipv4"):                true,
-		"family = 'ipv4'\nasmap = 'map'\n" + moving + fmt.Sprintf(from, "ipv4"): false,
-		"asmap = 'map'\n" + moving:                                              false,
-	} {
-		f, err := Parse([]byte("min-prefixes = 80\n" + text))
-		if err != nil || f.MovesFamily() != want {
-			t.Errorf("%q: want %v; error %v", text, want, err)
-		}
-	}
-}

@@ -129,9 +129,6 @@ func (f *File) Units(node Unit) []Unit {
 	return units
 }
 
-// MovesFamily reports whether the file has floors for nodes that count different address families.
-func (f *File) MovesFamily() bool { return f.MovedMinPrefixes != 0 && f.unmoved().Family != f.Counted }
-
 // Narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
 func (f *File) Narrows() bool { return f.Unit().Within(f.unmoved()) }
 

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -92,106 +91,28 @@ func TestNetworkMovesToOneFamilyNodeByNode(t *testing.T) {
 	})
 }
 
-// foundMoved starts hosts with both families that count IPv4, and name their IPv6 addresses.
-func (w *world) foundMoved(hosts int) []*node {
-	nodes := w.foundDual(hosts, hosts, func(int) Config {
-		return Config{MinPrefixes: RightFloor(hosts - 1), Rules: prefix.Rules{Family: prefix.IPv4}}
-	})
-	for i, n := range nodes {
-		n.SetUncounted(public6(i))
-	}
-	return nodes
-}
-
-// restartCounting restarts a node with an empty disk, in a family that has so many prefixes besides its own.
-func (n *node) restartCounting(family prefix.Family, prefixes int) {
-	n.cfg.MinPrefixes, n.cfg.Rules.Family = RightFloor(prefixes), family
-	n.Core = New(n.cfg, n.world.now)
-}
-
-func (n *node) gives() bool { return n.sample() != nil }
-
+// A host that counts one family answers in the other, but nobody hears of its address there.
 func TestALoneNodeThatCountsBothFamiliesFindsThemOrServesOnceAllCountAlike(t *testing.T) {
 	t.Parallel()
 	const hosts = 20
-	prefixes := map[prefix.Family]int{0: 2*hosts - 2, prefix.IPv4: hosts - 1}
+	floors := map[prefix.Family]int{0: RightFloor(2*hosts - 2), prefix.IPv4: RightFloor(hosts - 1)}
 	for _, goal := range []prefix.Family{prefix.IPv4, 0} {
 		w := newWorld(t)
-		nodes := w.foundMoved(hosts)
-		nodes[1].restartCounting(0, prefixes[0])
-		w.await("the lone node serves", time.Minute, nodes[1].gives)
-		for host := range w.tally(30*time.Second, nodes[2:]) {
-			if !host.Is4() {
-				t.Fatalf("%v is sampled by a node that counts IPv4", host)
-			}
+		nodes := w.foundDual(hosts, hosts, func(int) Config {
+			return Config{MinPrefixes: floors[prefix.IPv4], Rules: prefix.Rules{Family: prefix.IPv4}}
+		})
+		restart := func(n *node, family prefix.Family) {
+			n.cfg.MinPrefixes, n.cfg.Rules.Family = floors[family], family
+			n.Core = New(n.cfg, w.now)
 		}
+		restart(nodes[1], 0)
+		w.run(2*time.Minute, nil)
+		knownbug.Shows(t, "family-move-hides-addresses", !allServe(nodes[1:2]), "it counts %d prefixes of %d", nodes[1].status().Live, 2*hosts-2)
 		for _, n := range nodes {
 			if n.cfg.Rules.Family != goal {
-				n.restartCounting(goal, prefixes[goal])
+				restart(n, goal)
 			}
 		}
 		w.await("all serve once they count alike", time.Minute, func() bool { return allServe(nodes) })
 	}
-}
-
-// Some hosts name an address that a firewall closes. The others get new ones, one host after another.
-func TestANodeThatCountsBothFamiliesFollowsTheOpenAddressesOfThoseThatCountOne(t *testing.T) {
-	t.Parallel()
-	const hosts = 20
-	for _, open := range []int{2, 10, hosts} {
-		w := newWorld(t)
-		nodes := w.foundMoved(hosts)
-		for i := open; i < hosts; i++ {
-			delete(w.at, public6(i))
-		}
-		lone, all := nodes[1], hosts+open-2
-		lone.restartCounting(0, all)
-		countsAll := func() bool { return lone.gives() && lone.status().Live == all }
-		w.await("it counts all that answer", 5*time.Minute, countsAll)
-		for i := 2; i < open; i++ {
-			old, renewed := public6(i), public6(i)
-			renewed.Lo++
-			w.at[renewed] = w.at[old]
-			delete(w.at, old)
-			nodes[i].SetUncounted(renewed)
-			w.run(12*time.Second, func() {
-				if !lone.gives() {
-					t.Fatalf("with %d open, it refuses at the new address of host %d: %v", open, i, lone.status().Refusal)
-				}
-			})
-		}
-		w.await("it counts them again", 5*time.Minute, countsAll)
-	}
-}
-
-func TestEachKindOfListNamesTheUncountedAddressOfANodeThatIsOffered(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t)
-	n := w.foundMoved(12)[1]
-	for _, offered := range []bool{true, false} {
-		n.SetServing(offered, 0)
-		w.run(2*time.Second, nil)
-		for _, flags := range []wire.Flags{0, wire.Long, wire.Long | wire.Crawl, wire.Long | wire.Crawl | wire.Sector} {
-			if named := slices.Contains(n.pull(public(100), flags).Tips.AppendHosts(nil), public6(1)); named != offered {
-				t.Errorf("flags %x: offered %v, named %v", flags, offered, named)
-			}
-		}
-	}
-	n.Receive(w.now, public6(100), public6(1), testWire.AppendMarshal(nil, &wire.Packet{Kind: wire.Pull, Cookie: n.cookie(public6(100))}), n)
-	if n.PulledAt() != n.host {
-		t.Errorf("it is pulled at %v in the family that counts", n.PulledAt())
-	}
-}
-
-// Each list brings one address, and a node pulls about one a second.
-func TestALoneNodeThatCountsBothFamiliesOfALargerNetworkServesWithinAMinuteOrLater(t *testing.T) {
-	t.Parallel()
-	const hosts = 150
-	w := newWorld(t)
-	lone := w.foundMoved(hosts)[1]
-	lone.restartCounting(0, 2*hosts-2)
-	gave := false
-	w.run(time.Minute, func() { gave = lone.gives() || gave })
-	knownbug.Shows(t, "family-move-hides-addresses", !gave, "it counts %d prefixes of %d", lone.status().Live, 2*hosts-2)
-	w.await("it serves", 5*time.Minute, lone.gives)
 }

@@ -58,7 +58,6 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
-	c.self.NotePull(local)
 	flags := c.self.ListFlags()
 	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp

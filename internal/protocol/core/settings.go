@@ -45,12 +45,6 @@ func (c *Core) SetFamilies(families prefix.Family) {
 	c.x.Routed = cmp.Or(families, bothFamilies) & cmp.Or(c.x.Rules.Family, bothFamilies)
 }
 
-// PulledAt returns the local address at which peers pull the node in the family that counts, or zero.
-func (c *Core) PulledAt() prefix.Host { return c.self.PulledAt() }
-
-// SetUncounted has the node's lists name its own address in the family that it does not count. Zero ends that.
-func (c *Core) SetUncounted(host prefix.Host) { c.self.SetUncounted(host) }
-
 // Overflowed tells the node that its socket was found full.
 func (c *Core) Overflowed(now Instant) {
 	c.x.Begin(now, nil)

@@ -111,7 +111,7 @@ func (l *Learner) kindFor(caller prefix.Host, flags wire.Flags) listKind {
 	return kind
 }
 
-// write appends a list of hosts that the node has itself lately heard from, and any address of its own that no peer sees.
+// write appends a list of hosts that the node has itself lately heard from.
 func (l *Learner) write(b []byte, f form) wire.Tips {
 	var scratch [wire.MaxPacked + keptRoom + 2*mostMarks]prefix.Host
 	hosts, room := scratch[:0], wire.TipRoom
@@ -132,9 +132,6 @@ func (l *Learner) write(b []byte, f form) wire.Tips {
 	if f.kind != sectorList {
 		// The end of a list may not fit.
 		hosts = l.insertCrowds(hosts, len(hosts)/3)
-	}
-	if own := l.self.Uncounted(); !own.IsZero() {
-		hosts = slices.Insert(hosts, 0, own)
 	}
 	tips, _ := wire.AppendList(b, hosts, room, f.packed)
 	return tips

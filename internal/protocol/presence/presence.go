@@ -85,7 +85,6 @@ type Presence struct {
 	probe      Probe
 	filters    [families]filter
 	summons    summons
-	uncounted  uncounted
 }
 
 // New returns the presence of a node that has just started.

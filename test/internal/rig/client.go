@@ -21,7 +21,6 @@ type Status struct {
 	Serving                           bool
 	ID, Address, Reachability, Advice string
 	LivePrefixes, RequiredPrefixes    int
-	RememberedPrefixes                int
 }
 
 // Sighting is the latest sample of an address.

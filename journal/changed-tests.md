@@ -1061,10 +1061,6 @@ By a model that wrote none of these changes.
 | `TestReaderThatHangsOnEachRoundSoonGetsNothing`, `TestAHaltedNodeWithUnevenSteps…` | The same: their set-up has moved into functions |
 | Narrow links, with the bound | Agreed. As strict on a machine that does not stall, and looser on one that does, by at most the votes of twice its stalls. The three in virtual time can't skip |
 | `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | As strict on the margin, which it judges over the whole run: the code before the fix fails it on 4 seeds of 4. **Weaker on service at 25.5%:** one unbroken span of nine is enough. That depth is beyond the promised quarter, and [its stops are an open bug](bugs/chance-stops-at-a-quarter.md) |
-
-## A move between families
-
-`TestALoneNodeThatCountsBothFamiliesFindsThemOrServesOnceAllCountAlike` now demands [what was an expected failure](bugs/family-move-hides-addresses.md), within a minute where it had two. Its nodes are told their IPv6 addresses, as a daemon is. A larger network is expected to fail.
 ## Seeds for the network in memory
 
 Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.

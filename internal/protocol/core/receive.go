@@ -58,7 +58,6 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 }
 
 func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
-	c.self.NotePull(local)
 	flags := c.self.ListFlags()
 	if !c.serving || c.learn.Learning() {
 		flags |= wire.CatchingUp
@@ -81,7 +80,8 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	if p.Flags&wire.Knocks != 0 {
 		c.self.Knock(from, p.Host)
 	}
-	if p.Flags&wire.Introduce != 0 && c.self.MayVisit(from, p.Host) {
+	// The ration is not spent on a ping that would not be sent.
+	if p.Flags&wire.Introduce != 0 && c.learn.Heeds(from, p.Host) && c.self.MayVisit(from, p.Host) {
 		c.learn.Introduced(from, p.Host, wire.Receipt(p.Cookie))
 	}
 }

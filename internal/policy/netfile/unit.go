@@ -129,9 +129,6 @@ func (f *File) Units(node Unit) []Unit {
 	return units
 }
 
-// MovesFamily reports whether the file has floors for nodes that count different address families.
-func (f *File) MovesFamily() bool { return f.MovedMinPrefixes != 0 && f.unmoved().Family != f.Counted }
-
 // Narrows reports whether nodes that have moved count fewer prefixes. They don't on the way back to both families or to no map.
 func (f *File) Narrows() bool { return f.Unit().Within(f.unmoved()) }
 
@@ -251,7 +248,7 @@ func (f *File) checkMove(next *File, values map[string]any) error {
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.
-// The floor of the other nodes is confirmed only if both are given.
+// The floor of the other nodes is confirmed only if both are given, and the move has begun before.
 func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	body, editErr := setKeys(body, values)
 	next, err := Parse(body)
@@ -279,7 +276,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, floor
 	case !given:
 	case both:
-		if values["confirmed"] != nil {
+		if values["confirmed"] != nil && !moves {
 			values["unmoved-confirmed"] = next.Confirmed
 		}
 	case moves:

@@ -1,6 +1,8 @@
 package learn
 
 import (
+	"maps"
+
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -19,6 +21,8 @@ const (
 	leastLists = 8
 	// A list spares its hosts in deserted ASes if sparedPings of them answer.
 	sparedPings = 3
+	// If over mostUnproven of the lists fail that, they are not all liars'.
+	mostUnproven = 1.0 / 3
 	// mostSilences is more ASes than can be at their caps under any sensible floor.
 	mostSilences = 1024
 )
@@ -75,18 +79,19 @@ func (l *Learner) noteNamed(hosts []prefix.Host) {
 	if r.living == nil || !r.read || len(hosts) == 0 {
 		return
 	}
+	r.lists++
 	var spared []prefix.Host
 	for _, host := range hosts {
-		if !l.silences[l.memory.CappedAS(host)].deserted {
+		if key := l.x.Rules.Of(host); !l.silences[l.memory.CappedAS(host)].deserted {
 			l.noteLiving(host)
-		} else if l.x.Admits(host) && !r.living[l.x.Rules.Of(host)] {
-			spared = append(spared, host)
+		} else if l.x.Admits(host) && !r.living[key] && len(r.named) < memory.Capacity {
+			spared, r.named[key] = append(spared, host), true
 		}
 	}
 	sample, ends := l.pick(spared, sparedPings), r.ends
 	awaited := len(sample)
-	if awaited == 0 {
-		r.lists++
+	if awaited > 0 {
+		r.unproven++
 	}
 	for _, host := range sample {
 		l.x.Ping(host, func(reply *exchange.Reply) {
@@ -94,7 +99,7 @@ func (l *Learner) noteNamed(hosts []prefix.Host) {
 				return
 			}
 			if awaited--; awaited == 0 {
-				r.lists++
+				r.unproven--
 				for _, host := range spared {
 					l.noteLiving(host)
 				}
@@ -109,6 +114,11 @@ func (l *Learner) forgetDeserters() {
 	if l.renewal.living = nil; !l.need.Serving || l.renewal.lists < enough || len(living) == 0 {
 		return
 	}
+	// Attackers can make honest lists fail, by hosts that answer all but this node. That must not cost the living in those lists.
+	if r := &l.renewal; float64(r.unproven) > mostUnproven*float64(r.lists) {
+		maps.Copy(living, r.named)
+	}
+	l.renewal.named = nil
 	gone, alive := map[uint32][]prefix.Host{}, map[uint32]bool{}
 	var order []uint32
 	for cell := range l.memory.Cells() {

@@ -1071,3 +1071,9 @@ Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping
 ## A second fresh start
 
 `TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/slow-leaving-crowd-halts.md). Its limit and workload are the same.
+
+## Jobs with new names
+
+`TestJobsWithNewNames…` was an expected failure of [a bug that is fixed](bugs/new-names-take-seats.md), and now demands the right behaviour at the same 1%, in 30 cases for one. Its control of jobs that retire is gone; `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` has those.
+
+Second readers, who wrote none of these changes, found the tests of new names, of gossip and of seeds as strict as before. One noted that CI now tries one seed, and no steps of two nodes at one instant.

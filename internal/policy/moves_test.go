@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -195,4 +196,29 @@ func TestNoStepOfAMoveConfirmsTooLowAFloorAtANodeThatHasNotMoved(t *testing.T) {
 			t.Errorf("%v:\n%s", err, text)
 		}
 	}
+}
+
+func TestOnlyAMoveFromOneFamilyStraightToTheOtherIsDoubtedForThat(t *testing.T) {
+	families := []string{"ipv4", "ipv6", "both"}
+	for _, from := range families {
+		for _, to := range families {
+			f := parsed(t, fmt.Sprintf("family = %q\nmin-prefixes = 160\n", from))
+			text, _ := f.Next(map[string]any{"family": to, "min-prefixes": 160})
+			move := parsed(t, string(text))
+			if err := move.DoubtMove(f); strings.Contains(fmt.Sprint(err), "straight") != (from != to && from != "both" && to != "both") {
+				t.Errorf("from %s to %s: %v", from, to, err)
+			}
+			text, _ = move.Next(map[string]any{"family": from, "min-prefixes": 160})
+			if err := parsed(t, string(text)).DoubtMove(move); strings.Contains(fmt.Sprint(err), "straight") {
+				t.Errorf("calling off the move from %s to %s: %v", from, to, err)
+			}
+		}
+	}
+}
+
+func TestANodeThatHasMovedCannotTakeBackAThiefsFloorForTheOthers(t *testing.T) {
+	trusted := parsed(t, "family = 'ipv4'\nmin-prefixes = 240\nmoved-min-prefixes = 160\n")
+	theft := parsed(t, "family = 'ipv4'\nmin-prefixes = 1000\nmoved-min-prefixes = 1000\n")
+	err := DoubtOthers(trusted, theft, sightIn(trusted.Unit(), theft, time.Unix(2e9, 0)))
+	knownbug.Shows(t, "thiefs-halt-after-a-move", err != nil, "%v", err)
 }

@@ -29,7 +29,7 @@ By a sum over each packet's time, kind and address, 133 of 155 networks then ran
 
 `TestNoNodeStepsJustAfterAwaitReturns` fails without the nanosecond. With that alone, the test that had failed passed 100 of 100 runs on idle cores.
 
-SWEEP
+So that one seed hides nothing common, the root package, `test/files` and `test/overload` each ran on 20 other seeds, and 7 to 20 times on the default. All passed. So did some 340 runs of other packages' tests, most of them in real time.
 
 ## Cost
 

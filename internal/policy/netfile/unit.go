@@ -178,7 +178,7 @@ func (f *File) CheckCounted(unit Unit) error {
 
 // DoubtMove returns the likely mistakes in the floors of a move that show without a count.
 func (f *File) DoubtMove(inForce *File) error {
-	return errors.Join(f.doubtAbandoned(inForce), f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtEarlier(inForce))
+	return errors.Join(f.doubtAbandoned(inForce), f.doubtWider(inForce), f.doubtUnnamed(inForce), f.doubtEarlier(inForce), f.doubtAcross(inForce))
 }
 
 // doubtAbandoned finds fault with a file that has no floor of their own for the nodes which count as the file in force does,
@@ -208,6 +208,14 @@ func (f *File) doubtEarlier(inForce *File) error {
 		return fmt.Errorf("nodes before 0.8.0 would take the floor of its %s at once, and halt or be unfair: force it only once all are upgraded", strings.Join(keys, " and "))
 	}
 	return nil
+}
+
+// doubtAcross finds fault with a new move from one family to the other. Nodes on its two sides could not call each other.
+func (f *File) doubtAcross(inForce *File) error {
+	if f.Counted == 0 || inForce.Counted == 0 || f.Counted == inForce.Counted || inForce.hasUnmoved(f.Unit()) {
+		return nil
+	}
+	return errors.New("it moves from one address family straight to the other, so nodes that move would find no peers: move to family=both first")
 }
 
 // doubtWider finds fault with a move to a unit that counts more prefixes, if its floor does not rise.

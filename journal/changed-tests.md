@@ -1065,6 +1065,9 @@ By a model that wrote none of these changes.
 
 Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
 
+## A swing that fades
+
+`TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` shares its body with a new test of a swing that fades. Its own periods, times and limit are the same.
 ## The date of a move's old floor
 
 `TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted` expected a move that is given both floors to confirm both. [That was a bug](bugs/move-confirms-outgrown-floor.md). It now expects the old date there, and has a new case for both floors in a later file, which still confirms both.

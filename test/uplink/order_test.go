@@ -64,6 +64,16 @@ func TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily(t *testing.T) {
 
 // The swing has about the period of a run of slow trials, so each may meet the same phase.
 func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
+	wantVotesAfterSwings(t, 0, 10*time.Second)
+}
+
+// The trial that should lift a false limit may meet what is left of the swing.
+func TestALinkWithRoomGivesItsVotesSoonAfterASwingHasFaded(t *testing.T) {
+	wantVotesAfterSwings(t, 10*time.Second, 20*time.Second)
+}
+
+// wantVotesAfterSwings has the round trip swing widely for 20 s, a little for fade, and then rest before the votes are counted.
+func wantVotesAfterSwings(t *testing.T, fade, rest time.Duration) {
 	const ms = time.Millisecond
 	for period := 1500 * ms; period < 1900*ms; period += 25 * ms {
 		t.Run(fmt.Sprint(period), func(t *testing.T) {
@@ -75,13 +85,17 @@ func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
 					var move func()
 					move = func() {
 						at := p.Now.Sub(began)
-						if p.Distance = 0; at < 20*time.Second {
-							p.Distance = time.Duration(975+225*math.Sin(2*math.Pi*at.Seconds()/period.Seconds())) * ms / 2
+						middle, swing := 975.0, 225.0
+						if at >= 20*time.Second {
+							middle, swing = 100, 100
+						}
+						if p.Distance = 0; at < 20*time.Second+fade {
+							p.Distance = time.Duration(middle+swing*math.Sin(2*math.Pi*at.Seconds()/period.Seconds())) * ms / 2
 							p.After(10*ms, move)
 						}
 					}
 					p.Locked(move)
-					time.Sleep(30 * time.Second)
+					time.Sleep(20*time.Second + fade + rest)
 					if share := p.ShareIn(15 * time.Second); share < 0.99 {
 						t.Fatalf("it gives %.0f%% after spell %d", 100*share, spell)
 					}
@@ -120,5 +134,52 @@ func TestAFarTooThinLinkThatReordersIsFoundFullInTwentySeconds(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// The queue drops pings as readily as replies, and callers challenge more often while it is long. A fifth to a third of the votes fit.
+func TestLinksThatReorderAndLoseMostPingsAreFoundFullInAMinute(t *testing.T) {
+	var mute atomic.Int64
+	t.Cleanup(func() {
+		if mute.Load() > 1 { // one in a hundred takes longer
+			t.Errorf("%d voters of eight give under 12 votes a second", mute.Load())
+		}
+	})
+	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
+		for _, rate := range []float64{85, 110, 140, 180} {
+			t.Run(fmt.Sprint(queue, ", ", rate), func(t *testing.T) {
+				harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+					link := &modem{bitsPerSecond: 0.47e6, queue: time.Hour}
+					var challenge func()
+					challenge = func() {
+						gap := time.Second / 40
+						if link.free.Sub(p.Now) > queue/2 {
+							gap /= 3
+						}
+						p.ChallengeOnce(p.Hosts[p.Random.IntN(len(p.Hosts))], func() {})
+						p.After(time.Duration(p.Random.ExpFloat64()*float64(gap)), challenge)
+					}
+					harness.SetReply(t, p.Node, string(make([]byte, 900)), time.Hour)
+					p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
+					p.Locked(challenge)
+					p.Ask(len(p.Hosts), rate)
+					time.Sleep(8 * time.Second)
+					p.Locked(func() {
+						p.Detour = 70 * time.Millisecond
+						p.Uplink = func(size int) (time.Duration, bool) {
+							if link.free.Sub(p.Now) > queue {
+								return 0, true
+							}
+							return link.carryAt(p.Now, size)
+						}
+					})
+					time.Sleep(time.Minute)
+					votes, _ := p.VotesIn(20 * time.Second)
+					if t.Logf("it gives %.0f votes a second", votes); votes < 12 {
+						mute.Add(1)
+					}
+				})
+			})
+		}
 	}
 }

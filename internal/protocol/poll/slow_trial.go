@@ -17,7 +17,12 @@ const (
 	slowRun = 4
 	// After inOrder timings in a row, the usual trials are believed again.
 	inOrder = 4
-	// The burst is slowBurst of the replies so far, for which the pause has made room. The node uses slowShare of so rough a timing.
+	// The first trial beyond a limit may meet the end of a swing, so the second follows after doubtTime.
+	doubtTime = 10 * time.Second
+	// On a swamped link the node's other packets take most of what a pause frees. So that lasts as long as a ping, up to longestPause.
+	longestPause = 9 * trialTime
+	// The burst is slowBurst of the replies so far, for which the pause has made room. A longer pause does not add to it.
+	// The node uses slowShare of so rough a timing.
 	slowBurst, slowShare = 0.15, 0.85
 )
 
@@ -29,7 +34,11 @@ type lag struct {
 	quick, timings int
 	// due is what is left of a run.
 	due int
+	// swampedUntil is confirmTime after a trial last found a link without a limit so.
+	swampedUntil time.Duration
 }
+
+func (l *lag) swamped(now time.Duration) bool { return now < l.swampedUntil }
 
 func (l *lag) restart(now time.Duration) { l.since, l.quick, l.due = now, 0, 0 }
 
@@ -40,15 +49,18 @@ func (l *lag) hurries() bool { return l.due > 0 || l.quick > 0 && l.patience <= 
 func (u *uplink) noteLag(now time.Duration, t *trial) {
 	l := &u.lag
 	if u.fell == now || now-l.noted > 2*longestRetrial {
-		*l = lag{since: now, patience: lagTime, timings: l.timings}
+		*l = lag{since: now, patience: lagTime, timings: l.timings, swampedUntil: now}
+	}
+	if !u.limited(now) && t.swampedAfter() != Never {
+		l.swampedUntil = now + confirmTime
 	}
 	took, _ := t.behind.behind(t.ahead)
 	switch l.noted = now; {
 	case t.slow:
-		if by, agreed := t.before.behind(t.ahead); agreed && by < leastTiming {
+		if by, agreed := t.before.behind(t.ahead); agreed && by < leastTiming && !l.swamped(now) {
 			l.restart(now) // it is distance, or another program's queue
 		}
-	case u.futile && (l.quick == 0 || t.drained()):
+	case u.futile && (l.quick == 0 && !l.swamped(now) || t.drained()):
 	case !u.futile && took >= leastTiming:
 		l.quick, l.timings = 0, l.timings+1
 		u.disordered = u.disordered && l.timings < inOrder
@@ -66,18 +78,22 @@ func (u *uplink) noteLag(now time.Duration, t *trial) {
 // slowDown makes a new trial a slow one, if one is due, or if a limit that only those can renew is about to lapse.
 // A delay that swings in step with them can pass for a queue, so such a limit is also tried as soon as pings are prompt.
 func (u *uplink) slowDown(now time.Duration, t *trial) {
-	pause := 2 * trialTime
+	pause, share := 2*trialTime, slowBurst
 	switch limited := u.limited(now); {
 	case u.lag.due > 0:
 		if u.lag.due, t.beyond = u.lag.due-1, false; !limited {
 			pause += trialTime // repeats leave little of the link to drain the queue
+			if u.lag.swamped(now) {
+				long := min(max(u.gauge.latest, pause), longestPause)
+				pause, share, t.least = long, share*pause.Seconds()/long.Seconds(), firstBurst
+			}
 		}
 	case u.disordered && limited && (u.limitedUntil-now < confirmTime || u.doubtful && !u.gauge.high) && len(u.trials) == 0:
 		t.planned, t.beyond = u.rate*roomTime.Seconds(), true
 	default:
 		return
 	}
-	t.slow, t.ends, u.released = true, now+pause/2, now+pause+3*trialTime
+	t.slow, t.share, t.ends, u.released = true, share, now+pause/2, now+pause+3*trialTime
 }
 
 // proceed takes a slow trial's next step, and reports whether it was the last.
@@ -92,7 +108,7 @@ func (t *trial) proceed(now time.Duration, config *Config) (done bool) {
 		if t.beyond {
 			t.between = 0 // no queue stands, so that has left
 		} else {
-			t.planned = slowBurst * t.admitted
+			t.planned = max(t.share*t.admitted, t.least)
 		}
 		t.burst = t.release(config, t.planned)
 		t.between += t.burst
@@ -134,7 +150,9 @@ func (c *capacity) weighSlow(now time.Duration, t *trial) (told bool) {
 	switch rate := max(slowShare*t.sent/took.Seconds(), leastRate); {
 	case t.before.sent < c.fell:
 	case t.beyond && later >= leastTiming && rate < agreement*c.rate:
-		c.limitedUntil, c.doubtful = now+limitTime, false
+		if c.limitedUntil = now + limitTime; c.doubtful {
+			c.limitedUntil, c.doubtful = now+confirmTime+doubtTime, false
+		}
 	case t.beyond:
 		c.limitedUntil = now
 	case c.limited(now):

@@ -75,7 +75,7 @@ func TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth(t *testing.T) {
 
 func TestJobsWithNewNamesCostASteadyUserNoSeats(t *testing.T) {
 	t.Parallel()
-	for _, lost := range []float64{0, 17, 23} {
+	for _, lost := range []float64{0, 12, 17} {
 		for _, steadyRounds := range []int{1, 3} {
 			for _, j := range []jobs{
 				{lasts: 2 * Step, apart: Step}, {lasts: 2 * Step, apart: 2 * Step},
@@ -89,6 +89,30 @@ func TestJobsWithNewNamesCostASteadyUserNoSeats(t *testing.T) {
 					}
 				})
 			}
+		}
+	}
+}
+
+func TestJobsThatPassTheirTrialsAndComeSecondsApartFindSeatsUnderTheFloor(t *testing.T) {
+	t.Parallel()
+	for _, lasts := range []time.Duration{6 * time.Second, 7 * time.Second, 8 * time.Second} {
+		o := newOutage(t, 1000, *sweepSeed)
+		steady, job := new(Client), new(Client)
+		var theirs, steadys dealtTooSoon
+		o.ask = func() {
+			steadys.take(o, steady, 1)
+			if at := o.now % (lasts + 20*time.Second); at < lasts {
+				theirs.take(o, job, 1)
+			} else {
+				job = new(Client)
+			}
+		}
+		o.settle(Config{})
+		o.lose(22)
+		o.idle(time.Minute)
+		theirs = dealtTooSoon{}
+		if o.idle(5 * time.Minute); theirs.samples < 1000 || theirs.share() > 0.15 {
+			t.Errorf("jobs of %v got %+v", lasts, theirs)
 		}
 	}
 }

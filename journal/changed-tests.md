@@ -1068,9 +1068,6 @@ Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping
 ## A swing that fades
 
 `TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` shares its body with a new test of a swing that fades. Its own periods, times and limit are the same.
-## The date of a move's old floor
-
-`TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted` expected a move that is given both floors to confirm both. [That was a bug](bugs/move-confirms-outgrown-floor.md). It now expects the old date there, and has a new case for both floors in a later file, which still confirms both.
 ## A second fresh start
 
 `TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/slow-leaving-crowd-halts.md). Its limit and workload are the same.

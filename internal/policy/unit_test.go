@@ -74,7 +74,8 @@ func TestEachStepOfAMoveConfirmsAFloorOnlyWhereItsUnitIsCounted(t *testing.T) {
 			}
 		}
 
-		want("given both floors", Local{}, next(first, move.values, confirm(150, tuesday), map[string]any{"moved-min-prefixes": 84}), 150, monday)
+		want("given both floors", Local{}, next(first, move.values, confirm(150, tuesday), map[string]any{"moved-min-prefixes": 84}), 150, tuesday)
+		want("given both floors, and no lower one", Local{}, next(first, move.values, confirm(160, tuesday), map[string]any{"moved-min-prefixes": 84}), 160, monday)
 		want("given both floors later", Local{}, next(moving, confirm(150, friday), map[string]any{"moved-min-prefixes": 84}), 150, friday)
 		want("left behind", Local{}, next(moving, confirm(84, friday), map[string]any{"moved-min-prefixes": nil}), 160, "")
 	}

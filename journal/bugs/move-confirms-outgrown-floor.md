@@ -12,7 +12,7 @@ Given both floors, `network set` confirmed both. But the census advises a move j
 
 ## Fix
 
-A move that begins keeps the old unit's date, however it is spelled. Each node checks the floor and date that it would itself go by, so an exemption is gone.
+A move that begins keeps the old unit's date, unless it lowers that unit's floor. Each node checks the floor and date that it would itself go by, so an exemption is gone.
 
 ## Tests
 
@@ -20,4 +20,8 @@ A move that begins keeps the old unit's date, however it is spelled. Each node c
 
 ## Cost
 
-A move that lowers the old unit's floor to under 70% of its count, while that is freshly confirmed, is now doubted. Giving only the new unit's floor keeps the old one.
+A move that lowers the old unit's floor to under 70% of its count is now doubted. Giving only the new unit's floor keeps the old one.
+
+## What failed
+
+At first (d6d94ebc) no first step confirmed the old floor. A tester of that found that after a loss the census advises a move with a lower floor, which then ended no halt, even if forced.

@@ -256,7 +256,7 @@ func (f *File) checkMove(next *File, values map[string]any) error {
 }
 
 // forMoved takes a floor that is given alone for that of the unit of the next file, which is f's body with the values.
-// The floor of the other nodes is confirmed only if both are given, and the move has begun before.
+// The floor of the other nodes is confirmed only if both are given, and it falls or the move has begun before.
 func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 	body, editErr := setKeys(body, values)
 	next, err := Parse(body)
@@ -284,7 +284,7 @@ func (f *File) forMoved(body []byte, values map[string]any) map[string]any {
 		values["moved-min-prefixes"], values["min-prefixes"] = floor, floor
 	case !given:
 	case both:
-		if values["confirmed"] != nil && !moves {
+		if values["confirmed"] != nil && (!moves || floor < f.ownFloor()) {
 			values["unmoved-confirmed"] = next.Confirmed
 		}
 	case moves:

@@ -12,7 +12,7 @@ All its queues grew together, and so skipped the same blocks. Gossipsub's full q
 
 ## Fix
 
-A long queue skips the host's own message only if another stream has begun to send it, or after 40 s. With 90 s, a slow peer no longer caught up within a minute of a burst, as `TestASlowPeerMissesNoChangeOfTopicsAndThenGetsBurstsWholeAgain` demands.
+A long queue skips the host's own message only if another stream has begun to send it, or after 40 s if over 32 such wait. With 90 s, a slow peer no longer caught up within a minute of a burst, as `TestASlowPeerMissesNoChangeOfTopicsAndThenGetsBurstsWholeAgain` demands.
 
 ## Test
 
@@ -21,3 +21,7 @@ A long queue skips the host's own message only if another stream has begun to se
 ## Cost
 
 Under such a load a block may go to one neighbour only, and is lost if that passes nothing on. A host whose link can't carry even one copy still skips some, as does one whose burst of over 32 takes its link more than 40 s.
+
+## What failed
+
+At first the 40 s held for any number of them. A tester of that had a host on 1 Mbit/s publish 12 blocks of 200 KB while another sent two small messages a second. That chatter kept each queue long, and 8 of the 12 reached nobody, for none on 0.8.1. `TestASmallBurstOfOwnBlocksGetsOutAmidChatter` has the case.

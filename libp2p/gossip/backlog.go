@@ -23,6 +23,7 @@ const (
 	// One may wait for maxWait, and take 30 s to write, both on its way to a slow host and on its way from there.
 	maxWait = 30 * time.Second
 	// ownWait is how long the host's own message is sure of its place in a long queue, while no copy has left.
+	// The newest shortQueue of those keep theirs for good.
 	ownWait = 40 * time.Second
 )
 
@@ -123,7 +124,7 @@ func (b *backlog) drops(frame []byte) bool {
 	own := slices.ContainsFunc(rpc.GetPublish(), b.namesSelf) || isParcel && b.ownIsNext()
 	stuck := time.Since(b.overSince) >= 2*burstTime // dropping others' messages has failed to help
 	// All streams get stuck together, so each takes what no other has begun to send.
-	onlyCopy := isParcel && time.Since(b.parcels[0].queued) < ownWait && slices.ContainsFunc(b.parcels[0].rpc.GetPublish(), b.spread.isUnsent)
+	onlyCopy := isParcel && b.isUnsent(b.parcels[0]) && (time.Since(b.parcels[0].queued) < ownWait || b.fewUnsent())
 	b.skipped = changes == 0 && (isParcel && old || slow && (!own || stuck && !onlyCopy))
 	if onlyCopy && stuck {
 		b.noteSent(b.parcels[0].rpc)
@@ -153,6 +154,22 @@ func (b *backlog) isOld(p parcel) bool {
 	return time.Since(p.queued) >= maxWait && slices.ContainsFunc(p.rpc.GetPublish(), func(m *pb.Message) bool {
 		return b.spread.age(m) >= maxWait
 	})
+}
+
+// isUnsent reports whether a parcel has a message that no other host has.
+func (b *backlog) isUnsent(p parcel) bool {
+	return slices.ContainsFunc(p.rpc.GetPublish(), b.spread.isUnsent)
+}
+
+// fewUnsent reports whether at most shortQueue such parcels wait. The caller holds mu.
+func (b *backlog) fewUnsent() bool {
+	count := 0
+	for i := 0; i < len(b.parcels) && count <= shortQueue; i++ {
+		if b.isUnsent(b.parcels[i]) {
+			count++
+		}
+	}
+	return count <= shortQueue
 }
 
 // ownIsNext reports whether the first parcel has a message of the host's own. The caller holds mu.

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +38,33 @@ func TestAHostsRequestsDoNotWaitForItsOwnBlocks(t *testing.T) {
 		defer home.mu.Unlock()
 		if len(home.delays) != sent {
 			t.Errorf("%d of %d came", len(home.delays), sent)
+		}
+	})
+}
+
+// One copy of the burst is 80 s of its link, and the chatter that it passes on keeps each of its queues long.
+func TestASmallBurstOfOwnBlocksGetsOutAmidChatter(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		internet := newInternet(t)
+		talker, reader := newHost(t, internet, 0, 0), newHost(t, internet, 1, 0)
+		home := newHostOn(t, internet, simnet.LinkSettings{BitsPerSecond: 100e3}, 2, 0)
+		chatter, _ := subscribe(t, joinOurs(t, talker, []host.Host{home}), topic)
+		own, _ := subscribe(t, joinOurs(t, home, []host.Host{reader}), topic)
+		_, read := subscribe(t, joinOurs(t, reader, nil), topic)
+		const blocks, size = 20, 50e3
+		var came atomic.Int64
+		go func() {
+			for m, err := read.Next(t.Context()); err == nil; m, err = read.Next(t.Context()) {
+				if len(m.GetData()) >= size {
+					came.Add(1)
+				}
+			}
+		}()
+		settle()
+		publishEvery(t, own, 0, blocks, size)
+		publishEvery(t, chatter, time.Second/4, 400, 20)
+		if time.Sleep(3 * time.Minute); came.Load() != blocks {
+			t.Errorf("%d of %d came", came.Load(), blocks)
 		}
 	})
 }

@@ -1,6 +1,6 @@
 # With a map, liars keep a crowd that has left in the memory
 
-Open for a few percent of the count. Found by a tester of the core.
+Open. Found by a tester of the core.
 
 ## How it showed
 
@@ -10,24 +10,19 @@ Open for a few percent of the count. Found by a tester of the core.
 
 [A renewal](left-crowd-keeps-the-caps.md) spared every prefix that a list named. Hosts that are already known pass no audit, so two or three hostile lists covered much of a crowd.
 
-## Fix
+## What was tried
 
-Of the hosts by which a list would spare prefixes of a deserted provider, three random ones must answer a ping. Otherwise the list spares none there. But if over a third of a reading's lists fail, they are not all liars', and every named prefix is spared.
+66c4129d pinged three of the hosts by which a list would spare prefixes of a deserted provider, and spared none unless all answered. In a model the living then counted for 988 after 2 minutes, for 932, and the tester's daemons for 966 to 994. It had two flaws.
 
-The tester's six daemons now count 966 to 994. Its script still calls the lowest too low. In a model the living count for 988 after 2 minutes, where they did for 932.
+- A crowd that answered all nodes but one made honest lists fail there, while liars' passed. That node forgot up to 125 of 176 live tenants. faf1c91d mended that, by sparing every named prefix if over a third of the lists fail.
+- A tester of both had liars name one silent address in a cloud that they kept deserted. Each serving node sent it 25 to 29 packets a minute, for 1.8, since those pings went past [the table of silent hosts](k25-third-party.md).
+
+A flood at a third party is worse than a count that is 6% low, so both were reverted. Asking that table, and taking each prefix once, is untried.
 
 ## Cost
 
-Up to three pings for each list of a reading, while a provider is deserted. Liars can aim those at others in that provider. In a model, a loss of 30% gives the same count as before, to within 0.1%.
-
-## What is left
-
-Liars who hide the dead among live hosts get a few through: the model then counts 978. Where many honest lists fail too, as over a poor link, liars spare as many as before. And what remains of a crowd is [too small to be noticed](left-crowd-keeps-the-caps.md#what-is-left).
-
-## What failed
-
-At first (66c4129d) a list that failed never spared a prefix. A crowd that answered all nodes but one then made honest lists fail there, while liars' passed. That node forgot up to 125 of 176 live tenants (`TestACrowdThatIsSilentOnlyToOneNodeMakesItForgetNoTenants`).
+None, since the attempt was reverted.
 
 ## Tests
 
-`TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight` demands 97%, and is expected to fail at 99% behind baits.
+`TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepMuchOfItsWeight` is expected to fail. `TestACrowdThatIsSilentOnlyToOneNodeMakesItForgetNoTenants` guards any next attempt.

@@ -128,7 +128,7 @@ func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
 	}
 }
 
-func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight(t *testing.T) {
+func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepMuchOfItsWeight(t *testing.T) {
 	t.Parallel()
 	const size, crowd, sieges = 1000, 500, 8
 	least := float64(size)
@@ -149,10 +149,30 @@ func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepLittleOfItsWeight(t *testing.T) 
 			s.pass(2 * time.Minute)
 			mean += s.liveWeight() / sieges
 		}
-		if mean < 0.97*size {
-			t.Errorf("behind %d baits the living count for %.0f", baits, mean)
-		}
 		least = min(least, mean)
 	}
-	knownbug.Shows(t, "liars-spare-the-dead", least < 0.99*size, "the living count for %.0f", least)
+	knownbug.Shows(t, "liars-spare-the-dead", least < 0.97*size, "the living count for %.0f", least)
+}
+
+func TestASilentProviderDelaysTheSheddingOfACrowdAtOthers(t *testing.T) {
+	t.Parallel()
+	const size, clouds, sieges = 1000, 10, 4
+	weightAfter := func(silence bool) (mean float64) {
+		for seed := range uint64(sieges) {
+			s := amongClouds(t, size, clouds, 2000, seed)
+			s.honest = func(i int, _, _ *wire.Packet) time.Duration {
+				if silence && i >= size-clouds*size/50 && i%clouds == 0 {
+					return never
+				}
+				return 0
+			}
+			s.pass(45 * time.Second)
+			s.prefixes = size + clouds*size/500
+			s.pass(time.Minute)
+			mean += s.liveWeight() / sieges
+		}
+		return mean
+	}
+	alone, behind := weightAfter(false), weightAfter(true)
+	knownbug.Shows(t, "silent-provider-delays-capped-crowd", behind < 0.95*alone, "the living count for %.0f, and for %.0f without the silence", behind, alone)
 }

@@ -1,9 +1,6 @@
 package learn
 
 import (
-	"maps"
-
-	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -19,10 +16,6 @@ const (
 	desertedAt = 8
 	// Fewer than leastLists could all be attackers'. A reading asks for twice as many.
 	leastLists = 8
-	// A list spares its hosts in deserted ASes if sparedPings of them answer.
-	sparedPings = 3
-	// If over mostUnproven of the lists fail that, they are not all liars'.
-	mostUnproven = 1.0 / 3
 	// mostSilences is more ASes than can be at their caps under any sensible floor.
 	mostSilences = 1024
 )
@@ -73,38 +66,12 @@ func (l *Learner) noteLiving(host prefix.Host) {
 }
 
 // noteNamed is noteLiving for the hosts of a list, once lists no longer name those who have left.
-// Liars would go on naming those, so a random few must answer of the hosts that only this list spares.
 func (l *Learner) noteNamed(hosts []prefix.Host) {
-	r := &l.renewal
-	if r.living == nil || !r.read || len(hosts) == 0 {
-		return
-	}
-	r.lists++
-	var spared []prefix.Host
-	for _, host := range hosts {
-		if key := l.x.Rules.Of(host); !l.silences[l.memory.CappedAS(host)].deserted {
+	if r := &l.renewal; r.living != nil && r.read && len(hosts) > 0 {
+		r.lists++
+		for _, host := range hosts {
 			l.noteLiving(host)
-		} else if l.x.Admits(host) && !r.living[key] && len(r.named) < memory.Capacity {
-			spared, r.named[key] = append(spared, host), true
 		}
-	}
-	sample, ends := l.pick(spared, sparedPings), r.ends
-	awaited := len(sample)
-	if awaited > 0 {
-		r.unproven++
-	}
-	for _, host := range sample {
-		l.x.Ping(host, func(reply *exchange.Reply) {
-			if reply == nil || r.ends != ends {
-				return
-			}
-			if awaited--; awaited == 0 {
-				r.unproven--
-				for _, host := range spared {
-					l.noteLiving(host)
-				}
-			}
-		})
 	}
 }
 
@@ -114,11 +81,6 @@ func (l *Learner) forgetDeserters() {
 	if l.renewal.living = nil; !l.need.Serving || l.renewal.lists < enough || len(living) == 0 {
 		return
 	}
-	// Attackers can make honest lists fail, by hosts that answer all but this node. That must not cost the living in those lists.
-	if r := &l.renewal; float64(r.unproven) > mostUnproven*float64(r.lists) {
-		maps.Copy(living, r.named)
-	}
-	l.renewal.named = nil
 	gone, alive := map[uint32][]prefix.Host{}, map[uint32]bool{}
 	var order []uint32
 	for cell := range l.memory.Cells() {

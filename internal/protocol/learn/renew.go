@@ -41,9 +41,6 @@ type renewal struct {
 	// living has the capped prefixes that have answered, or were named in so many lists. It is nil without a map, and after the last reading.
 	living map[prefix.Key]bool
 	lists  int
-	// named has the prefixes of deserted ASes that any list has named. Unproven counts the lists whose pings have not all been answered.
-	named    map[prefix.Key]bool
-	unproven int
 }
 
 // Renew begins a renewal for a crowd, unless such a one is recent. In haste the node also reads at once, while lists may still name the dead.
@@ -72,7 +69,7 @@ func (l *Learner) beginRenewal(again bool) {
 	r, now := &l.renewal, l.x.Now()
 	*r = renewal{ends: now + renewalTime, reading: now + listsLag, next: now - time.Second, again: again}
 	if l.x.Rules.AS != nil {
-		r.living, r.named = map[prefix.Key]bool{}, map[prefix.Key]bool{}
+		r.living = map[prefix.Key]bool{}
 	}
 }
 

@@ -37,9 +37,6 @@ func (l *Learner) Missed(host prefix.Host) {
 	}
 	s := l.silences[as]
 	if s.draws = min(s.draws+1, desertedAt); s.draws == desertedAt {
-		if r := &l.renewal; !s.deserted && r.living == nil {
-			l.beginRenewal(false)
-		}
 		l.RenewAgain()
 		l.renewal.again = l.renewal.again && s.deserted
 		s.deserted = true

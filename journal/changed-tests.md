@@ -1077,3 +1077,7 @@ Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping
 `TestJobsWithNewNames…` was an expected failure of [a bug that is fixed](bugs/new-names-take-seats.md), and now demands the right behaviour at the same 1%, in 30 cases for one. Its control of jobs that retire is gone; `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` has those.
 
 Second readers, who wrote none of these changes, found the tests of new names, of gossip and of seeds as strict as before. One noted that CI now tries one seed, and no steps of two nodes at one instant.
+
+## A peer that is asked to visit its caller
+
+Since 1a2004f4, a peer in the harness of `presence` sends no ping to the address at which it sees the node that asks. A real peer refuses that too. A second reader, who did not write the change, found that it matches `MayVisit`. No test's limit or workload has changed.

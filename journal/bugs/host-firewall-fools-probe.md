@@ -1,6 +1,6 @@
 # A firewall on the host has a closed home called reachable
 
-Fixed, where the firewall is on the node's own host. Found by a tester of homes.
+Fixed, where the firewall is on the node's own host and [no packets are lost](lossy-probe-clears-closed-home.md). Found by a tester of homes.
 
 ## How it showed
 

@@ -14,7 +14,7 @@ A node with `advertise` also probed as soon as it had two peers, which are too f
 
 ## Fix
 
-A stage is repeated without the peers that did not reply, until all do or too few are left. In its first 10 s a node probes only with eight peers. If fewer than three of the eight reply, the second stage still finds nothing.
+A stage is repeated without the peers that did not reply, until all do or too few are left. In its first 10 s a node probes only with eight peers. If fewer than three of the eight reply, the second stage still finds nothing. [Lost packets](lossy-probe-clears-closed-home.md) can spoil it too.
 
 ## Cost
 

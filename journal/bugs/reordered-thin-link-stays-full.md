@@ -32,7 +32,7 @@ The second row is from before [the second trial of a limit](swinging-delay-passe
 
 ## Cost
 
-On a link that has room, but is overdue and loses half of a volley, a slow trial delays replies by up to 2.6 s, where it was 1.3. No vote makes the default timeout there, but longer timeouts can lose some.
+On a link that has room, but is overdue and loses half of a volley, a slow trial delays replies by up to 2.6 s, where it was 1.3. That costs votes with longer timeouts. If only most peers are overdue, it also costs the nearer ones [up to a third of theirs](lossy-far-link-pauses-votes.md) at the default.
 
 ## What failed
 

@@ -1,6 +1,6 @@
 # An application with 20 ms for each batch gets one query a call
 
-Open for a fixed cost that varies widely. The case that was found is fixed, and so are applications that can only just keep up. Found by a tester of the clients.
+Open for a fixed cost that varies widely, and for short timeouts. The case that was found is fixed, and so are applications that can only just keep up. Found by a tester of the clients.
 
 ## How it showed
 
@@ -20,11 +20,22 @@ On daemons, 30 ms for each batch and 7 for each query gave 86.0% of the votes, a
 
 ## Tests
 
-`TestASmallCostForEachBatchShrinksNoBatch` draws 20 applications. `TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt` has ten, which gave 73 to 88%. `TestAFixedCostThatVariesWidelyShrinksNoBatch` is expected to fail.
+`TestASmallCostForEachBatchShrinksNoBatch` draws 20 applications. `TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt` has ten, which gave 73 to 88%. `TestAFixedCostThatVariesWidelyShrinksNoBatch` and `TestLongerBatchesCostNoVotesAtAShortTimeout` are expected to fail.
 
 ## Cost
 
-Of 22 applications in a model, none lost over 0.2 points. With the longer batches, none of 21 lost over 0.5.
+At the default timeout, none of 22 applications in a model lost over 0.2 points. With the longer batches, none of 21 lost over 0.5.
+
+Short timeouts pay for the longer batches. A tester of that change ran applications that are behind, or nearly, on daemons: 80 queries a second, with a round trip of 40 ms. The first got batches of two, which take 150 ms, where it had lone queries of 90.
+
+| ms for a batch + for a query | Workers | Votes within 250 ms: before, now | Within the default timeout: before, now |
+|---|---|---|---|
+| 30 + 60 | 8 | 75.7%, 62.2% | 100%, 100% |
+| 25 + 12 | 1 | 32.9%, 21.4% | 56.1%, 76.3% |
+| 30 + 16 | 1 | 20.7%, 10.8% | 34.3%, 53.4% |
+| 30 + 60 | 4 | 13.7%, 12.6% | 55.1%, 60.2% |
+
+In the model, with 60 queries a second in bursts of 15, the first falls from 99% to 59%. The longer batches stay, for what they gain at the default.
 
 ## What is left
 

@@ -83,6 +83,10 @@ func TestAStallLengthensNoBatchForGood(t *testing.T) {
 
 // shareInTime has workers answer 60 queries a second, which come in bursts. It returns the share that were answered within 650 ms.
 func shareInTime(t *testing.T, workers, burst int, takes func(queries int) time.Duration) float64 {
+	return shareWithin(t, 650*time.Millisecond, workers, burst, takes)
+}
+
+func shareWithin(t *testing.T, limit time.Duration, workers, burst int, takes func(queries int) time.Duration) float64 {
 	w := newWorld(t, hashScheme{})
 	n, _ := w.start(public(0)), w.capture()
 	end, asked, inTime := w.now+time.Minute, 0.0, 0.0
@@ -90,7 +94,7 @@ func shareInTime(t *testing.T, workers, burst int, takes func(queries int) time.
 	work = func(done []Query) {
 		for _, q := range done {
 			kept := n.application.inbox.taken[q.ID%maxWaiting]
-			inTime += oneIf(kept != nil && w.now-kept.arrived < 650*time.Millisecond)
+			inTime += oneIf(kept != nil && w.now-kept.arrived < limit)
 			n.Answer(w.now, q.ID, nil, false)
 		}
 		if taken := n.Take(w.now); len(taken) > 0 {
@@ -187,4 +191,12 @@ func TestAnApplicationThatCanJustKeepUpGetsTheBatchesForIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The timeout is 250 ms, and the round trip 40. With batches of up to twice the fixed cost, the workers answered 99% in time.
+func TestLongerBatchesCostNoVotesAtAShortTimeout(t *testing.T) {
+	share := shareWithin(t, 210*time.Millisecond, 8, 15, func(queries int) time.Duration {
+		return time.Duration(30+60*queries) * time.Millisecond
+	})
+	knownbug.Shows(t, "small-fixed-cost-gets-lone-queries", share < 0.9, "it answered %.3f in time", share)
 }

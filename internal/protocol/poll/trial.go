@@ -103,7 +103,7 @@ func (t *trial) over(now time.Duration) bool {
 }
 
 // swampedAfter returns how long a third of the witnesses took to answer at all, if that is overdue and half of a volley is
-// missing. Otherwise it returns Never. A queue that overflows does both, and neither distance nor loss alone does.
+// missing. Otherwise it returns Never. A queue that overflows does both. So does a lossy link with room, if most peers are far.
 func (t *trial) swampedAfter() time.Duration {
 	var quickest volley
 	for i := range quickest.took {

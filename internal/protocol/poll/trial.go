@@ -102,15 +102,15 @@ func (t *trial) over(now time.Duration) bool {
 	return t.ahead.answers+t.behind.answers == 2*Witnesses || waited >= t.ahead.until(Witnesses/3) || waited/2 >= t.swampedAfter()
 }
 
-// swampedAfter returns how long a third of the witnesses took to answer at all, if every answer is overdue and half of a volley is
-// missing. Otherwise it returns Never. A queue that overflows does both. So does a lossy link with room, if all the witnesses that answer are far.
+// swampedAfter returns how long a third of the witnesses took to answer at all, if that is overdue and half of a volley is
+// missing. Otherwise it returns Never. A queue that overflows does both. So does a lossy link with room, if most peers are far.
 func (t *trial) swampedAfter() time.Duration {
 	var quickest volley
 	for i := range quickest.took {
 		quickest.took[i] = min(t.before.took[i], t.ahead.took[i], t.behind.took[i])
 	}
-	if quickest.until(1) > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
-		return quickest.until(Witnesses / 3)
+	if took := quickest.until(Witnesses / 3); took > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
+		return took
 	}
 	return Never
 }

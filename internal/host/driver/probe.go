@@ -116,7 +116,7 @@ func probeByKnocks(ports [2]passingPort, first, second, _ prefix.Host, found *fi
 func probeByPings(ports [2]passingPort, first, second, third prefix.Host, found *findings) (absent prefix.Host, err error) {
 	const pastRouters, discardPort = 3, 9
 	tried, asking := ports[0], ports[1]
-	outside, ok := tried.ping(third)
+	outside, ok := tried.insist(third)
 	if !ok {
 		return third, nil
 	}
@@ -126,7 +126,7 @@ func probeByPings(ports [2]passingPort, first, second, third prefix.Host, found 
 	}
 	// Without the second, a router that lets in everybody would seem to filter.
 	for _, peer := range []prefix.Host{second, first} {
-		reply, ok := asking.ping(peer)
+		reply, ok := asking.insist(peer)
 		if !ok || reply.Host.AnyPort() != outside.Host.AnyPort() {
 			return peer, nil
 		}
@@ -185,10 +185,27 @@ func (p passingPort) ping(to prefix.Host) (wire.Packet, bool) {
 	})
 }
 
+// insist is a ping that is sent up to four times in the same wait, so that a lost packet does not pass for an absent peer.
+func (p passingPort) insist(to prefix.Host) (reply wire.Packet, ok bool) {
+	const tries = 4
+	var nonces []wire.Nonce
+	for len(nonces) < tries && !ok {
+		nonces = append(nonces, p.sendPing(to))
+		reply, ok = p.awaitFor(probeWait/tries, func(from prefix.Host, reply *wire.Packet) bool {
+			return from == to && reply.Kind == wire.Cookie && slices.Contains(nonces, reply.Nonce)
+		})
+	}
+	return reply, ok
+}
+
 // await returns the first packet that is wanted, if one comes in time.
 func (p passingPort) await(wanted func(prefix.Host, *wire.Packet) bool) (packet wire.Packet, ok bool) {
+	return p.awaitFor(probeWait, wanted)
+}
+
+func (p passingPort) awaitFor(wait time.Duration, wanted func(prefix.Host, *wire.Packet) bool) (packet wire.Packet, ok bool) {
 	var buffer [wire.MaxPacket]byte
-	for err := p.socket.SetReadDeadline(time.Now().Add(probeWait)); err == nil && !ok; {
+	for err := p.socket.SetReadDeadline(time.Now().Add(wait)); err == nil && !ok; {
 		var n int
 		var from netip.AddrPort
 		n, from, err = p.socket.ReadFromUDPAddrPort(buffer[:])

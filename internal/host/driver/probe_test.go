@@ -8,6 +8,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // proberAndPeers returns eight peers, each with one bit for a port. Nothing is sent to them.
@@ -56,4 +57,23 @@ func TestLostPacketsDoNotPassForAStrictRouter(t *testing.T) {
 		return prefix.Host{}, nil
 	}, &found)
 	knownbug.Shows(t, "lossy-probe-clears-closed-home", !found.called.Load(), "the stage ends after %d tries", tries.Load())
+}
+
+func TestOneLostPingMakesNoPeerAbsent(t *testing.T) {
+	d, _ := proberAndPeers(t)
+	var ports [3]passingPort
+	for i := range ports {
+		var err error
+		if ports[i], err = d.openPassingPort(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	silent := prefix.From(netip.MustParseAddrPort(ports[2].socket.LocalAddr().String()))
+	if absent, err := probeByPings([2]passingPort(ports[:2]), silent, silent, silent, &findings{}); absent != silent || err != nil {
+		t.Fatal(absent, err)
+	}
+	pings := 0
+	if _, repeated := ports[2].await(func(prefix.Host, *wire.Packet) bool { pings++; return pings > 1 }); !repeated {
+		t.Errorf("it was given up after %d pings", pings)
+	}
 }

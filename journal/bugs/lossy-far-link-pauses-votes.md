@@ -1,6 +1,6 @@
 # A far voter on a lossy link with room pauses many of its votes
 
-Open. Found by a tester of the uplink's fixes. It came with the mend of [a far too thin link that reorders](reordered-thin-link-stays-full.md), which stays because that bug silenced voters for minutes.
+Open, after an attempt. Found by a tester of the uplink's fixes. It came with the mend of [a far too thin link that reorders](reordered-thin-link-stays-full.md), which stays because that bug silenced voters for minutes.
 
 ## How it showed
 
@@ -18,6 +18,12 @@ The dips came mostly in the first 40 s. Longer spells were not measured.
 ## Cause
 
 A link counts as swamped if the fourth quickest of twelve witnesses is overdue, and half of a volley is missing. Distance gives the first, and loss the second. A slow trial that drains nothing then no longer ends its run, and each holds back all replies, also those that would be in time.
+
+## What failed
+
+994a3f24 took a link for swamped only if its quickest witness was overdue. The first row rose to 48.6%, and the modelled thin links gave the same votes as before on eight seeds. But the second row rose only to 41.8%, and to 38.0% on busy cores, with dips at five voters of six. The likely reason is that a trial now and then hears no near witness, and one such trial counts for 15 s.
+
+The script of the thin links passed with it, but had failed on busy cores, where all its voters fell in the last 10 s. Not all the uplink's tests were run on the attempt, and it was reverted. A prompt answer might also end those 15 s, which was not tried.
 
 ## Cost
 

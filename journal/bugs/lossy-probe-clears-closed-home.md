@@ -1,6 +1,6 @@
 # Under packet loss, a closed home can be called reachable
 
-Open. Found by a tester of homes. It is what remains of [a firewall's fooling the probe](host-firewall-fools-probe.md).
+Open, with one of its causes mended. Found by a tester of homes. It is what remains of [a firewall's fooling the probe](host-firewall-fools-probe.md).
 
 ## How it showed
 
@@ -17,12 +17,20 @@ That lasts at least until the next probe, 5 minutes later, and each probe is a n
 
 ## Cause
 
-The probe takes "nobody got in" for a strict router. A lost request, knock or visitor's ping makes no peer absent, so nothing is tried again. A lost ping of the node's drops a live peer for the stage. If no pair of the second stage completes, the address is cleared all the same.
+The probe takes "nobody got in" for a strict router. A lost request, knock or visitor's ping makes no peer absent, so nothing is tried again. A lost ping of the node's dropped a live peer for the stage. If no pair of the second stage completes, the address is cleared all the same.
+
+## Fix
+
+The second stage sends each of its pings up to four times, within the same 3 s. That stage can only take a proof away.
+
+With 20% loss and leavers, none of 80 homes was then called reachable, in two runs. A run without the change on the same cores had 2 of 40, beside the 6 above. Those are small numbers, and heavier loss was not tried. The packets that get no reply are still sent once, so it can still happen.
 
 ## Cost
 
-Nothing has changed.
+Up to three more pings for each that has no reply within 750 ms. No wait is longer.
 
 ## Tests
+
+`TestOneLostPingMakesNoPeerAbsent` fails without the change.
 
 `TestLostPacketsDoNotPassForAStrictRouter` is expected to fail. It shows, without a clock, that a stage ends after one silent try of each pair. The wrong `status` itself comes only by chance, so no test demands it.

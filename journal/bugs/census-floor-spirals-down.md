@@ -14,9 +14,11 @@ Of 5,000 prefixes, 50 providers had 94 each, under their cap of 100. After a ran
 
 A provider's weight now comes from the number of its prefixes in the memory, and the share of its draws that were answered (`census/capped.go`). It loses the share of its part of the count that this weight has over the cap. The check of `publish` goes by the same figure. The tester's daemons now advise 3,333 to 3,358. Where the cap does take a quarter of the count, they advised 2,389 to 2,444 for a right floor of 2,458.
 
+The floor is lowered again only while a step takes off over 2%.
+
 ## Tests
 
-`TestAFloorIsRightUnderItsOwnCapHoweverNearItTheProvidersAre` bounds the floor on both sides, in 14 networks. Without the fix, seven of them fail.
+`TestAFloorIsRightUnderItsOwnCapHoweverNearItTheProvidersAre` bounds the floor on both sides, in 14 networks. Without the fix, seven of them fail. `TestASmallShortfallUnderEachCapDoesNotAddUp` fails without the 2%.
 
 ## Cost
 
@@ -25,3 +27,5 @@ With a map, a census copies one number for each AS that has several prefixes. Wh
 ## What failed
 
 By the memory alone, an AS that is known in prefixes which others answer for seemed large, and the advice fell to 74%. A weight is now bounded by what the provider's draws allow.
+
+A tester of that fix had all 1,000 prefixes at 50 capped providers. There the count is 1.25 times any floor, so a shortfall of 1% in each step went on to a floor of 44, for 800; before the fix the least was 244. Ending at steps of 3%, or 2.5%, let one network's advice reach 84.3% of its count, over the test's 84%. A shortfall of over 2% in each step still adds up, and a count that [a slow crowd](slow-leaving-crowd-halts.md) has made too low still gives too low a floor.

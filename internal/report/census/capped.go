@@ -17,6 +17,9 @@ import (
 // The root of a number of draws has a standard error of a half. No provider's falls short by luckSigmas of those.
 const luckSigmas = 4.0
 
+// leastStep is the share of a floor by which a further step must lower it. A smaller one is within a firm count's error.
+const leastStep = 0.02
+
 // provider is what the draws say of an AS.
 type provider struct {
 	// counted is its part of the count, by the draws that it won, and weight what its live prefixes weigh in the memory.
@@ -108,12 +111,13 @@ func (s *Snapshot) LeftUnder(r *Report, rules *prefix.Rules, floor int) float64 
 	return 1 - s.providers(r, &now, rules).excess(floor)/float64(max(r.LivePrefixes, 1))
 }
 
-// underItsOwnCap lowers a floor until it is right for what its own cap leaves of a count.
+// underItsOwnCap lowers a floor until it is right for what its own cap leaves of a count, as far as a census can tell.
+// Where nearly all providers are at the cap, every floor is about right, and steps within the error would go on to the least.
 func (all providers) underItsOwnCap(live, floor int) int {
 	for {
 		right := core.RightFloor(live - round(all.excess(floor)))
-		if right >= floor {
-			return floor
+		if float64(right) >= (1-leastStep)*float64(floor) {
+			return min(right, floor)
 		}
 		floor = right
 	}

@@ -118,14 +118,12 @@ func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresho
 // would take this host out of that caller's mesh. It would also ask everyone who announces a message
 // for a copy, so only neighbours' announcements count.
 func withOwnChoice(isNeighbour func(peer.ID) bool) pubsub.Option {
-	var late clumps
 	return pubsub.WithAppSpecificRpcInspector(func(from peer.ID, rpc *pubsub.RPC) error {
 		if control := rpc.GetControl(); control != nil {
 			control.Graft = nil
 			if !isNeighbour(from) {
 				control.Ihave = nil
 			}
-			late.thin(from, control.Ihave)
 		}
 		return nil
 	})

@@ -21,6 +21,10 @@ type seat struct {
 
 // delaysAmong has the first host publish, and returns the delay of each delivery at each host.
 func delaysAmong(t *testing.T, seats []seat, gap time.Duration, count, size int) [][]time.Duration {
+	return delaysAfter(t, seats, func(first *pubsub.Topic) { publishEvery(t, first, gap, count, size) })
+}
+
+func delaysAfter(t *testing.T, seats []seat, publish func(first *pubsub.Topic)) [][]time.Duration {
 	internet := newInternet(t)
 	var hosts []host.Host
 	for i, s := range seats {
@@ -38,7 +42,7 @@ func delaysAmong(t *testing.T, seats []seat, gap time.Duration, count, size int)
 		go members[i].read(t.Context(), blocks)
 	}
 	settle()
-	publishEvery(t, topics[0], gap, count, size)
+	publish(topics[0])
 	time.Sleep(5 * time.Minute)
 	var delays [][]time.Duration
 	for _, m := range members {

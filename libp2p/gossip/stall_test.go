@@ -2,12 +2,15 @@ package gossip
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/marcopolo/simnet"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestAHostThatIsNobodysNeighbourLosesNothingInAStall(t *testing.T) {
@@ -49,4 +52,20 @@ func testStall(t *testing.T, stall time.Duration) {
 	if len(home.delays) != sent {
 		t.Errorf("%d of %d blocks came", len(home.delays), sent)
 	}
+}
+
+// One copy of each block would take two fifths of the link, and 0.4 s.
+func TestAHostThatIsNobodysNeighbourKeepsUpOnAThinLink(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		eight := []int{1, 2, 3, 4, 5, 6, 7, 8}
+		seats := slices.Concat([]seat{{50e6, eight}}, slices.Repeat([]seat{{50e6, nil}}, len(eight)), []seat{{1e6, eight}})
+		delays := delaysAfter(t, seats, func(first *pubsub.Topic) {
+			for range 30 {
+				publishEvery(t, first, heartbeat, 1, 50e3)
+				publishEvery(t, first, heartbeat, 9, 8)
+			}
+		})[len(seats)-1]
+		oldest := slices.Max(delays)
+		knownbug.Shows(t, "gossip-thin-downlink-falls-behind", oldest > 1500*time.Millisecond, "%d came, one after %v", len(delays), oldest)
+	})
 }

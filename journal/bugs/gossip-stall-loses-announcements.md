@@ -21,3 +21,5 @@ A message is kept for 30 s, after which a silent connection ends anyway, and a h
 ## Cost
 
 A host holds 30 s of valid messages, for 5 s, and a caller can ask for any of them once. A host behind a NAT whose link is too slow falls further behind, since its late requests are now answered. On 1 Mbit/s, at five blocks of 16 KB a second, it got 72 and 80% of them in two runs, after a median of 8 and 13 s, for 85% after 2.5 s.
+
+It also [falls behind on a link that has room for one copy of each block](gossip-thin-downlink-falls-behind.md), since none of its requests is shed. On 2 Mbit/s, at 100 KB every 2 s, blocks took a median of 15 s, for 3 s.

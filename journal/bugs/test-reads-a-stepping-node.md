@@ -38,3 +38,7 @@ CI no longer tries other keys and draws in these tests: that takes `-seed`.
 ## Left
 
 Once its census is firm, after 20 s or more, `Publish` takes the provider's share from the draws. On eight seeds those put its 5 prefixes at 3.9 to 6.7, so the count was 10 to 12, and on three seeds the floor of 12 passed for a while. The check is only as exact as the census. The test publishes within about 8 s, when the count is from memory.
+
+## A false alarm
+
+A later run of CI failed `TestPausedDaemonReturnsNoStalePeer` and `TestAStaleSocketIsReplacedThoughTheProcessStalls`. We had started it in the background of a shell that then ended. That orphaned its process group, whose stopped processes got SIGHUP and SIGCONT. The "stale" peer had been challenged in the very second in which the shell ended, and a stopped `sleep` that was started likewise died of SIGHUP.

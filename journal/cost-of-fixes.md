@@ -40,3 +40,14 @@ The method is the same, and no run's cores waited over 0.3 s for their host.
 | Library | 17.1, 16.4, 15.3 | 17.5, 16.2, 15.7 |
 
 Each median is inside the old range. In the worst pair the new build is 3 to 7% dearer. Traffic is within 1%, and both builds got 99.98% of the votes.
+
+## At 43686bab
+
+| Row | 7507e34d | 43686bab |
+|---|---|---|
+| Flooded sampler | 32.9, 33.8, 34.7 | 39.8, 35.1, 37.5 |
+| Voter | 97.5, 96.9, 105.3 | 119.9, 103.4, 111.1 |
+| Voter at 20 rounds | 48.5, 47.4, 51.7 | 58.9, 50.7, 54.4 |
+| Library | 16.1, 16.5, 16.6 | 20.0, 17.3, 18.5 |
+
+**The medians are 11 to 14% higher,** and over the old range. The first new run's cores waited 17 s for their host. In the other two pairs the gap is 4 to 11%. Traffic is within 1%, and both builds got 99.98% of the votes or more.

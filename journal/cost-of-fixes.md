@@ -51,3 +51,12 @@ Each median is inside the old range. In the worst pair the new build is 3 to 7% 
 | Library | 16.1, 16.5, 16.6 | 20.0, 17.3, 18.5 |
 
 **The medians are 11 to 14% higher,** and over the old range. The first new run's cores waited 17 s for their host. In the other two pairs the gap is 4 to 11%. Traffic is within 1%, and both builds got 99.98% of the votes or more.
+
+A second set, at 5b59c453, had a busy host: five of its six runs waited 8 to 93 s for it. Its medians were 5 to 9% higher, and inside the old range. Two pairs were within 4%, and the one whose new run waited 93 s was up to 24% dearer. So these runs neither show nor rule out a cost of a tenth.
+
+| Row | 7507e34d | 5b59c453 |
+|---|---|---|
+| Flooded sampler | 42.3, 33.0, 37.9 | 42.0, 40.1, 39.0 |
+| Voter | 130.3, 99.0, 111.6 | 127.4, 120.2, 113.3 |
+| Voter at 20 rounds | 65.9, 48.4, 55.1 | 63.5, 59.9, 55.4 |
+| Library | 21.2, 19.2, 18.1 | 21.2, 20.1, 18.1 |

@@ -1169,3 +1169,7 @@ A test of the first lead in virtual time proved nothing. It told seats by addres
 
 - `links`: one node stated a reach of 0.69 for 0.7 s, where the judge takes it for 0.85 to 0.97. [That bound is too high](bugs/reach-behind-an-upload.md#a-reach-of-069).
 - `fast`: in one of 130,137 rounds, a stream marked [one seat too soon](bugs/one-seat-beside-a-greedy-caller.md).
+
+## A starved run at fd578a3c
+
+**399 of 500 checks held.** From 200 s to 500 s most records were starved together, with stalls of up to 13 s and a load of 402, and nearly all failures fell there. Other tests ran on the machine for its first four minutes. What starved it after that was not found.

@@ -222,3 +222,14 @@ func TestANodeThatHasMovedCannotTakeBackAThiefsFloorForTheOthers(t *testing.T) {
 	err := DoubtOthers(trusted, theft, sightIn(trusted.Unit(), theft, time.Unix(2e9, 0)))
 	knownbug.Shows(t, "thiefs-halt-after-a-move", err != nil, "%v", err)
 }
+
+// A loss has left 22 prefixes, and the node refuses for its usual size.
+func TestAMoveThatKeepsTheOldFloorEndsNoHaltAndIsNotDoubted(t *testing.T) {
+	now := time.Unix(2e9, 0)
+	first := parsed(t, "min-prefixes = 18\n")
+	text, _ := first.Next(map[string]any{"family": "ipv4", "min-prefixes": 18, "moved-min-prefixes": 9, "confirmed": netfile.DateOf(now)})
+	move := parsed(t, string(text))
+	_, confirmed, _ := move.FloorFor(first.Unit())
+	err := Doubts(move, Sight{Now: now, Floor: 18, Live: 22, ByFamily: ByFamily{prefix.IPv4: 11, prefix.IPv6: 11}, UnderUsual: true, Refusing: true})
+	knownbug.Shows(t, "kept-floor-move-ends-no-halt", confirmed == "" && err == nil, "the old floor's date is %q, and the doubt %v", confirmed, err)
+}

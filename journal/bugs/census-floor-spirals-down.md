@@ -1,6 +1,6 @@
 # With a map, censuses advise too low a floor where many providers are near their cap
 
-Fixed for a plain loss, but not [after a slow crowd](#what-failed). Found by a tester of the core. Release 0.8.1 has it too.
+Fixed for a plain loss, but not [after a slow crowd](census-still-spirals.md). Found by a tester of the core. Release 0.8.1 has it too.
 
 ## How it showed
 
@@ -27,5 +27,3 @@ With a map, a census copies one number for each AS that has several prefixes. Wh
 ## What failed
 
 By the memory alone, an AS that is known in prefixes which others answer for seemed large, and the advice fell to 74%. A weight is now bounded by what the provider's draws allow.
-
-A tester of that fix had all 1,000 prefixes at 50 capped providers. There the count is 1.25 times any floor, so a shortfall of 1% in each step went on to a floor of 44, for 800; before the fix the least was 244. Ending at steps of 3%, or 2.5%, let one network's advice reach 84.3% of its count, over the test's 84%. A shortfall of over 2% in each step still adds up: with the 2%, one daemon of 32 advised 116. And a count that [a slow crowd](slow-leaving-crowd-halts.md) has made too low still gives too low a floor.

@@ -109,7 +109,9 @@ func TestACallersWordOnItsTakesOutlastsALateOneAndCallersThatPass(t *testing.T) 
 
 func TestARefusedReplyEndsNoTake(t *testing.T) {
 	r, id := newRig(t), &pb.CallID{Caller: 1, Number: 1}
+	r.subjects.reply.turn <- struct{}{} // it guards the revision
 	api, revision := r.grpc(t), r.subjects.reply.revision
+	<-r.subjects.reply.turn
 	for _, ifRevision := range []*uint64{nil, new(uint64), &revision} {
 		_, refusal := api.SetReply(t.Context(), &pb.SetReplyRequest{IfRevision: ifRevision, EndsTakes: id})
 		_, ended := api.TakeQueries(t.Context(), &pb.TakeQueriesRequest{Call: id})

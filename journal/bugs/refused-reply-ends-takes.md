@@ -21,3 +21,7 @@ They end once the reply has been set.
 ## Cost
 
 If a caller must call again with a newer revision, a late take has that one round trip more in which to arrive.
+
+## What failed
+
+The test first read the revision without taking its turn, which the race detector caught in one of three runs of CI.

@@ -42,7 +42,10 @@ func TestOutsideTextBreaksNoReply(t *testing.T) {
 	if err != nil || status.GetAdvice() != mended {
 		t.Errorf("gRPC: %v, %v", status, err)
 	}
-	_, err = r.grpc(t).SetMinPrefixes(ctx, &pb.SetMinPrefixesRequest{MinPrefixes: 10, IfRevision: new(r.subjects.settings.revision)})
+	r.subjects.settings.turn <- struct{}{} // it guards the revision
+	revision := r.subjects.settings.revision
+	<-r.subjects.settings.turn
+	_, err = r.grpc(t).SetMinPrefixes(ctx, &pb.SetMinPrefixesRequest{MinPrefixes: 10, IfRevision: &revision})
 	if err == nil || connect.CodeOf(err) == connect.CodeInternal || !strings.Contains(err.Error(), mended) {
 		t.Errorf("an error over gRPC: %v", err)
 	}

@@ -171,7 +171,10 @@ type SampleResponse struct {
 	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// How many of the distinct peers may repeat the caller's last 19 rounds other than by chance.
 	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
-	TooSoon       int32 `protobuf:"varint,5,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
+	TooSoon int32 `protobuf:"varint,5,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
+	// When the round was drawn. Like every date here it is by the daemon's wall clock, which can be
+	// set. To tell an age, go by when you sent the request, and in a stream by elapsed_ms.
+	DrawnAt       *timestamppb.Timestamp `protobuf:"bytes,6,opt,name=drawn_at,json=drawnAt,proto3" json:"drawn_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +242,13 @@ func (x *SampleResponse) GetTooSoon() int32 {
 		return x.TooSoon
 	}
 	return 0
+}
+
+func (x *SampleResponse) GetDrawnAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.DrawnAt
+	}
+	return nil
 }
 
 // A peer that has answered this node's challenge.
@@ -518,7 +528,10 @@ type StreamRoundsResponse struct {
 	//	*StreamRoundsResponse_Refusal
 	Result isStreamRoundsResponse_Result `protobuf_oneof:"result"`
 	// When the round is to be used. Its peers are still valid then.
-	DueAt         *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	DueAt *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// The time from the arrival of the request to the draw or the refusal, by a clock that is never set.
+	// Add it to your own such clock's reading from just before you sent the request: the round is no older.
+	ElapsedMs     *float64 `protobuf:"fixed64,5,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +605,13 @@ func (x *StreamRoundsResponse) GetDueAt() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *StreamRoundsResponse) GetElapsedMs() float64 {
+	if x != nil && x.ElapsedMs != nil {
+		return *x.ElapsedMs
+	}
+	return 0
+}
+
 type isStreamRoundsResponse_Result interface {
 	isStreamRoundsResponse_Result()
 }
@@ -662,7 +682,9 @@ type StreamNeighboursResponse struct {
 	Peers []*Peer `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
 	// Present while the node does not serve, and until it has verified its neighbours again. The peers are then
 	// those from before, and may be past their expires_at. Attackers' share of those that still work has no bound.
-	Refusal       *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// As in StreamRoundsResponse. The peers' age_ms are as of then.
+	ElapsedMs     *float64 `protobuf:"fixed64,3,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +731,13 @@ func (x *StreamNeighboursResponse) GetRefusal() *Refusal {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *StreamNeighboursResponse) GetElapsedMs() float64 {
+	if x != nil && x.ElapsedMs != nil {
+		return *x.ElapsedMs
+	}
+	return 0
 }
 
 type PollRequest struct {
@@ -823,7 +852,9 @@ type PollResponse struct {
 	Query []byte `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
 	// The reply that has reached the request's quorum, if one has. With a quorum, the replies
 	// in votes are the quickest and no fair sample: only this is the same as if the poll had waited.
-	Agreed        []byte `protobuf:"bytes,7,opt,name=agreed,proto3,oneof" json:"agreed,omitempty"`
+	Agreed []byte `protobuf:"bytes,7,opt,name=agreed,proto3,oneof" json:"agreed,omitempty"`
+	// When the round was drawn and its peers were asked. See SampleResponse.drawn_at.
+	AskedAt       *timestamppb.Timestamp `protobuf:"bytes,8,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,6 +934,13 @@ func (x *PollResponse) GetQuery() []byte {
 func (x *PollResponse) GetAgreed() []byte {
 	if x != nil {
 		return x.Agreed
+	}
+	return nil
+}
+
+func (x *PollResponse) GetAskedAt() *timestamppb.Timestamp {
+	if x != nil {
+		return x.AskedAt
 	}
 	return nil
 }
@@ -1224,7 +1262,9 @@ type StreamPollsResponse struct {
 	//	*StreamPollsResponse_Result
 	//	*StreamPollsResponse_Refusal
 	//	*StreamPollsResponse_Arrived
-	Event         isStreamPollsResponse_Event `protobuf_oneof:"event"`
+	Event isStreamPollsResponse_Event `protobuf_oneof:"event"`
+	// As in StreamRoundsResponse, up to the start of this message's poll.
+	ElapsedMs     *float64 `protobuf:"fixed64,5,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1338,13 @@ func (x *StreamPollsResponse) GetArrived() *Vote {
 		}
 	}
 	return nil
+}
+
+func (x *StreamPollsResponse) GetElapsedMs() float64 {
+	if x != nil && x.ElapsedMs != nil {
+		return *x.ElapsedMs
+	}
+	return 0
 }
 
 type isStreamPollsResponse_Event interface {
@@ -4161,13 +4208,14 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
 	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
-	"\x06missed\x18\x05 \x01(\x05R\x06missed\"\xb3\x01\n" +
+	"\x06missed\x18\x05 \x01(\x05R\x06missed\"\xea\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
 	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x19\n" +
-	"\btoo_soon\x18\x05 \x01(\x05R\atooSoonB\n" +
+	"\btoo_soon\x18\x05 \x01(\x05R\atooSoon\x125\n" +
+	"\bdrawn_at\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\adrawnAtB\n" +
 	"\n" +
 	"\b_partial\"\xcd\x02\n" +
 	"\x04Peer\x12\x0e\n" +
@@ -4194,18 +4242,24 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05round\x18\x01 \x01(\v2\x1c.peersample.v1.SampleRequestR\x05round\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12/\n" +
 	"\x05ahead\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x12\x14\n" +
-	"\x05bunch\x18\x04 \x01(\x05R\x05bunch\"\xd6\x01\n" +
+	"\x05bunch\x18\x04 \x01(\x05R\x05bunch\"\x89\x02\n" +
 	"\x14StreamRoundsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x121\n" +
-	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAtB\b\n" +
-	"\x06result\"/\n" +
+	"\x06due_at\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x05dueAt\x12\"\n" +
+	"\n" +
+	"elapsed_ms\x18\x05 \x01(\x01H\x01R\telapsedMs\x88\x01\x01B\b\n" +
+	"\x06resultB\r\n" +
+	"\v_elapsed_ms\"/\n" +
 	"\x17StreamNeighboursRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x05R\x05count\"w\n" +
+	"\x05count\x18\x01 \x01(\x05R\x05count\"\xaa\x01\n" +
 	"\x18StreamNeighboursResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x120\n" +
-	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"\xe6\x01\n" +
+	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x12\"\n" +
+	"\n" +
+	"elapsed_ms\x18\x03 \x01(\x01H\x00R\telapsedMs\x88\x01\x01B\r\n" +
+	"\v_elapsed_ms\"\xe6\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
@@ -4213,7 +4267,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
 	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
 	"\x06missed\x18\x06 \x01(\x05R\x06missed\x12\x16\n" +
-	"\x06quorum\x18\a \x01(\x05R\x06quorum\"\xef\x01\n" +
+	"\x06quorum\x18\a \x01(\x05R\x06quorum\"\xa6\x02\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x19\n" +
@@ -4221,7 +4275,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05reach\x18\x03 \x01(\x01R\x05reach\x12\x1d\n" +
 	"\apartial\x18\x04 \x01(\bH\x00R\apartial\x88\x01\x01\x12\x14\n" +
 	"\x05query\x18\x05 \x01(\fR\x05query\x12\x1b\n" +
-	"\x06agreed\x18\a \x01(\fH\x01R\x06agreed\x88\x01\x01B\n" +
+	"\x06agreed\x18\a \x01(\fH\x01R\x06agreed\x88\x01\x01\x125\n" +
+	"\basked_at\x18\b \x01(\v2\x1a.google.protobuf.TimestampR\aaskedAtB\n" +
 	"\n" +
 	"\b_partialB\t\n" +
 	"\a_agreed\"j\n" +
@@ -4241,13 +4296,16 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1b\n" +
 	"\teach_vote\x18\x03 \x01(\bR\beachVote\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\xd2\x01\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\x85\x02\n" +
 	"\x13StreamPollsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06result\x122\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalH\x00R\arefusal\x12/\n" +
-	"\aarrived\x18\x04 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrivedB\a\n" +
-	"\x05event\"q\n" +
+	"\aarrived\x18\x04 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrived\x12\"\n" +
+	"\n" +
+	"elapsed_ms\x18\x05 \x01(\x01H\x01R\telapsedMs\x88\x01\x01B\a\n" +
+	"\x05eventB\r\n" +
+	"\v_elapsed_ms\"q\n" +
 	"\x0fSetQueryRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05query\x18\x02 \x01(\fR\x05query\x12$\n" +
@@ -4612,94 +4670,96 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	53, // 1: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	53, // 2: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
-	0,  // 3: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
-	1,  // 4: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	54, // 5: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	54, // 6: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
-	2,  // 7: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
-	4,  // 8: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	53, // 9: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	3,  // 10: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
-	4,  // 11: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	54, // 12: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
-	11, // 13: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
-	3,  // 14: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
-	9,  // 15: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
-	2,  // 16: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
-	11, // 17: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
-	10, // 18: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
-	9,  // 19: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	54, // 20: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
-	10, // 21: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
-	4,  // 22: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
-	11, // 23: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	4,  // 24: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	54, // 25: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	22, // 26: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
-	25, // 27: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	22, // 28: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
-	24, // 29: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 30: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	54, // 31: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	47, // 32: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	30, // 33: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	54, // 34: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	28, // 35: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	54, // 36: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	52, // 37: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	29, // 38: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	36, // 39: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	54, // 40: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	35, // 41: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	35, // 42: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	36, // 43: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	37, // 44: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	38, // 45: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	34, // 46: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	33, // 47: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	54, // 48: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	54, // 49: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 50: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 51: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 52: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	26, // 53: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	31, // 54: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	39, // 55: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	41, // 56: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	45, // 57: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	48, // 58: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	50, // 59: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 60: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 61: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 62: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 63: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 64: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 65: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	43, // 66: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 67: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 68: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 69: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	27, // 70: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	32, // 71: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	40, // 72: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	42, // 73: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	46, // 74: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	49, // 75: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	51, // 76: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 77: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 78: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 79: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 80: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 81: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	23, // 82: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	44, // 83: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	67, // [67:84] is the sub-list for method output_type
-	50, // [50:67] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	53, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
+	53, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	53, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	0,  // 4: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
+	1,  // 5: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
+	54, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	54, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	2,  // 8: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
+	4,  // 9: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
+	53, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	3,  // 11: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
+	4,  // 12: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
+	54, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	11, // 14: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
+	53, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
+	3,  // 16: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
+	9,  // 17: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
+	2,  // 18: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
+	11, // 19: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
+	10, // 20: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
+	9,  // 21: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
+	54, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	10, // 23: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
+	4,  // 24: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
+	11, // 25: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
+	4,  // 26: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
+	54, // 27: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	22, // 28: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
+	25, // 29: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	22, // 30: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
+	24, // 31: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 32: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	54, // 33: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	47, // 34: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	30, // 35: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	54, // 36: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	28, // 37: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	54, // 38: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	52, // 39: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	29, // 40: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	36, // 41: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	54, // 42: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	35, // 43: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	35, // 44: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	36, // 45: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	37, // 46: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	38, // 47: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	34, // 48: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	33, // 49: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	54, // 50: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	54, // 51: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 52: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 53: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 54: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	26, // 55: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	31, // 56: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	39, // 57: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	41, // 58: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	45, // 59: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	48, // 60: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	50, // 61: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 62: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 63: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 64: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 65: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	19, // 66: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	21, // 67: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	43, // 68: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 69: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 70: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 71: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	27, // 72: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	32, // 73: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	40, // 74: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	42, // 75: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	46, // 76: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	49, // 77: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	51, // 78: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 79: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 80: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 81: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 82: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	20, // 83: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	23, // 84: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	44, // 85: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	69, // [69:86] is the sub-list for method output_type
+	52, // [52:69] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4713,6 +4773,7 @@ func file_peersample_v1_sampler_proto_init() {
 		(*StreamRoundsResponse_Round)(nil),
 		(*StreamRoundsResponse_Refusal)(nil),
 	}
+	file_peersample_v1_sampler_proto_msgTypes[7].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[9].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[10].OneofWrappers = []any{
 		(*Vote_Reply)(nil),

@@ -85,7 +85,7 @@ type SamplerServiceClient interface {
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
 	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
-	// own buffers can still hold old rounds, so it must check expires_at.
+	// own buffers can still hold old rounds, so it must check elapsed_ms.
 	StreamRounds(context.Context, *v1.StreamRoundsRequest) (*connect.ServerStreamForClient[v1.StreamRoundsResponse], error)
 	// StreamNeighbours sends the node's lasting neighbours at once, and again whenever they, their first expiry or
 	// the refusal's reason have changed. With plain JSON each message is a line, and so is a late error.
@@ -413,7 +413,7 @@ type SamplerServiceHandler interface {
 	Sample(context.Context, *v1.SampleRequest) (*v1.SampleResponse, error)
 	// StreamRounds sends a round or a refusal at once, and then at each interval.
 	// Rounds are dropped while the reader is more than "ahead" behind. The reader's
-	// own buffers can still hold old rounds, so it must check expires_at.
+	// own buffers can still hold old rounds, so it must check elapsed_ms.
 	StreamRounds(context.Context, *v1.StreamRoundsRequest, *connect.ServerStream[v1.StreamRoundsResponse]) error
 	// StreamNeighbours sends the node's lasting neighbours at once, and again whenever they, their first expiry or
 	// the refusal's reason have changed. With plain JSON each message is a line, and so is a late error.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -38,7 +37,7 @@ func TestAHomeThatJoinsNodesWhichCannotKnockIsSampled(t *testing.T) {
 					behindRouter(m, inside, harness.Address(50+lease))
 					home := m.Start(inside, config)
 					harness.Await(t, time.Minute, "the home is sampled", func() bool {
-						return home.Status().Reachability == peersample.Reachable && harness.Returns(nodes, home.ID())
+						return home.Status().HadStranger && harness.Returns(nodes, home.ID())
 					})
 					harness.WaitReady(t, home.Node, time.Minute)
 					harness.CloseNode(t, home.Node)

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/report/advice"
 )
 
@@ -66,14 +67,21 @@ type Status struct {
 	Address netip.AddrPort `json:"address"`
 	// Observed is where the latest peers saw the node's packets come from, if valid.
 	Observed netip.AddrPort `json:"observedAddress"`
-	// Reachability is whether strangers can reach that address.
-	Reachability Reachability `json:"reachability"`
+	// Unconfirmed says that the calls with which peers test that address have lately stayed away, so its
+	// port should be checked. No field says whether the port is open, since a caller can lie.
+	Unconfirmed bool `json:"unconfirmed"`
 	// PortRewritten says that peers see the node's packets come from another address or port than its own.
 	PortRewritten bool `json:"portRewritten"`
 	// Seated says whether a peer has ever verified this node in order to return
 	// it, and LastSeated how long ago one last did.
 	Seated     bool          `json:"-"`
 	LastSeated time.Duration `json:"-"`
+	// SeatingPrefixes counts those from which a peer has done so in the last 2 minutes, up to 100.
+	SeatingPrefixes int `json:"seatingPrefixes"`
+	// HadStranger says whether a call has been seen from an IP address that the node had no record of,
+	// and LastStranger how long ago the last was. It keeps that record for 5 to 10 minutes.
+	HadStranger  bool          `json:"-"`
+	LastStranger time.Duration `json:"-"`
 
 	// LastStep is how long ago the node's loop last ran. It runs once a
 	// second at least, so a watchdog can take several seconds for a hang.
@@ -107,17 +115,6 @@ type Warnings struct {
 	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size counts again.
 	ConfirmationLapsed bool `json:"confirmationLapsed"`
 }
-
-// Reachability is whether strangers can reach a node.
-type Reachability string
-
-// The degrees of reachability.
-const (
-	ReachabilityUnknown Reachability = "unknown"
-	Reachable           Reachability = "reachable"
-	// An Unreachable node samples others, but is not advertised to them.
-	Unreachable Reachability = "unreachable"
-)
 
 // SeedStatus is the result of one address of a seed.
 type SeedStatus struct {
@@ -220,9 +217,11 @@ func (n *Node) Status() Status {
 		ServiceKey:         ServiceKey{string(n.config.ServiceKey)},
 		Address:            c.Address.AddrPort(),
 		Observed:           c.Observed.AddrPort(),
-		Reachability:       Reachability(c.Reachability.String()),
+		Unconfirmed:        c.Trial == presence.Unconfirmed,
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
+		SeatingPrefixes:    c.Seating,
+		HadStranger:        c.HadStranger,
 		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
@@ -231,6 +230,9 @@ func (n *Node) Status() Status {
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated
+	}
+	if c.HadStranger {
+		s.LastStranger = c.Now - c.LastStranger
 	}
 	for _, result := range c.SeedResults {
 		s.Seeds = append(s.Seeds, seedStatus(result))

@@ -11,13 +11,17 @@ func (s Status) MarshalJSON() ([]byte, error) {
 	type fields Status
 	text := struct {
 		fields
-		Uptime     seconds  `json:"uptime"`
-		For        seconds  `json:"stateAge"`
-		LastStep   seconds  `json:"lastStepAge"`
-		LastSeated *seconds `json:"lastSeatedAge,omitzero"`
+		Uptime       seconds  `json:"uptime"`
+		For          seconds  `json:"stateAge"`
+		LastStep     seconds  `json:"lastStepAge"`
+		LastSeated   *seconds `json:"lastSeatedAge,omitzero"`
+		LastStranger *seconds `json:"lastStrangerAge,omitzero"`
 	}{fields: fields(s), Uptime: seconds(s.Uptime), For: seconds(s.For), LastStep: seconds(s.LastStep)}
 	if s.Seated {
 		text.LastSeated = new(seconds(s.LastSeated))
+	}
+	if s.HadStranger {
+		text.LastStranger = new(seconds(s.LastStranger))
 	}
 	return json.Marshal(text)
 }

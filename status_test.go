@@ -19,10 +19,10 @@ import (
 func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		n := m.Cluster(11)[3]
-		// Only a stranger's call shows that the node is reachable, and it may have been the first to call each of the others.
+		// The node may have been the first to call each of the others, and then has had no stranger.
 		m.Start(harness.Address(11), peersample.Config{Private: true, Seeds: []string{n.Addr.String()}})
 		time.Sleep(30 * time.Second)
-		if s := n.Status(); s.Reachability != peersample.Reachable {
+		if s := n.Status(); !s.HadStranger || s.LastStranger > 30*time.Second || s.Unconfirmed {
 			t.Errorf("after a stranger's call: %+v", s)
 		}
 		before := n.Logs.String()
@@ -31,11 +31,11 @@ func TestSettledNodeIsQuietAndSaysSo(t *testing.T) {
 		if after != before {
 			t.Errorf("a settled node logged: %s", after[len(before):])
 		}
-		if strings.Count(after, "others can reach this node") != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
+		if strings.Count(after, "has got through") != 1 || strings.Count(after, "serving samples") != 1 || strings.Contains(after, "WARN") {
 			t.Errorf("log:\n%s", after)
 		}
 		s := n.Status()
-		if !s.Serving || s.For < 2*time.Minute || s.Address != n.Addr || s.Reachability != peersample.ReachabilityUnknown || !s.Seated || s.Seeds[0].State != peersample.SeedDone {
+		if !s.Serving || s.For < 2*time.Minute || s.Address != n.Addr || s.Unconfirmed || s.LastStranger < 2*time.Minute || s.SeatingPrefixes != 11 || !s.Seated || s.Seeds[0].State != peersample.SeedDone {
 			t.Errorf("%+v", s)
 		}
 		harness.WantText(t, s.Advice, "Nothing to do")
@@ -210,7 +210,7 @@ func TestPathThatDropsLargePacketsIsNamed(t *testing.T) {
 	})
 }
 
-func TestUnreachableAdvertisedAddressIsNamedWithWhatPeersSee(t *testing.T) {
+func TestUnconfirmedAdvertisedAddressIsNamedWithWhatPeersSee(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		m.Cluster(12)
 		// The node is behind a NAT, and advertises an address that is not the NAT's.

@@ -65,7 +65,7 @@ func (s *service) collect(out metrics) {
 	for _, cause := range []peersample.Bottleneck{peersample.BottleneckApplication, peersample.BottleneckUplink, peersample.BottleneckCPU, peersample.BottleneckPeers, peersample.BottleneckFlood, peersample.BottleneckOpenPolls} {
 		out.gauge("poll_bottleneck", "1 while this costs queries or polls.", oneIf(status.Polling.Bottleneck == cause), "cause", string(cause))
 	}
-	out.gauge("unreachable", "1 while strangers are known not to reach the node.", oneIf(status.Reachability == peersample.Unreachable))
+	out.gauge("unreachable", "1 while the calls that test the node's address stay away. 0 does not prove its port open.", oneIf(status.Unconfirmed))
 	unseen := status.Uptime
 	if status.Seated {
 		unseen = status.LastSeated

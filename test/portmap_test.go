@@ -236,7 +236,7 @@ func mapsBehindAModem(named, masquerade string) func(*testing.T, *world) {
 		h.forward()
 		d := w.join(h.inside, "home", "--port-mapping")
 		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
-		expectReachable(d, at(h.IPv4))
+		expectContent(d, at(h.IPv4))
 	}
 }
 
@@ -274,7 +274,7 @@ func testMissedRenewals(t *testing.T, w *world) {
 	stub.silent.Store(true)
 	d.AwaitAdvice(rig.Exposure, "Port mapping has failed")
 	awaitSampled(t, w.peers, at(h.IPv4), time.Now())
-	d.AwaitStatus(0, "it is still reachable", func(s rig.Status) bool { return s.Reachability == "reachable" && s.Address == at(h.IPv4) })
+	d.AwaitStatus(0, "it is still confirmed", func(s rig.Status) bool { return !s.Unconfirmed && s.Address == at(h.IPv4) })
 }
 
 // This gateway daemon lets no host replace a mapping that leads to another address.
@@ -306,6 +306,6 @@ func triesUPnPNext(protocols string) func(*testing.T, *world) {
 		h.runGateway(t, protocols)
 		d := w.join(h.inside, "home", "--port-mapping")
 		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
-		expectReachable(d, at(h.IPv4))
+		expectContent(d, at(h.IPv4))
 	}
 }

@@ -81,5 +81,5 @@ func TestOpenIPv6IsAWayInBehindAProvidersNAT(t *testing.T) {
 	h.inside.Shell(`ip address add %[1]s2/64 dev eth; ip -6 route add default via %[1]s1`, lan)
 	d := w.join(h.inside, "home")
 	awaitSampled(t, w.peers, at(lan+"2"), d.Started)
-	expectReachable(d, at(lan+"2"))
+	expectContent(d, at(lan+"2"))
 }

@@ -64,11 +64,11 @@ func (h home) renumber(w *world) {
 		ip address add %s/24 dev wan; ip address del %s/24 dev wan; conntrack --flush`, h.Spare, h.IPv4)
 }
 
-func expectReachable(d *rig.Daemon, address string) {
-	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is content, and reachable at "+address, func(s rig.Status) bool {
+func expectContent(d *rig.Daemon, address string) {
+	d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it is content, and seated at "+address, func(s rig.Status) bool {
 		// Together the cases outgrow their network's floor. Any advice about being reached would come before that.
 		content := strings.HasPrefix(s.Advice, "Nothing to do") || strings.HasPrefix(s.Advice, "The floor of")
-		return s.Reachability == "reachable" && s.Address == address && content
+		return !s.Unconfirmed && s.SeatingPrefixes > 0 && s.Address == address && content
 	})
 }
 
@@ -78,11 +78,11 @@ func testForwardedPort(t *testing.T, w *world) {
 	h.forward()
 	d := w.join(h.inside, "home")
 	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
-	expectReachable(d, at(h.IPv4))
+	expectContent(d, at(h.IPv4))
 
 	h.renumber(w)
 	awaitSampled(t, w.peers, at(h.Spare), time.Now())
-	expectReachable(d, at(h.Spare))
+	expectContent(d, at(h.Spare))
 }
 
 // hostsFirewall opens only the node's port.
@@ -100,9 +100,9 @@ func filtersByAddress(insideRules string) func(*testing.T, *world) {
 		d := w.join(h.inside, "home")
 		awaitSampled(t, w.peers, at(h.IPv4), d.Started)
 		until := time.Now().Add(20 * time.Second)
-		d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "its probe is over", func(s rig.Status) bool {
-			if s.Reachability == "reachable" {
-				t.Fatal("its closed port is called reachable")
+		d.AwaitStatus(time.Since(d.Started)+rig.Exposure, "it has been watched", func(s rig.Status) bool {
+			if s.LastStrangerAge != "" || strings.HasPrefix(s.Advice, "Nothing to do:") {
+				t.Fatalf("behind a closed port: %+v", s)
 			}
 			return time.Now().After(until)
 		})
@@ -114,7 +114,7 @@ func forwardsEveryPort(insideRules string) func(*testing.T, *world) {
 		h := newHome(t, w, "masquerade")
 		h.inside.Firewall(`table inet host { %s }`, insideRules)
 		h.Firewall(`add rule inet home forwards iifname wan meta l4proto udp dnat ip to %s`, insideIP)
-		expectReachable(w.join(h.inside, "home"), at(h.IPv4))
+		expectContent(w.join(h.inside, "home"), at(h.IPv4))
 	}
 }
 
@@ -124,12 +124,12 @@ func forwardsLate(masquerade string) func(*testing.T, *world) {
 		h := newHome(t, w, masquerade)
 		d := w.join(h.inside, "home")
 		d.AwaitStatus(rig.Exposure, "it advises to forward its port", func(s rig.Status) bool {
-			return s.Reachability == "unreachable" && strings.Contains(s.Advice, "forward UDP port 7946")
+			return s.Unconfirmed && strings.Contains(s.Advice, "forward UDP port 7946")
 		})
 		expectUnsampled(t, w.peers, h.IPv4)
 		h.forward()
 		awaitSampled(t, w.peers, at(h.IPv4), time.Now())
-		expectReachable(d, at(h.IPv4))
+		expectContent(d, at(h.IPv4))
 	}
 }
 
@@ -147,11 +147,11 @@ func testAdvertisedDead(t *testing.T, w *world) {
 	site := w.Attach(rig.NewHost(t))
 	d := w.join(site.Host, "stale name", "--advertise", at(site.Spare))
 	awaitSampled(t, w.peers, at(site.IPv4), d.Started)
-	expectUnreachable(t, d, site.IPv4)
+	expectUnconfirmed(t, d, site.IPv4)
 
 	site.Shell(`ip address add %s/24 dev wan`, site.Spare)
 	awaitSampled(t, w.peers, at(site.Spare), time.Now())
-	expectReachable(d, at(site.Spare))
+	expectContent(d, at(site.Spare))
 }
 
 // No peer of the last release knocks, but each can visit an address.
@@ -172,7 +172,7 @@ func testAdvertisedBehindRandomPorts(t *testing.T, w *world) {
 	d := w.join(h.inside, "home", "--advertise", at(h.IPv4))
 	d.AwaitServing(rig.Recovery)
 	awaitSampled(t, w.peers, at(h.IPv4), d.Started)
-	expectReachable(d, at(h.IPv4))
+	expectContent(d, at(h.IPv4))
 }
 
 // As in a cloud, where a load balancer takes calls and a NAT gateway makes them.
@@ -184,12 +184,12 @@ func testAdvertisedAtAnotherAddress(t *testing.T, w *world) {
 	d := w.join(h.inside, "home", "--advertise", address)
 	d.AwaitServing(rig.Recovery)
 	awaitSampled(t, w.peers, address, d.Started)
-	expectReachable(d, address)
+	expectContent(d, address)
 }
 
 func testAdvertisedButClosed(t *testing.T, w *world) {
 	h := newHome(t, w, "masquerade random")
-	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(h.IPv4)), h.IPv4)
+	expectUnconfirmed(t, w.join(h.inside, "home", "--advertise", at(h.IPv4)), h.IPv4)
 }
 
 // The bystander may get a few pings. Anything larger comes from a node that remembers it.
@@ -200,15 +200,15 @@ func testAdvertisedWrongly(t *testing.T, w *world) {
 		chain in { type filter hook input priority filter; udp length > 100 counter name large; }
 	}`)
 	h.forward()
-	expectUnreachable(t, w.join(h.inside, "home", "--advertise", at(bystander.IPv4)), h.IPv4)
+	expectUnconfirmed(t, w.join(h.inside, "home", "--advertise", at(bystander.IPv4)), h.IPv4)
 	expectNoPackets(t, bystander.Host, "watch large", "the address was announced")
 }
 
-// expectUnreachable demands a node that samples, and that says where peers see it.
-func expectUnreachable(t *testing.T, d *rig.Daemon, seenAt string) {
+// expectUnconfirmed demands a node that samples, and that says where peers see it.
+func expectUnconfirmed(t *testing.T, d *rig.Daemon, seenAt string) {
 	t.Helper()
 	d.AwaitServing(rig.Recovery)
-	if s := d.AwaitAdvice(rig.Exposure, seenAt); s.Reachability != "unreachable" {
+	if s := d.AwaitAdvice(rig.Exposure, seenAt); !s.Unconfirmed {
 		t.Errorf("status: %+v", s)
 	}
 	expectNoRefusals(t, d)

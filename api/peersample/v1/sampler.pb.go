@@ -2023,12 +2023,18 @@ type StatusResponse struct {
 	Listen string `protobuf:"bytes,15,opt,name=listen,proto3" json:"listen,omitempty"`
 	// Its outside address, or empty while that is unknown.
 	Address string `protobuf:"bytes,16,opt,name=address,proto3" json:"address,omitempty"`
-	// Whether strangers can reach it: unknown, reachable or unreachable.
-	Reachability string `protobuf:"bytes,17,opt,name=reachability,proto3" json:"reachability,omitempty"`
+	// Whether the calls with which peers test that address have lately stayed away, so that its
+	// port should be checked. No field says whether the port is open, since a caller can lie.
+	Unconfirmed bool `protobuf:"varint,70,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	// Whether a NAT changes the port of its packets.
 	PortRewritten bool `protobuf:"varint,18,opt,name=port_rewritten,json=portRewritten,proto3" json:"port_rewritten,omitempty"`
 	// How long ago another node last chose it for its view. Absent if none has.
 	LastSeatedAge *durationpb.Duration `protobuf:"bytes,19,opt,name=last_seated_age,json=lastSeatedAge,proto3" json:"last_seated_age,omitempty"`
+	// From how many prefixes one has in the last 2 minutes, up to 100. Absent from a daemon before 0.9.
+	SeatingPrefixes *int32 `protobuf:"varint,71,opt,name=seating_prefixes,json=seatingPrefixes,proto3,oneof" json:"seating_prefixes,omitempty"`
+	// How long ago a call last came from an IP address that the node had no record of.
+	// It keeps that record for 5 to 10 minutes. Absent if none has been seen.
+	LastStrangerAge *durationpb.Duration `protobuf:"bytes,72,opt,name=last_stranger_age,json=lastStrangerAge,proto3" json:"last_stranger_age,omitempty"`
 	// False while SetServing keeps it out of other nodes' samples.
 	Offered bool                 `protobuf:"varint,20,opt,name=offered,proto3" json:"offered,omitempty"`
 	Polling *Polling             `protobuf:"bytes,33,opt,name=polling,proto3" json:"polling,omitempty"`
@@ -2248,11 +2254,11 @@ func (x *StatusResponse) GetAddress() string {
 	return ""
 }
 
-func (x *StatusResponse) GetReachability() string {
+func (x *StatusResponse) GetUnconfirmed() bool {
 	if x != nil {
-		return x.Reachability
+		return x.Unconfirmed
 	}
-	return ""
+	return false
 }
 
 func (x *StatusResponse) GetPortRewritten() bool {
@@ -2265,6 +2271,20 @@ func (x *StatusResponse) GetPortRewritten() bool {
 func (x *StatusResponse) GetLastSeatedAge() *durationpb.Duration {
 	if x != nil {
 		return x.LastSeatedAge
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetSeatingPrefixes() int32 {
+	if x != nil && x.SeatingPrefixes != nil {
+		return *x.SeatingPrefixes
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetLastStrangerAge() *durationpb.Duration {
+	if x != nil {
+		return x.LastStrangerAge
 	}
 	return nil
 }
@@ -4348,7 +4368,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
 	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
-	"\rStatusRequest\"\xf9\f\n" +
+	"\rStatusRequest\"\x89\x0e\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -4373,10 +4393,12 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05reach\x18\r \x01(\x01R\x05reach\x12)\n" +
 	"\x05seeds\x18\x0e \x03(\v2\x13.peersample.v1.SeedR\x05seeds\x12\x16\n" +
 	"\x06listen\x18\x0f \x01(\tR\x06listen\x12\x18\n" +
-	"\aaddress\x18\x10 \x01(\tR\aaddress\x12\"\n" +
-	"\freachability\x18\x11 \x01(\tR\freachability\x12%\n" +
+	"\aaddress\x18\x10 \x01(\tR\aaddress\x12 \n" +
+	"\vunconfirmed\x18F \x01(\bR\vunconfirmed\x12%\n" +
 	"\x0eport_rewritten\x18\x12 \x01(\bR\rportRewritten\x12A\n" +
-	"\x0flast_seated_age\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\rlastSeatedAge\x12\x18\n" +
+	"\x0flast_seated_age\x18\x13 \x01(\v2\x19.google.protobuf.DurationR\rlastSeatedAge\x12.\n" +
+	"\x10seating_prefixes\x18G \x01(\x05H\x00R\x0fseatingPrefixes\x88\x01\x01\x12E\n" +
+	"\x11last_stranger_age\x18H \x01(\v2\x19.google.protobuf.DurationR\x0flastStrangerAge\x12\x18\n" +
 	"\aoffered\x18\x14 \x01(\bR\aoffered\x120\n" +
 	"\apolling\x18! \x01(\v2\x16.peersample.v1.PollingR\apolling\x121\n" +
 	"\x06uptime\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x06uptime\x12\x1d\n" +
@@ -4395,7 +4417,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"serviceKey\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x13\n" +
+	"\x11_seating_prefixesJ\x04\b\x11\x10\x12\"\xda\x01\n" +
 	"\aPolling\x12\x1c\n" +
 	"\tanswering\x18\x01 \x01(\bR\tanswering\x12#\n" +
 	"\rnetwork_votes\x18\x02 \x01(\bR\fnetworkVotes\x12\x18\n" +
@@ -4706,60 +4729,61 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	47, // 34: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
 	30, // 35: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
 	54, // 36: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	28, // 37: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	54, // 38: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	52, // 39: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	29, // 40: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	36, // 41: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	54, // 42: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	35, // 43: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	35, // 44: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	36, // 45: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	37, // 46: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	38, // 47: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	34, // 48: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	33, // 49: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	54, // 50: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	54, // 51: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 52: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 53: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 54: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	26, // 55: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	31, // 56: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	39, // 57: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	41, // 58: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	45, // 59: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	48, // 60: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	50, // 61: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 62: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 63: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 64: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 65: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 66: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 67: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	43, // 68: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 69: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 70: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 71: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	27, // 72: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	32, // 73: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	40, // 74: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	42, // 75: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	46, // 76: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	49, // 77: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	51, // 78: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 79: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 80: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 81: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 82: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 83: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	23, // 84: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	44, // 85: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	69, // [69:86] is the sub-list for method output_type
-	52, // [52:69] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	54, // 37: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	28, // 38: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	54, // 39: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	52, // 40: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	29, // 41: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	36, // 42: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	54, // 43: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	35, // 44: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	35, // 45: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	36, // 46: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	37, // 47: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	38, // 48: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	34, // 49: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	33, // 50: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	54, // 51: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	54, // 52: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 53: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 54: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 55: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	26, // 56: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	31, // 57: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	39, // 58: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	41, // 59: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	45, // 60: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	48, // 61: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	50, // 62: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 63: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 64: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 65: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 66: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	19, // 67: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	21, // 68: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	43, // 69: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 70: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 71: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 72: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	27, // 73: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	32, // 74: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	40, // 75: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	42, // 76: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	46, // 77: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	49, // 78: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	51, // 79: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 80: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 81: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 82: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 83: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	20, // 84: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	23, // 85: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	44, // 86: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	70, // [70:87] is the sub-list for method output_type
+	53, // [53:70] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4793,6 +4817,7 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[18].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[26].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 // Text lays out the lines for a terminal, and ends with the advice.
@@ -51,11 +52,14 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	for _, seed := range s.GetSeeds() {
 		line("Seed:", "%s", describeSeed(seed))
 	}
-	line("Address:", "%s, %s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), describeReachability(s), s.GetListen())
+	line("Address:", "%s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), s.GetListen())
 	if seen := s.GetObservedAddress(); seen != "" && seen != s.GetAddress() {
 		line("Seen as:", "%s by the latest peers", seen)
 	}
 	line("Sampled:", "%s", describeSeating(s))
+	if s.SeatingPrefixes != nil { // an older daemon does not tell of strangers
+		line("Stranger:", "%s", describeStranger(s))
+	}
 	if votes := describeVotes(s); votes != "" {
 		line("Votes:", "%s", votes)
 	}
@@ -132,16 +136,6 @@ func describeSeed(seed *pb.Seed) string {
 	return text
 }
 
-func describeReachability(s *pb.StatusResponse) string {
-	switch peersample.Reachability(s.GetReachability()) {
-	case peersample.Reachable:
-		return "others can reach it"
-	case peersample.Unreachable:
-		return "others cannot reach it"
-	}
-	return "not known yet whether others can reach it"
-}
-
 func describeSeating(s *pb.StatusResponse) string {
 	switch {
 	case !s.GetOffered():
@@ -151,7 +145,24 @@ func describeSeating(s *pb.StatusResponse) string {
 	case s.GetLastSeatedAge() == nil:
 		return "no node has seated it yet"
 	}
-	return fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+	text := fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+	switch count := s.GetSeatingPrefixes(); count {
+	case 0:
+		return text
+	case 1:
+		return text + "; from 1 prefix in the last 2 minutes"
+	case presence.MostSeating:
+		return text + fmt.Sprintf("; from %d prefixes or more in the last 2 minutes", count)
+	default:
+		return text + fmt.Sprintf("; from %d prefixes in the last 2 minutes", count)
+	}
+}
+
+func describeStranger(s *pb.StatusResponse) string {
+	if s.GetLastStrangerAge() == nil {
+		return "none seen yet"
+	}
+	return fmt.Sprintf("a caller that it had no record of last got through %v ago", seconds(s.GetLastStrangerAge()))
 }
 
 func seconds(d *durationpb.Duration) time.Duration { return d.AsDuration().Round(time.Second) }

@@ -3,8 +3,10 @@ package statustext
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
@@ -26,12 +28,28 @@ func TestStatusShowsEachWarning(t *testing.T) {
 	}
 }
 
-// Packets also leave by another address than the node's if its advertise is wrong, or is right and still on trial.
-func TestTheAddressLineSaysOnlyWhatTheTrialHasShown(t *testing.T) {
-	for _, reachability := range []string{"unknown", "reachable", "unreachable"} {
-		plain := Text(&pb.StatusResponse{Reachability: reachability})
-		if text := Text(&pb.StatusResponse{Reachability: reachability, PortRewritten: true}); text != plain {
-			t.Errorf("%s:\n%s", reachability, text)
+func TestTheAddressLineGivesNoVerdict(t *testing.T) {
+	for _, s := range []*pb.StatusResponse{{}, {Unconfirmed: true}, {PortRewritten: true}, {LastStrangerAge: durationpb.New(0)}} {
+		s.Address, s.Listen = "192.0.2.1:7946", "0.0.0.0:7946"
+		if text := Text(s); !strings.Contains(text, "Address:   192.0.2.1:7946 (listening on UDP 0.0.0.0:7946)\n") {
+			t.Error(text)
+		}
+	}
+}
+
+func TestStatusSaysWhatItHasSeenOfCallers(t *testing.T) {
+	const seated = "Sampled:   last seated by another node 3s ago"
+	age := durationpb.New(3 * time.Second)
+	for want, s := range map[string]*pb.StatusResponse{
+		seated + "\nDaemon:":                                               {},
+		seated + "\nStranger:  none seen yet\n":                            {SeatingPrefixes: new(int32(0))},
+		seated + "; from 1 prefix in the last 2 minutes\n":                 {SeatingPrefixes: new(int32(1))},
+		seated + "; from 37 prefixes in the last 2 minutes\n":              {SeatingPrefixes: new(int32(37))},
+		seated + "; from 100 prefixes or more in":                          {SeatingPrefixes: new(int32(100))},
+		"Stranger:  a caller that it had no record of last got through 3s": {SeatingPrefixes: new(int32(0)), LastStrangerAge: age},
+	} {
+		if s.Offered, s.LastSeatedAge = true, age; !strings.Contains(Text(s), want) {
+			t.Errorf("no %q in:\n%s", want, Text(s))
 		}
 	}
 }

@@ -49,7 +49,8 @@ type Driver struct {
 	// network is the name of the core's.
 	network string
 	pacer   pacer
-	knocks  knocks
+	// knocks is false on a custom Transport, whose addresses may mean nothing to the kernel.
+	knocks bool
 	// entropy gives the seed of the core's next secrets. The caller holds mu.
 	entropy func() [32]byte
 	// newSleeper makes a timer that suits the clock.
@@ -92,7 +93,7 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 		if err != nil {
 			return nil, err
 		}
-		d.transport, d.knocks = socket, make(knocks, maxKnocks)
+		d.transport, d.knocks = socket, true
 	}
 	d.newSleeper = func() (clock.Sleeper, error) { return clock.NewGoSleeper(), nil }
 	if now == nil {
@@ -115,9 +116,9 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
-	config.Port, config.Knock, config.Entropy = d.LocalAddr().Port(), d.knocks.knocker(), d.entropy()
-	if config.OnePort = config.Knock == nil; !config.OnePort {
-		config.Probe, config.Summon = d.probe, d.summon
+	config.Port, config.OnePort, config.Entropy = d.LocalAddr().Port(), !d.knocks, d.entropy()
+	if d.knocks {
+		config.Knock = d.knock
 	}
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
@@ -126,7 +127,6 @@ func (d *Driver) NewCore(config core.Config) {
 func (d *Driver) Run(stepped func(c *core.Core, now core.Instant)) {
 	// Names are being looked up already, and those goroutines move the time that the loop begins from.
 	d.Do(func(*core.Core, core.Instant) { d.workers.Go(newLoop(d, stepped).run) })
-	d.workers.Go(d.knockWhenAsked)
 }
 
 // Go runs work that may block, until its ctx ends with Close, which waits for it. It may be

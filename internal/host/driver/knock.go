@@ -1,67 +1,45 @@
 package driver
 
 import (
+	"context"
 	"net"
 	"net/netip"
 
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// maxKnocks is more than the core's ration allows at once.
-const maxKnocks = 32
-
-// knocks holds the hosts that wait for a ping from another port, which shows them
-// that their NAT lets strangers in. It is nil if the node runs on a custom
-// Transport, whose addresses may mean nothing to the kernel.
-type knocks chan prefix.Host
-
-// knocker returns nil if there can be no knocks, so that the core helps its callers in another way.
-func (k knocks) knocker() func(prefix.Host) {
-	if k == nil {
-		return nil
-	}
-	return k.add
-}
-
-func (k knocks) add(to prefix.Host) {
-	select {
-	case k <- to:
-	default:
-	}
-}
-
-func (d *Driver) knockWhenAsked() {
-	network := wire.NewNetwork(d.network)
-	for {
-		select {
-		case <-d.done.Done():
-			return
-		case to := <-d.knocks:
-			ping := network.AppendMarshal(nil, &wire.Packet{Kind: wire.Ping, Host: to})
-			err := knock(d.LocalAddr().Addr(), to.AddrPort(), ping)
-			if err != nil {
-				d.TransportErrors.Add(1)
-			}
+// knock pings a host from another port, which shows it that its NAT lets strangers in.
+// The core's ration bounds how many are under way.
+func (d *Driver) knock(to prefix.Host) {
+	d.Go(func(ctx context.Context) {
+		ping := wire.NewNetwork(d.network).AppendMarshal(nil, &wire.Packet{Kind: wire.Ping, Host: to})
+		answered, err := pingFromNewPort(ctx, d.LocalAddr().Addr(), to.AddrPort(), ping)
+		if err != nil {
+			d.TransportErrors.Add(1)
 		}
-	}
+		d.Do(func(c *core.Core, now core.Instant) { c.NoteKnock(now, answered) })
+	})
 }
 
-// knock takes a new port each time, since the reply opens the NAT to the last one.
-func knock(from netip.Addr, to netip.AddrPort, ping []byte) error {
-	socket, err := net.DialUDP("udp", anyPortOf(from), net.UDPAddrFromAddrPort(to))
+// pingFromNewPort takes a new one each time, since the reply opens the NAT to the last.
+func pingFromNewPort(ctx context.Context, listen netip.Addr, to netip.AddrPort, ping []byte) (answered bool, _ error) {
+	var from *net.UDPAddr
+	if !listen.IsUnspecified() {
+		from = net.UDPAddrFromAddrPort(netip.AddrPortFrom(listen, 0))
+	}
+	socket, err := net.DialUDP("udp", from, net.UDPAddrFromAddrPort(to))
 	if err != nil {
-		return err
+		return false, err
 	}
-	defer socket.Close()
-	_, err = socket.Write(ping)
-	return err
-}
-
-// anyPortOf returns what to bind for another port of the address that the node listens on.
-func anyPortOf(listen netip.Addr) *net.UDPAddr {
-	if listen.IsUnspecified() {
-		return nil
+	ctx, cancel := context.WithTimeout(ctx, presence.KnockPatience)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	if _, err := socket.Write(ping); err != nil {
+		return false, err
 	}
-	return net.UDPAddrFromAddrPort(netip.AddrPortFrom(listen, 0))
+	_, err = socket.Read(make([]byte, wire.MaxPacket))
+	return err == nil, nil
 }

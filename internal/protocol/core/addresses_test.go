@@ -51,8 +51,8 @@ func TestStrangersAtTheForwardedPortDoNotOpenAnother(t *testing.T) {
 	detour, started, sampled := public(50), h.now, false
 	detour.Port = 41_000
 	h.run(5*time.Minute, func() {
-		if s := n.status(); s.Reachability == presence.Reachable && s.Address != public(50) {
-			t.Fatalf("it calls %v reachable", s.Address)
+		if s := n.status(); s.Trial == presence.Confirmed && s.Address != public(50) {
+			t.Fatalf("it has %v confirmed", s.Address)
 		}
 		for _, p := range h.nodes[3].sample() {
 			sampled = sampled || p.Host == detour
@@ -61,12 +61,12 @@ func TestStrangersAtTheForwardedPortDoNotOpenAnother(t *testing.T) {
 			t.Fatal("it is not sampled")
 		}
 	})
-	if s := n.status(); s.Reachability != presence.Unknown || s.Observed.Port != 41_000 {
-		t.Errorf("it is %v, and seen at %v", s.Reachability, s.Observed)
+	if s := n.status(); s.Trial != presence.Pending || s.Observed.Port != 41_000 {
+		t.Errorf("it is %v, and seen at %v", s.Trial, s.Observed)
 	}
 }
 
-func TestEachAdvertisedFamilyIsTriedAndOnlyTheOpenAddressIsReachable(t *testing.T) {
+func TestEachAdvertisedFamilyIsTriedAndOnlyTheOpenAddressIsConfirmed(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t)
 	w.floor = 16
@@ -91,12 +91,12 @@ func TestEachAdvertisedFamilyIsTriedAndOnlyTheOpenAddressIsReachable(t *testing.
 	w.listenAlso(n, temporary)
 	w.run(2*time.Minute, func() {
 		w.inject(public6(60), stable, &wire.Packet{Kind: wire.Ping, Host: stable})
-		if s := n.status(); s.Reachability == presence.Reachable && s.Address != stable {
-			t.Fatalf("it calls %v reachable", s.Address)
+		if s := n.status(); s.Trial == presence.Confirmed && s.Address != stable {
+			t.Fatalf("it has %v confirmed", s.Address)
 		}
 	})
-	if s := n.status(); w.tally(30*time.Second, others)[stable] == 0 || s.Reachability != presence.Reachable {
-		t.Errorf("its open address is not sampled, or it is %v", s.Reachability)
+	if s := n.status(); w.tally(30*time.Second, others)[stable] == 0 || s.Trial != presence.Confirmed {
+		t.Errorf("its open address is not sampled, or it is %v", s.Trial)
 	}
 }
 

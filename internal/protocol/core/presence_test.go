@@ -80,7 +80,7 @@ func TestNodeBehindNATSamplesButIsNotAdvertised(t *testing.T) {
 				t.Fatalf("rewriting %v: it holds %d prefixes", rewriting, n.memory.Len())
 			}
 		})
-		if s := n.status(); s.Refusal != nil || s.Reachability != presence.Unreachable || s.PortRewritten != rewriting {
+		if s := n.status(); s.Refusal != nil || s.Trial != presence.Unconfirmed || s.PortRewritten != rewriting {
 			t.Errorf("rewriting %v: %+v", rewriting, s)
 		}
 	}
@@ -98,8 +98,8 @@ func TestForwardedNodeLearnsItsAddressDespiteLiars(t *testing.T) {
 	n := w.behind(r, Config{})
 	w.awaitSampled(r.outside, nodes)
 	w.run(2*time.Minute, func() {
-		if s := n.status(); s.Address != r.outside || s.Reachability != presence.Reachable {
-			t.Fatalf("it believes itself %v at %v", s.Reachability, s.Address)
+		if s := n.status(); s.Address != r.outside || s.Trial != presence.Confirmed {
+			t.Fatalf("it believes itself %v at %v", s.Trial, s.Address)
 		}
 	})
 }
@@ -184,13 +184,13 @@ func TestAdvertisedAddressIsSampledHoweverPacketsLeave(t *testing.T) {
 		w, r := newWorld(t), &router{outside: public(500), forwarded: forwarded, rewriting: true}
 		nodes := w.found(20)
 		n := w.behind(r, Config{Advertise: r.outside})
-		want := presence.Unreachable
+		want := presence.Unconfirmed
 		if forwarded {
 			w.awaitSampled(r.outside, nodes)
-			want = presence.Reachable
+			want = presence.Confirmed
 		}
 		w.run(2*time.Minute, nil)
-		if s := n.status(); s.Reachability != want || !s.PortRewritten || s.Observed.Lo != r.outside.Lo {
+		if s := n.status(); s.Trial != want || !s.PortRewritten || s.Observed.Lo != r.outside.Lo {
 			t.Errorf("forwarded %v: %+v", forwarded, s)
 		}
 	}
@@ -225,12 +225,12 @@ func TestCallBackIsNeverTakenForAStranger(t *testing.T) {
 		n.x.Call(peer, &wire.Packet{Kind: wire.Ping})
 		w.now += 4 * time.Minute
 		n.tell(peer, ping)
-		if n.status().Reachability == presence.Reachable {
-			t.Fatalf("at %v it believes that it is reachable", w.now)
+		if n.status().Trial == presence.Confirmed {
+			t.Fatalf("at %v its address is confirmed", w.now)
 		}
 	}
 	n.tell(public(6000), ping)
-	if n.status().Reachability != presence.Reachable {
+	if n.status().Trial != presence.Confirmed {
 		t.Error("a stranger's call shows it nothing")
 	}
 }
@@ -434,8 +434,8 @@ func TestPeersThatCannotKnockLeaveTheirHelpToANewcomer(t *testing.T) {
 		}
 		w.run(3*time.Minute, nil)
 		n := w.behind(r, Config{})
-		if w.awaitSampled(r.outside, nodes); w.tally(15*time.Second, nodes)[r.outside] == 0 || n.status().Reachability != presence.Reachable {
-			t.Errorf("seed %d: it is %v", seed, n.status().Reachability)
+		if w.awaitSampled(r.outside, nodes); w.tally(15*time.Second, nodes)[r.outside] == 0 || n.status().Trial != presence.Confirmed {
+			t.Errorf("seed %d: it is %v", seed, n.status().Trial)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (c *Core) onChallenge(from, local prefix.Host, p *wire.Packet) {
 	}
 	c.x.Answer(from, local, p, flags)
 	if p.Flags&wire.Seat != 0 {
-		c.self.NoteSeating()
+		c.self.NoteSeating(from)
 	}
 }
 
@@ -84,9 +84,4 @@ func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	if p.Flags&wire.Introduce != 0 && c.learn.Heeds(from, p.Host) && c.self.MayVisit(from, p.Host) {
 		c.learn.Introduced(from, p.Host, wire.Receipt(p.Cookie))
 	}
-}
-
-// NoteProbe takes the result of a Config.Probe, with one of its peers.
-func (c *Core) NoteProbe(peer prefix.Host, filtersByAddress bool) {
-	c.self.NoteProbe(peer, filtersByAddress)
 }

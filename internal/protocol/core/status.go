@@ -28,10 +28,10 @@ func (c *Core) Status(now Instant) Status {
 		PortRewritten:  c.self.Rewritten(),
 		Strained:       c.x.Overflowing(),
 		Counters:       c.x.Counters,
+		Callers:        c.self.Callers(),
 		Disowned:       c.disowned,
 	}
-	s.Address, s.Reachability = c.self.Verdict()
-	s.LastSeated, s.Seated = c.self.LastSeated()
+	s.Address, s.Trial = c.self.Outcome()
 	if !c.gate.CutOff() {
 		// The estimate lags, and is noisy in a small network.
 		s.Live = max(s.Live, s.Verified)

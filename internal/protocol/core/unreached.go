@@ -8,3 +8,9 @@ func (c *Core) Unreached(now Instant) bool {
 
 // BehindNAT reports whether the node's IPv4 packets pass one.
 func (c *Core) BehindNAT() bool { return c.self.BehindNAT() }
+
+// NoteKnock notes whether a Config.Knock has had a reply.
+func (c *Core) NoteKnock(now Instant, answered bool) {
+	c.x.Begin(now, nil)
+	c.self.NoteKnock(answered)
+}

@@ -102,8 +102,8 @@ func (l *Learner) confirm(host prefix.Host) {
 
 // isPulled reports whether others may ask the node for its sector. If not, its pings would only fill its router's table.
 func (l *Learner) isPulled() bool {
-	_, verdict := l.self.Verdict()
-	return verdict != presence.Unreachable
+	_, outcome := l.self.Outcome()
+	return outcome != presence.Unconfirmed
 }
 
 // renewSector does a second's part of the round.

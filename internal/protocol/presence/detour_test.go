@@ -32,8 +32,8 @@ func TestANodeThatMovesWithinItsHomeIsSampledAgain(t *testing.T) {
 					if l.run(10 * time.Second); l.now-l.sampled[l.outside] > time.Second {
 						t.Fatalf("%s, among %+v, moved after %v: it is not sampled", name, among, ranBefore)
 					}
-					if at, verdict := l.Verdict(); at == l.outside && verdict == Reachable {
-						t.Fatalf("%s: a closed port is called reachable", name)
+					if at, outcome := l.Outcome(); at == l.outside && outcome == Confirmed {
+						t.Fatalf("%s: a closed port is confirmed", name)
 					}
 				}
 				l.diverted = false
@@ -111,18 +111,6 @@ func TestPeersThatStayAwayNeitherBeginADetourNorChooseItsPort(t *testing.T) {
 				t.Fatalf("%s: they keep it at a port that its router has taken back", name)
 			}
 		}
-	}
-}
-
-func TestAStrangerAtTheForwardedPortCannotHaveAnotherCalledReachable(t *testing.T) {
-	l := newLine(t, 14, none)
-	// No peer comes to its guess, as when an attacker uses up its turns.
-	l.outside, l.forwarded, l.diverted = withPort(home, 41_000), home, true
-	l.run(15 * time.Second)
-	for range 300 {
-		l.knockAt(withPort(peerAt(0), uint16(l.now/time.Second)), l.outside, none)
-		l.run(time.Second)
-		l.wantVerdict(l.outside, Unknown)
 	}
 }
 

@@ -25,17 +25,12 @@ type door struct {
 	entered time.Duration
 	// due is when the address next goes on trial, or longAgo if it waits for a renewal.
 	due time.Duration
-	// knocked and surely are when a knock and a real stranger last came by this very address,
-	// or longAgo. A visit of before the last failed trial does not count.
-	knocked, surely time.Duration
-	// attested is when such a stranger was sure that it is one.
-	attested time.Duration
-	// doubted says that summoned peers have stayed out, or that none has come since the door was shut.
-	doubted bool
+	// knocked is when a knock last came by this very address, or longAgo. One of before the last failed trial does not count.
+	knocked time.Duration
 }
 
 func shutDoor(due time.Duration) door {
-	return door{entered: longAgo, due: due, knocked: longAgo, surely: longAgo, attested: longAgo}
+	return door{entered: longAgo, due: due, knocked: longAgo}
 }
 
 // local is an address of the host itself at which peers see the node, with no NAT between.
@@ -128,22 +123,24 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 	knock := otherPort && packet.Kind == wire.Ping && packet.Nonce == wire.Nonce{}
 	// Only the caller knows whether the node's last run has left a hole open for it.
 	stranger = stranger && (packet.Flags&wire.Met == 0 || p.x.Now() >= p.started+contactPeriod/2)
+	if stranger {
+		p.stranger = p.x.Now()
+	}
 	switch {
 	case !stranger && !knock:
 	case !target.IsZero():
 		if p.couldLead(target, from, local) {
-			p.enter(target, packet.Flags, knock, true)
+			p.enter(target, knock)
 		}
 	case p.local(local) != nil:
-		p.enter(local, packet.Flags, knock, true)
+		p.enter(local, knock)
 	default:
 		// The ping of an earlier release names nothing, and may have come by either of the router's doors.
-		// That of the socket's port is the one that people forward, so only the other is in doubt.
-		p.enter(withPort(from, p.port), packet.Flags, knock, true)
-		p.enter(withPort(from, p.port+1), packet.Flags, knock, false)
+		// That of the socket's port is the one that people forward, so a knock counts for that one.
+		p.enter(withPort(from, p.port), knock)
+		p.enter(withPort(from, p.port+1), false)
 	}
 	p.noteVisit(from, packet)
-	p.summons.notePing(from)
 }
 
 // couldLead reports whether a packet for the target could have come as this one did. A caller may lie, but
@@ -153,22 +150,16 @@ func (d *doors) couldLead(target, from, local prefix.Host) bool {
 }
 
 // enter lets a stranger in. If that opens the address that packets leave by, the node announces itself anew.
-func (p *Presence) enter(target prefix.Host, flags wire.Flags, knock, sure bool) {
+func (p *Presence) enter(target prefix.Host, knock bool) {
 	now, d := p.x.Now(), p.door(target)
 	if source := p.source(familyOf(target)); !source.IsZero() && p.door(source) == d && !p.isOpen(source) {
 		p.Renew()
 	}
 	if !p.stands(d.entered) {
 		*d = shutDoor(longAgo)
-		d.doubted = p.canSummon(target)
 	}
 	d.entered, d.due = now, now+restTime
-	if sure && knock {
+	if knock {
 		d.knocked = now
-	} else if sure {
-		d.surely = now
-		if flags&wire.Unmet != 0 {
-			d.attested = now
-		}
 	}
 }

@@ -16,7 +16,7 @@ func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
 	for age := time.Duration(0); age < 5*time.Minute; age += time.Second {
 		l.Greet(temporary, false)
 		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: l.random.Uint64(), Port: port}, own6, own6)
-		l.wantVerdict(own6, Reachable)
+		l.wantOutcome(own6, Confirmed)
 		if announced := l.PullFlags(temporary) == wire.Announce; announced != (age < trialTime) {
 			t.Fatalf("%v after the closed address came, it is announced: %v", age, announced)
 		}
@@ -24,22 +24,17 @@ func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
 	}
 }
 
-func TestPingOfAnEarlierReleaseHasAChangedPortAnnouncedButNotCalledReachable(t *testing.T) {
+func TestPingOfAnEarlierReleaseHasAChangedPortAnnounced(t *testing.T) {
 	for _, direct := range []bool{false, true} {
 		for _, outside := range []prefix.Host{home, withPort(home, 41_000)} {
 			l := newLine(t, 12_000, none)
 			l.outside, l.direct = outside, direct
 			l.run(promised)
-			l.wantVerdict(outside, Unreachable)
+			l.wantOutcome(outside, Unconfirmed)
 			l.arrive(other, none, l.localAddress())
 			if l.PullFlags(exchange.Contact{Host: other, Observed: outside, Direct: direct}) != wire.Announce {
 				t.Errorf("%v is not announced", outside)
 			}
-			if !direct && outside != home {
-				l.wantVerdict(outside, Unknown)
-				l.arrive(other, outside, none)
-			}
-			l.wantVerdict(outside, Reachable)
 		}
 	}
 }
@@ -63,6 +58,6 @@ func TestStrangerCannotOpenAnAddressByWhichItCannotHaveCome(t *testing.T) {
 	}
 	for _, closed := range []prefix.Host{home, temporary.Observed} {
 		l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, closed, own6)
-		l.wantVerdict(home, Unreachable)
+		l.wantOutcome(home, Unconfirmed)
 	}
 }

@@ -318,25 +318,25 @@ func (l *line) run(duration time.Duration) {
 	}
 }
 
-func (l *line) wantVerdict(address prefix.Host, reachability Reachability) {
+func (l *line) wantOutcome(address prefix.Host, outcome Outcome) {
 	l.t.Helper()
-	if at, got := l.Verdict(); at != address || got != reachability {
-		l.t.Fatalf("among %d it is %v at %v, want %v at %v", l.peers, got, at, reachability, address)
+	if at, got := l.Outcome(); at != address || got != outcome {
+		l.t.Fatalf("among %d it is %v at %v, want %v at %v", l.peers, got, at, outcome, address)
 	}
 }
 
 // wantSampled demands that the node is sampled at an address now, and knows it.
 func (l *line) wantSampled(address prefix.Host) {
 	l.t.Helper()
-	l.wantSampledAs(address, Reachable)
+	l.wantSampledAs(address, Confirmed)
 }
 
-func (l *line) wantSampledAs(address prefix.Host, verdict Reachability) {
+func (l *line) wantSampledAs(address prefix.Host, outcome Outcome) {
 	l.t.Helper()
 	if l.now-l.sampled[address] > time.Second {
 		l.t.Fatalf("among %d it is not sampled at %v; peers know %v", l.peers, address, l.known)
 	}
-	l.wantVerdict(address, verdict)
+	l.wantOutcome(address, outcome)
 }
 
 // wantUnannounced demands that no peer has been asked to remember any address.

@@ -36,15 +36,15 @@ func TestAHomeIsAnnouncedJustWhileItsPortIsOpenInAnyHistory(t *testing.T) {
 			if turn == 0 {
 				l.run(promised) // the last run's holes let peers in
 			}
-			_, verdict := l.Verdict()
-			if l.announces() != open || (verdict != Unreachable) != open {
-				t.Fatalf("seed %d, turn %d, among %d: open is %t, but it is %v, and announces: %t", seed, turn, l.peers, open, verdict, l.announces())
+			_, outcome := l.Outcome()
+			if l.announces() != open || (outcome != Unconfirmed) != open {
+				t.Fatalf("seed %d, turn %d, among %d: open is %t, but it is %v, and announces: %t", seed, turn, l.peers, open, outcome, l.announces())
 			}
 		}
 	}
 }
 
-func TestAmongEarlierReleasesAnOpenHomeOutlastsAGrowthAndAClosedOneIsNotCalledReachable(t *testing.T) {
+func TestAmongEarlierReleasesAnOpenHomeOutlastsAGrowthAndAClosedOneIsNotConfirmed(t *testing.T) {
 	l := newLine(t, 1000, none)
 	l.knocksUnder, l.forwarded = tinyNetwork, home
 	l.run(promised)
@@ -54,19 +54,18 @@ func TestAmongEarlierReleasesAnOpenHomeOutlastsAGrowthAndAClosedOneIsNotCalledRe
 		}
 	}
 	l.visit(other, home)
-	l.wantVerdict(home, Reachable)
+	l.wantOutcome(home, Confirmed)
 	l.forwarded = none
 	l.run(promised)
-	l.wantVerdict(home, Unknown)
+	l.wantOutcome(home, Pending)
 }
 
 func TestAContactOfTheLastRunIsNoStrangerInATinyNetwork(t *testing.T) {
 	l := restarted(t, 55)
 	l.direct = true
 	l.visit(peerAt(0), home)
-	for range 600 {
-		l.run(time.Second)
-		l.wantVerdict(home, Unknown)
+	if l.wantNeverConfirmed(func() {}); l.Callers().HadStranger {
+		t.Error("it has seen a stranger")
 	}
 }
 
@@ -75,7 +74,7 @@ func TestAnAdvertisedIPv6AddressLeavesAHomeItsIPv4Share(t *testing.T) {
 		l := newLine(t, peers, own6)
 		l.forwarded = home
 		l.run(promised)
-		if l.wantVerdict(own6, Unreachable); l.now-l.sampled[home] > time.Second {
+		if l.wantOutcome(own6, Unconfirmed); l.now-l.sampled[home] > time.Second {
 			t.Errorf("among %d it is not sampled", peers)
 		}
 	}
@@ -112,7 +111,7 @@ func TestAQuarterOfTheHoldersCanGiveAHomeItsAddressAndAttackersCannot(t *testing
 	}
 }
 
-func TestAnOpenHostOfATinyNetworkIsSoonCalledReachable(t *testing.T) {
+func TestAnOpenHostOfATinyNetworkIsSoonConfirmed(t *testing.T) {
 	l := newLine(t, 30, none)
 	l.direct, l.forwarded = true, home
 	l.run(time.Second)
@@ -125,8 +124,8 @@ func TestAPortThatIsForwardedLateIsFoundWhereNobodyKnocks(t *testing.T) {
 		l.knocking, l.onePort = false, true
 		for range 120 {
 			l.run(time.Second)
-			if _, verdict := l.Verdict(); verdict != Unknown {
-				t.Fatalf("among %d a port that can't be tested is called %v", peers, verdict)
+			if _, outcome := l.Outcome(); outcome != Pending {
+				t.Fatalf("among %d a port that can't be tested is called %v", peers, outcome)
 			}
 		}
 		l.forwarded = home
@@ -144,21 +143,9 @@ func TestAContactOfTheLastRunDoesNotMakeANodeAnnounceItself(t *testing.T) {
 	}
 }
 
-func TestAContactOfTheLastRunIsNoProofAmongEarlierReleases(t *testing.T) {
-	l := restarted(t, 55)
-	l.knocksUnder = tinyNetwork
-	l.visit(peerAt(0), home)
-	for range 600 {
-		l.run(time.Second)
-		if _, verdict := l.Verdict(); verdict == Reachable {
-			t.Fatal("a closed port is called reachable")
-		}
-	}
-}
-
 func TestANewHomeAmongEarlierReleasesGoesByItsFirstStranger(t *testing.T) {
 	l := newLine(t, 14, none)
-	l.firstRun, l.knocking, l.forwarded = true, false, home
+	l.knocking, l.forwarded = false, home
 	l.run(30 * time.Second)
 	l.wantSampled(home)
 }

@@ -32,8 +32,6 @@ const (
 // introducer helps other nodes to test and announce their addresses. Attackers want
 // to aim its pings at a third party, so it sends very few.
 type introducer struct {
-	knock                              func(prefix.Host)
-	onePort                            bool
 	helped                             limit.Recent
 	introductions, visits, own, knocks ration
 }
@@ -55,13 +53,11 @@ func newRation(now time.Duration, id uint64, rate float64, burst int) ration {
 	}
 }
 
-func newIntroducer(x *exchange.Exchange, config Config) introducer {
+func newIntroducer(x *exchange.Exchange) introducer {
 	// A burst lets a seed help a few newcomers that start together.
 	const thirdPartyBurst, ownBurst = 4, 8
 	now := x.Now()
 	return introducer{
-		knock:         config.Knock,
-		onePort:       config.OnePort,
 		helped:        limit.NewRecent(now, priorityBytes, priorityPeriod, keyed.New(x.Random)),
 		introductions: newRation(now, 0, thirdPartyRate, thirdPartyBurst),
 		visits:        newRation(now, 1, thirdPartyRate, thirdPartyBurst),
@@ -86,15 +82,13 @@ func (p *Presence) grant(r *ration, caller prefix.Host, turn uint64) bool {
 	return r.anyone.Take(now)
 }
 
-func (p *Presence) knocks() bool { return p.introducer.knock != nil && p.remembered < knockNetwork }
-
 // ListFlags returns those of the reply to a pull.
 func (p *Presence) ListFlags() wire.Flags {
 	flags := p.ReplyFlags() | wire.Attests
 	switch {
 	case p.knocks():
 		return flags | wire.Knocks
-	case p.introducer.onePort:
+	case p.knocker.cannotKnock():
 		return flags | wire.OnePort
 	}
 	return flags
@@ -113,13 +107,6 @@ func (p *Presence) Introduce(caller prefix.Host) {
 		if ok && holder.Host != caller {
 			p.x.Call(holder.Host, &wire.Packet{Kind: wire.Push, Flags: wire.Introduce, Cookie: holder.Cookie, Host: caller})
 		}
-	}
-}
-
-// Knock knocks at a port of a caller's own IP address, if the node does that.
-func (p *Presence) Knock(caller, at prefix.Host) {
-	if p.knocks() && sameIP(caller, at) && at.Port != 0 && p.grant(&p.introducer.knocks, caller, p.turn()) {
-		p.introducer.knock(at)
 	}
 }
 

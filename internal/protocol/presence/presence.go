@@ -1,5 +1,5 @@
 // Package presence gets a node sampled: it finds out which address is the node's
-// own and whether others can reach it there, and tells the peers that want to know.
+// own and whether callers get through there, and tells the peers that want to know.
 // It has no say in whether the node serves, nor in which prefix holds a slot.
 //
 // A setting, a name or a router only proposes an address (address.go). Peers
@@ -37,17 +37,10 @@ type Config struct {
 	Advertise prefix.Host
 	// Port is the one that the node listens on, or zero if it is not known.
 	Port uint16
-	// Knock, if set, pings a host once from another port than the node's. It must not block.
+	// Knock, if set, pings a host once from another port than the node's. It must not block, and calls NoteKnock later.
 	Knock func(prefix.Host)
-	// Probe is nil if the node has no other port.
-	Probe Probe
-	// Summon is nil then too. It needs AnyHost, which returns a host of a random prefix in the memory, or zero.
-	Summon  Summon
-	AnyHost func() prefix.Host
-	// OnePort says that it has no other.
+	// OnePort says that the node has no other port.
 	OnePort bool
-	// FirstRun says that it has no memory of an earlier run.
-	FirstRun bool
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.
@@ -66,8 +59,9 @@ type Presence struct {
 	news             limit.Bucket
 	// claimed is until when a ping may be one that the node has asked for.
 	claimed time.Duration
-	// seated is when a peer last challenged the node in order to seat it.
-	seated time.Duration
+	// seatings has the prefixes that last seated the node, the oldest first, and stranger is when one last called.
+	seatings []seating
+	stranger time.Duration
 	// fair says that attackers can't be most of the draws.
 	fair bool
 	// couldVote is when the holders' vote could last have had a winner, and at first the start.
@@ -82,9 +76,7 @@ type Presence struct {
 	detour     detour
 	contacts   contacts
 	introducer introducer
-	probe      Probe
-	filters    [families]filter
-	summons    summons
+	knocker    knocker
 }
 
 // New returns the presence of a node that has just started.
@@ -99,14 +91,13 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 		renewed:    now,
 		news:       limit.NewBucket(now, newsRate, newsBurst),
 		claimed:    now,
-		seated:     never,
+		stranger:   longAgo,
 		address:    newAddress(now, config),
-		trial:      newTrial(now, config.FirstRun),
+		trial:      newTrial(now),
 		doors:      newDoors(),
 		contacts:   newContacts(x),
-		introducer: newIntroducer(x, config),
-		probe:      config.Probe,
-		summons:    summons{send: config.Summon, anyHost: config.AnyHost, sighting: sighting{at: longAgo}},
+		introducer: newIntroducer(x),
+		knocker:    knocker{knock: config.Knock, onePort: config.OnePort, nextTest: now},
 	}
 }
 
@@ -128,7 +119,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.askForVisit(family)
 	}
 	p.followDetour()
-	p.summon()
+	p.testKnocks()
 }
 
 // Renew makes the node announce itself as a new one would, and puts its address on trial again.
@@ -170,7 +161,6 @@ func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
-	p.probeFilter(peer.Observed)
 	if !p.answered {
 		p.answered, p.began = true, p.x.Now()
 	}
@@ -194,19 +184,4 @@ func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	if push.Flags != 0 {
 		p.x.Call(peer.Host, &push)
 	}
-}
-
-// NoteSeating notes that a peer has challenged the node in order to return it.
-func (p *Presence) NoteSeating() {
-	if p.Offered() {
-		p.seated = p.x.Now()
-	}
-}
-
-// LastSeated returns when that last happened, if ever.
-func (p *Presence) LastSeated() (time.Duration, bool) {
-	if p.seated == never {
-		return 0, false
-	}
-	return p.seated, true
 }

@@ -8,42 +8,14 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// wantNeverReachable runs for ten minutes, and calls each every second.
-func (l *line) wantNeverReachable(each func()) {
+// wantNeverConfirmed runs for ten minutes, and calls each every second.
+func (l *line) wantNeverConfirmed(each func()) {
 	l.t.Helper()
 	for second := range 600 {
 		l.run(time.Second)
 		each()
-		if at, verdict := l.Verdict(); verdict == Reachable {
-			l.t.Fatalf("among %d, %v is called reachable after %d s", l.peers, at, second)
-		}
-	}
-}
-
-func TestANATThatFiltersByAddressIsNotTakenForOpen(t *testing.T) {
-	for _, peers := range []int{9, 30, 900, 2000} {
-		l := newLine(t, peers, none)
-		l.byAddress = true
-		l.probe = func(peers []prefix.Host) { l.NoteProbe(peers[0], l.byAddress) }
-		l.wantNeverReachable(func() {})
-		l.forwarded = home
-		l.visit(other, home)
-		l.wantVerdict(home, Reachable)
-		l.forwarded = none
-		l.run(promised)
-		l.wantNeverReachable(func() {})
-		l.byAddress, l.forwarded = false, home
-		l.run(probePeriod)
-		l.wantSampled(home)
-	}
-}
-
-func TestTheFirstProbeWaitsForAsManyPeersAsThereAre(t *testing.T) {
-	for _, peers := range []int{2, 5, 9, 30, 900} {
-		l, probed := newLine(t, peers, home), 0
-		l.forwarded, l.probe = home, func(peers []prefix.Host) { probed = len(peers) }
-		if l.run(time.Minute); probed != min(peers, probePeers) {
-			t.Errorf("among %d it probes with %d", peers, probed)
+		if at, outcome := l.Outcome(); outcome == Confirmed {
+			l.t.Fatalf("among %d, %v is confirmed after %d s", l.peers, at, second)
 		}
 	}
 }
@@ -63,7 +35,7 @@ func TestOldFlowsDoNotPassForAForwardedPort(t *testing.T) {
 					}
 					l.forwarded, l.lingering = none, l.forwarded
 					l.run(promised)
-					l.wantNeverReachable(func() {})
+					l.wantNeverConfirmed(func() {})
 					l.forwarded = l.lingering
 					l.run(promised)
 					l.wantSampled(l.forwarded)
@@ -86,7 +58,7 @@ func TestPeersThatCalledFirstDoNotKeepAnOpenPortUnconfirmed(t *testing.T) {
 	}
 }
 
-func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
+func TestALiarMakesNoClosedAddressConfirmed(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised, mapped prefix.Host
 		scattering         bool
@@ -106,7 +78,7 @@ func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
 				l.meddle = func(peer, subject prefix.Host) prefix.Host {
 					return map[bool]prefix.Host{true: l.seenBy(peer), false: subject}[peer.Lo>>16%10 == 0]
 				}
-				l.wantNeverReachable(func() {
+				l.wantNeverConfirmed(func() {
 					l.arrive(peerAt(0), l.candidate(), none)
 					l.NoteChallenge(l.candidate())
 				})
@@ -118,7 +90,7 @@ func TestALiarMakesNoClosedAddressReachable(t *testing.T) {
 	}
 }
 
-func TestAnAddressElsewhereStaysReachableThoughPeersGrantNoMoreVisits(t *testing.T) {
+func TestAnAddressElsewhereStaysConfirmedThoughPeersGrantNoMoreVisits(t *testing.T) {
 	l := newLine(t, 30, other)
 	l.forwarded, l.known[other] = other, true
 	l.meddle = func(_, _ prefix.Host) prefix.Host { return none }
@@ -164,15 +136,9 @@ func TestAPortIsFoundBehindARouterThatSoonGivesEachFlowAnother(t *testing.T) {
 	}
 }
 
-func TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied(t *testing.T) {
-	l := restarted(t, 12_000)
-	l.firstRun, l.forgetful = true, true
-	l.wantNeverReachable(func() {})
-}
-
 func TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce(t *testing.T) {
 	l := newLine(t, 12_000, none)
-	l.firstRun, l.forwarded, l.forgetful = false, home, true
+	l.forwarded, l.forgetful = home, true
 	if l.run(15 * time.Second); !l.announces() {
 		t.Error("it waits for a peer that is sure")
 	}

@@ -49,7 +49,6 @@ const (
 type trial struct {
 	// remembered is the number of prefixes in the memory.
 	remembered int
-	firstRun   bool
 	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
 	forgot time.Duration
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
@@ -78,13 +77,12 @@ func (s sighting) of(h prefix.Host) time.Duration {
 	return s.at
 }
 
-func newTrial(now time.Duration, firstRun bool) trial {
+func newTrial(now time.Duration) trial {
 	return trial{
-		firstRun: firstRun,
-		forgot:   now,
-		began:    now,
-		asking:   limit.NewBucket(now, eagerRate, eagerBurst),
-		noting:   limit.NewBucket(now, notedStrangers, notedStrangers),
+		forgot: now,
+		began:  now,
+		asking: limit.NewBucket(now, eagerRate, eagerBurst),
+		noting: limit.NewBucket(now, notedStrangers, notedStrangers),
 	}
 }
 
@@ -112,6 +110,7 @@ func (p *Presence) mayAsk(due time.Duration) bool {
 
 // NoteList notes the flags of a list that the node has pulled.
 func (p *Presence) NoteList(flags wire.Flags) {
+	untested := p.nobodyKnocks()
 	p.lists = min(p.lists+1, knockLists)
 	p.knocking -= p.knocking / p.lists
 	p.onePort -= p.onePort / p.lists
@@ -123,6 +122,10 @@ func (p *Presence) NoteList(flags wire.Flags) {
 		p.knocking += 1 / p.lists
 	} else if flags&wire.OnePort != 0 {
 		p.onePort += 1 / p.lists
+	}
+	// A home that has waited for knocks in vain is announced from now on, and is news to its peers.
+	if !untested && p.nobodyKnocks() && p.remembered < smallNetwork && !p.isNew() {
+		p.Renew()
 	}
 }
 
@@ -149,24 +152,6 @@ func (p *Presence) isExempt(h prefix.Host) bool {
 // isEarly reports whether a stranger who came at this time may well have been a contact of the last run.
 func (p *Presence) isEarly(came time.Duration) bool {
 	return p.remembered < smallNetwork && came < p.started+contactPeriod/2
-}
-
-// hasHadStranger reports whether one has surely come in by an address that packets leave by, which has passed each trial since.
-func (p *Presence) hasHadStranger(h prefix.Host) bool {
-	door := p.door(h)
-	switch {
-	case !p.stands(max(door.knocked, door.surely)):
-		return false
-	case p.remembered >= smallNetwork && door.surely < p.started+contactPeriod/2:
-		// A contact of the last run may not know that it is one, and a node whose disk was emptied knows of no such run.
-		return p.stands(door.attested) || p.firstRun && !p.peersAttest()
-	case door.knocked == longAgo:
-		// Peers with one port say whether they have met the node. Among a few of an earlier release, no later stranger can come.
-		return !p.isEarly(door.surely) || p.nobodyKnocks() || p.firstRun && p.remembered < tinyNetwork && !p.peersKnock()
-	case !p.knocksProve(h):
-		return p.stands(door.surely) && !p.isEarly(door.surely)
-	}
-	return p.remembered < tinyNetwork || door.surely != longAgo
 }
 
 // isOpen reports whether to announce an address that packets leave by. Only one that is
@@ -212,7 +197,7 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 // can't knock seldom can. In a tiny network it has soon called them all, and none is left to be its stranger.
 func (p *Presence) SparesStrangers(required float64) bool {
 	needsOne := !p.isTold() && len(p.locals) == 0 && p.enteredRouter() == longAgo
-	return needsOne && p.introducer.knock == nil && required < tinyNetwork && p.x.Now() < p.began+spareTime
+	return needsOne && p.knocker.knock == nil && required < tinyNetwork && p.x.Now() < p.began+spareTime
 }
 
 // wantsVisit reports whether to ask a peer to ping the candidate. Wanted says that
@@ -244,6 +229,7 @@ func (p *Presence) NoteCall(h prefix.Host) {
 func (p *Presence) hasMet(h prefix.Host) bool { return p.contacts.has(p.x.Now(), h.AnyPort()) }
 
 // MetFlags returns those that tell a host whether the node has written to it, as far as it knows.
+// Only release 0.8 reads Unmet.
 func (p *Presence) MetFlags(h prefix.Host) wire.Flags {
 	switch {
 	case p.hasMet(h):

@@ -30,7 +30,7 @@ func TestPortIsTestedAgainForEver(t *testing.T) {
 			for range 2 {
 				l.run(20 * time.Minute)
 				l.wantUnannounced()
-				l.wantVerdict(shown, Unreachable)
+				l.wantOutcome(shown, Unconfirmed)
 
 				l.forwarded = home
 				l.run(promised)
@@ -47,7 +47,7 @@ func TestPortIsTestedAgainForEver(t *testing.T) {
 				clear(l.holes)
 				clear(l.known)
 				l.run(promised + time.Second)
-				l.wantVerdict(shown, Unreachable)
+				l.wantOutcome(shown, Unconfirmed)
 				clear(l.known)
 			}
 		}
@@ -62,19 +62,19 @@ func TestWithoutKnocksOneStrangerIsEnoughInASmallNetwork(t *testing.T) {
 	l.run(5 * time.Minute)
 	l.wantUnannounced()
 	l.visit(peerAt(31), home)
-	l.wantVerdict(home, Reachable)
+	l.wantOutcome(home, Confirmed)
 	l.run(time.Hour)
-	l.wantSampledAs(home, Unknown)
+	l.wantSampledAs(home, Pending)
 }
 
 // A NAT that filters by IP address alone lets a knock in, and no stranger.
 func TestKnockProvesNothingInALargeNetwork(t *testing.T) {
-	for peers, want := range map[int]Reachability{tinyNetwork: Unknown, smallNetwork: Unreachable} {
+	for peers, want := range map[int]Outcome{tinyNetwork: Confirmed, smallNetwork: Unconfirmed} {
 		l := newLine(t, peers, none)
 		l.run(5 * time.Minute)
 		holder, _ := l.RandomHolder()
 		l.knockAt(withPort(holder.Host, 1), home, none)
-		l.wantVerdict(home, want)
+		l.wantOutcome(home, want)
 	}
 }
 
@@ -85,7 +85,7 @@ func TestFirewallEndsTheBenefitOfTheDoubt(t *testing.T) {
 	if !l.known[home] {
 		t.Error("a bound address is not announced during its trial")
 	}
-	l.wantVerdict(home, Unreachable)
+	l.wantOutcome(home, Unconfirmed)
 	if flags := l.PullFlags(l.holders[0].Contact); flags != 0 {
 		t.Errorf("it still pulls with %v", flags)
 	}
@@ -118,7 +118,7 @@ func TestAdvertisedAddressIsItselfTested(t *testing.T) {
 		l := newLine(t, peers, other)
 		l.direct, l.forwarded = true, home
 		l.run(promised)
-		l.wantVerdict(other, Unreachable)
+		l.wantOutcome(other, Unconfirmed)
 		if l.known[other] || l.now-l.sampled[home] > time.Second {
 			t.Errorf("among %d peers know %v, and have sampled %v", peers, l.known, l.sampled)
 		}
@@ -129,7 +129,7 @@ func TestAdvertisedAddressIsItselfTested(t *testing.T) {
 
 		l.SetAdvertised(withPort(other, 1))
 		l.run(trialTime)
-		l.wantVerdict(withPort(other, 1), Unreachable)
+		l.wantOutcome(withPort(other, 1), Unconfirmed)
 	}
 }
 
@@ -163,7 +163,7 @@ func TestHomeAddressIsNotToldThroughAVPN(t *testing.T) {
 		l.SetMapped(home)
 		l.run(10 * time.Minute)
 		l.wantUnannounced()
-		if shown, _ := l.Verdict(); len(l.named) > 0 || shown == home {
+		if shown, _ := l.Outcome(); len(l.named) > 0 || shown == home {
 			t.Errorf("it has told %v, and shows %v", l.named, shown)
 		}
 	}
@@ -187,7 +187,7 @@ func TestMappedAddressNeedsNoStrangerInASmallNetwork(t *testing.T) {
 	l.forwarded = home
 	l.SetMapped(home)
 	l.run(trialTime)
-	l.wantSampledAs(home, Unknown)
+	l.wantSampledAs(home, Pending)
 }
 
 // Only the vote can show that such a peer lies, and there may be none.
@@ -196,7 +196,7 @@ func TestFalseEchoDoesNotStopTheVisits(t *testing.T) {
 	l.scattering, l.forwarded, l.fair = true, home, false
 	l.Greet(exchange.Contact{Host: other, Observed: home}, false)
 	l.run(5 * time.Second)
-	l.wantSampledAs(home, Unknown)
+	l.wantSampled(home)
 	l.run(promised)
 	l.wantSampled(home)
 }
@@ -255,7 +255,7 @@ func TestStrangerOfOneFamilyDoesNotOpenTheOther(t *testing.T) {
 	l.arrive(prefix.Host{Hi: 0x2a03 << 48, Lo: 1, Port: port}, own6, own6)
 	l.run(trialTime)
 	l.wantUnannounced()
-	l.wantVerdict(own6, Reachable)
+	l.wantOutcome(own6, Confirmed)
 }
 
 // Attackers would otherwise fill the filters, and so make everybody look like a contact.

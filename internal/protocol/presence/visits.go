@@ -61,10 +61,10 @@ func (p *Presence) needsKnocks(h prefix.Host) bool {
 	return p.remembered < smallNetwork && p.peersKnock() && p.Rewritten() && sameIP(h, p.voted)
 }
 
-// visitsProve reports whether the test shows that anyone can get in at a family's candidate.
+// visitsProve reports whether the test confirms a family's candidate.
 func (p *Presence) visitsProve(family int) bool {
 	h := p.candidateIn(family)
-	return p.visits[family].passed && (!p.needsKnocks(h) || p.stands(max(p.door(h).knocked, p.door(h).surely)))
+	return p.visits[family].passed && (!p.needsKnocks(h) || p.stands(p.door(h).entered))
 }
 
 // askForVisit asks the next peer, when that is due.

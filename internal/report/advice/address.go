@@ -3,16 +3,21 @@ package advice
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
-// unseenAfter is how long a reachable node may go without being seated.
-const unseenAfter = 2 * time.Minute
+func (s *Facts) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < presence.SeatedTime }
 
-func (s *Facts) seatedLately() bool { return s.Seated && s.Now-s.LastSeated < unseenAfter }
+// allIsWell is the advice to a node that has no fault. No caller can prove that its port is open, so that is left to its operator.
+func (s *Facts) allIsWell() string {
+	sampled := "others should sample it within 2 minutes of its start"
+	if s.seatedLately() {
+		sampled = "others sample it"
+	}
+	return fmt.Sprintf("Nothing to do if you have opened UDP port %d: the node serves samples, and %s.", s.Port, sampled)
+}
 
 // whyUnsampled says what keeps others from sampling the node, if anything does.
 func (s *Facts) whyUnsampled() string {
@@ -34,35 +39,36 @@ func (s *Facts) callersFault() string {
 		return fmt.Sprintf("The advertised name cannot be used (%v): check the name and this host's DNS.", s.Proposals.NameErr)
 	case mapping.Problem != "":
 		return fmt.Sprintf("Port mapping has failed (%s): mend that, or forward UDP port %d and any service port by hand and turn off port-mapping.", mapping.Problem, port)
-	case !s.Offered && s.Reachability == presence.Unreachable:
+	case !s.Offered && s.Trial == presence.Unconfirmed:
 		// Such a node asks no peer to test its address, so this is no proof of a fault.
-		return fmt.Sprintf("No caller has confirmed its address%s: check that UDP port %d is open and any advertised address is right.", s.seenAt(), port)
+		return fmt.Sprintf("Peers have not confirmed its address%s: check that UDP port %d is open and any advertised address is right.", s.seenAt(), port)
 	case !s.Offered:
 		return ""
-	case s.Reachability == presence.Unreachable:
-		return s.whyUnreachable()
-	case s.Reachability == presence.Unknown && s.PortRewritten && !proposed:
+	case s.Trial == presence.Unconfirmed:
+		return s.whyUnconfirmed()
+	case s.Trial == presence.Pending && s.PortRewritten && !proposed:
 		// Few people forward a port before they are told to, so this does not wait for the trial.
-		return "No caller has confirmed this node's address yet, and a NAT rewrites its port: " + forwardTo(port)
-	case !s.seatedLately() && s.Now-s.Started >= unseenAfter:
+		return "Peers have not confirmed this node's address, and a NAT rewrites its port: " + forwardTo(port)
+	case !s.seatedLately() && s.Now-s.Started >= presence.SeatedTime:
 		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
 	}
 	return ""
 }
 
-func (s *Facts) whyUnreachable() string {
+// whyUnconfirmed says what the node has seen, and not that its port is closed: the peers' calls may be lost elsewhere.
+func (s *Facts) whyUnconfirmed() string {
 	port, mapped := s.Port, prefix.From(s.Proposals.Mapping.Outside)
 	switch {
 	case !s.Proposals.Advertised.IsZero():
-		return fmt.Sprintf("Others cannot reach this node at its advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port) + s.neighbour()
+		return fmt.Sprintf("Peers have not lately confirmed this node's advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port) + s.neighbour()
 	case !mapped.IsZero() && mapped.Addr() != s.Observed.Addr():
-		return fmt.Sprintf("Others cannot reach this node although the router forwards its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
+		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router forwards its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
 	case !mapped.IsZero():
-		return fmt.Sprintf("Others cannot reach this node although the router forwards its port: open UDP port %d in this host's firewall.", port)
+		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router forwards its port: open UDP port %d in this host's firewall.", port)
 	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
-		return "Others cannot reach this node because a NAT rewrites its port: " + forwardTo(port) + s.neighbour()
+		return "Peers have not lately confirmed this node's address, and a NAT rewrites its port: " + forwardTo(port) + s.neighbour()
 	}
-	return fmt.Sprintf("Others cannot reach this node, so nobody samples it: open or forward UDP port %d, or turn on port-mapping.", port)
+	return fmt.Sprintf("Peers have not lately confirmed this node's address, so few may sample it, or none: open or forward UDP port %d, or turn on port-mapping.", port)
 }
 
 // neighbour is a sentence for a node whose packets leave by another port. A router gives

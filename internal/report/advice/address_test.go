@@ -10,19 +10,19 @@ import (
 )
 
 func TestAProxyIsBlamedUnlessAStrangerGetsThrough(t *testing.T) {
-	for reachability, blamed := range map[presence.Reachability]bool{presence.Unknown: true, presence.Unreachable: true, presence.Reachable: false} {
+	for outcome, blamed := range map[presence.Outcome]bool{presence.Pending: true, presence.Unconfirmed: true, presence.Confirmed: false} {
 		s := Facts{Rules: new(prefix.Rules)}
 		s.Offered, s.Verified, s.Counters.PrivateCallers, s.Counters.Signatures = true, 20, 100, 2000
-		s.Reachability = reachability
+		s.Trial = outcome
 		if got := s.whyUnsampled(); strings.Contains(got, "proxy") != blamed {
-			t.Errorf("%v: %q", reachability, got)
+			t.Errorf("%v: %q", outcome, got)
 		}
 	}
 }
 
 func TestASeedIsToldWhatKeepsCallersOut(t *testing.T) {
 	for words, cause := range map[string]func(*Facts){
-		"advertised address": func(s *Facts) { s.Reachability = presence.Unreachable },
+		"advertised address": func(s *Facts) { s.Trial = presence.Unconfirmed },
 		"advertised name":    func(s *Facts) { s.Proposals.NameErr = errors.New("no such host") },
 		"Port mapping":       func(s *Facts) { s.Proposals.Mapping.Problem = "no router" },
 	} {
@@ -36,12 +36,12 @@ func TestASeedIsToldWhatKeepsCallersOut(t *testing.T) {
 	}
 }
 
-func TestANodeBehindARewritingNATIsCalledUnreachableOnlyAfterItsTrial(t *testing.T) {
-	for reachability, failed := range map[presence.Reachability]bool{presence.Unknown: false, presence.Unreachable: true} {
+func TestANodeBehindARewritingNATIsAdvisedBeforeItsTrialEnds(t *testing.T) {
+	for outcome, failed := range map[presence.Outcome]bool{presence.Pending: false, presence.Unconfirmed: true} {
 		s := settled()
-		s.Reachability, s.PortRewritten = reachability, true
-		if got := s.whyUnsampled(); strings.Contains(got, "cannot reach") != failed || !strings.Contains(got, "forward UDP port") {
-			t.Errorf("%v: %q", reachability, got)
+		s.Trial, s.PortRewritten = outcome, true
+		if got := s.whyUnsampled(); strings.Contains(got, "not lately confirmed") != failed || !strings.Contains(got, "forward UDP port") {
+			t.Errorf("%v: %q", outcome, got)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func TestANeighbourIsSuspectedOnlyIfPacketsLeaveByAnotherPort(t *testing.T) {
 	for port, suspected := range map[uint16]bool{7946: false, 41_000: true} {
 		s := Facts{Port: 7946}
 		s.Observed = prefix.V4(0x0b320002, port)
-		if got := s.whyUnreachable(); strings.Contains(got, "another port, and then restart the router") != suspected {
+		if got := s.whyUnconfirmed(); strings.Contains(got, "another port, and then restart the router") != suspected {
 			t.Errorf("seen at port %d: %q", port, got)
 		}
 	}

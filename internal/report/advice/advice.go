@@ -31,13 +31,7 @@ func (s *Facts) Advice() string {
 	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
 	advice = append(advice, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
-	switch {
-	case len(advice) > 0:
-		return strings.Join(advice, " ")
-	case s.seatedLately():
-		return "Nothing to do: the node serves samples, and others sample it."
-	}
-	return "Nothing to do: the node serves samples, and others should sample it within 2 minutes of its start."
+	return cmp.Or(strings.Join(advice, " "), s.allIsWell())
 }
 
 func (s *Facts) whyRefused() string {
@@ -84,7 +78,7 @@ func (s *Facts) lacksPrivate() bool {
 // behindProxy reports whether a node of a public network is called from private addresses, and by no stranger from another.
 // A router with NAT loopback gives its own address to a neighbour's calls, but strangers then get through too.
 func (s *Facts) behindProxy() bool {
-	return !s.Rules.Private && s.Verified > 0 && s.Reachability != presence.Reachable && s.recent().privateCallers >= tellingCount
+	return !s.Rules.Private && s.Verified > 0 && s.Trial != presence.Confirmed && s.recent().privateCallers >= tellingCount
 }
 
 // Pings are small, and pulls and their replies as large as a packet may be.

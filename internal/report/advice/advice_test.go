@@ -14,7 +14,7 @@ import (
 
 func settled() *Facts {
 	return &Facts{
-		Status: core.Status{Offered: true, Verified: 300, Live: 750, Usual: 750, Floor: 600, Families: prefix.IPv4 | prefix.IPv6, Seated: true, LastSeated: time.Hour},
+		Status: core.Status{Offered: true, Verified: 300, Live: 750, Usual: 750, Floor: 600, Families: prefix.IPv4 | prefix.IPv6, Callers: presence.Callers{Seated: true, LastSeated: time.Hour}},
 		Now:    time.Hour, Rules: &prefix.Rules{},
 	}
 }
@@ -43,7 +43,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"AS64496, gets 7.0%": func(s *Facts) {
 			s.Signals = census.Signals{LargeHolder: true, Holder: "AS64496", HolderShare: 0.07}
 		},
-		"port-mapping. The floor of 600 is under 70%": func(s *Facts) { s.Reachability, s.Live = presence.Unreachable, 900 },
+		"port-mapping. The floor of 600 is under 70%": func(s *Facts) { s.Trial, s.Live = presence.Unconfirmed, 900 },
 	} {
 		s := settled()
 		if change(s); !strings.Contains(s.Advice(), want) {

@@ -26,7 +26,7 @@ func TestNoFaultHidesAnother(t *testing.T) {
 	}
 	for _, faults[4] = range []fault{
 		{"right for a seed", func(s *Facts) { s.Offered = false }},
-		{"cannot reach", func(s *Facts) { s.Reachability = presence.Unreachable }},
+		{"not lately confirmed", func(s *Facts) { s.Trial = presence.Unconfirmed }},
 		{"standby", func(s *Facts) { s.Standing.Standby = true }},
 	} {
 		for present := range 1 << len(faults) {

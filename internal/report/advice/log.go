@@ -54,14 +54,12 @@ func (l *Log) logVisibility(last, s *Facts) {
 	if s.Address != last.Address && !s.Address.IsZero() {
 		l.log.Info("own address known", "address", s.Address.AddrPort())
 	}
-	if s.Reachability != last.Reachability {
-		switch s.Reachability {
-		case presence.Reachable:
-			l.log.Info("others can reach this node")
-		case presence.Unreachable:
-			l.log.Warn("others cannot reach this node; it samples, but is not sampled", "port", s.Port, "port_rewritten", s.PortRewritten)
-		case presence.Unknown:
-		}
+	switch {
+	case s.Trial == last.Trial:
+	case s.Trial == presence.Confirmed:
+		l.log.Info("a call that tests this node's address has got through")
+	case s.Trial == presence.Unconfirmed:
+		l.log.Warn("peers have not lately confirmed this node's address; open or forward its UDP port", "port", s.Port, "port_rewritten", s.PortRewritten)
 	}
 	if s.Offered != last.Offered {
 		l.log.Info("changed whether others may return this node", "offered", s.Offered)

@@ -20,7 +20,7 @@ func TestAForwardedPortIsFoundThoughPacketsLeaveByOneOther(t *testing.T) {
 			clear(l.known)
 			l.run(10 * time.Minute)
 			l.wantUnannounced()
-			l.wantVerdict(l.outside, Unreachable)
+			l.wantOutcome(l.outside, Unconfirmed)
 
 			l.forwarded = open
 			l.run(promised)
@@ -48,9 +48,9 @@ func TestAnAddressThatTheHostHasLostIsNotShown(t *testing.T) {
 		l := newLine(t, peers, none)
 		l.knocking = false
 		l.runWithIPv6(5 * time.Minute)
-		l.wantVerdict(own6, Reachable)
+		l.wantOutcome(own6, Confirmed)
 		l.run(promised + time.Second)
-		l.wantVerdict(home, Unreachable)
+		l.wantOutcome(home, Unconfirmed)
 	}
 }
 
@@ -66,17 +66,18 @@ func TestIPv6DoesNotHideADeadMapping(t *testing.T) {
 		if l.runWithIPv6(promised + time.Second); !l.Unreached() {
 			t.Errorf("among %d a dead mapping is not noticed", peers)
 		}
-		l.wantVerdict(own6, Reachable)
+		l.wantOutcome(own6, Confirmed)
 	}
 }
 
-func TestAFirewalledHostIsNotCalledReachable(t *testing.T) {
+func TestAFirewalledHostOfASmallNetworkFailsItsTrial(t *testing.T) {
 	for _, advertise := range []prefix.Host{none, home} {
 		l := newLine(t, 30, advertise)
 		l.direct = true
+		l.run(promised)
 		for range 600 {
 			l.run(time.Second)
-			l.wantVerdict(home, Unknown)
+			l.wantOutcome(home, Unconfirmed)
 		}
 		l.forwarded = home
 		l.run(promised)
@@ -104,18 +105,18 @@ func restarted(t *testing.T, peers int) *line {
 	return l
 }
 
-func TestAContactOfTheLastRunDoesNotMakeANodeCallItselfReachable(t *testing.T) {
+func TestAContactOfTheLastRunConfirmsNoAddress(t *testing.T) {
 	for _, peers := range []int{tinyNetwork, 2 * tinyNetwork, smallNetwork - 1} {
 		l := restarted(t, peers)
 		for range 900 {
 			l.run(time.Second)
-			if _, verdict := l.Verdict(); verdict == Reachable {
-				t.Fatalf("among %d it is reachable", peers)
+			if _, outcome := l.Outcome(); outcome == Confirmed {
+				t.Fatalf("among %d it is confirmed", peers)
 			}
 		}
 		l.forwarded = home
 		l.visit(other, home)
-		l.wantVerdict(home, Reachable)
+		l.wantOutcome(home, Confirmed)
 	}
 }
 
@@ -153,7 +154,7 @@ func TestALiarWhoNamesTheInsideAddressStopsNoCanvass(t *testing.T) {
 		l.Greet(exchange.Contact{Host: other, Observed: prefix.V4(0xc0a80102, port), Direct: true}, false)
 		l.run(time.Second)
 	}
-	if shown, _ := l.Verdict(); !l.Canvassing(24) || shown.Scope() == prefix.Private {
+	if shown, _ := l.Outcome(); !l.Canvassing(24) || shown.Scope() == prefix.Private {
 		t.Errorf("it shows %v, and canvasses: %v", shown, l.Canvassing(24))
 	}
 }
@@ -208,32 +209,5 @@ func TestALiarStopsNoCanvassInAPrivateNetwork(t *testing.T) {
 	}
 	if !l.Owns(home, none) {
 		t.Error("it has not learned its address")
-	}
-}
-
-func TestAForgetfulContactMakesNoClosedPortReachable(t *testing.T) {
-	for _, peers := range []int{5000, 12_000} {
-		l := restarted(t, peers)
-		l.knocksUnder = tinyNetwork
-		for second := range 900 {
-			l.run(time.Second)
-			if _, verdict := l.Verdict(); verdict == Reachable {
-				t.Fatalf("among %d it is called reachable after %d s", peers, second)
-			}
-		}
-	}
-}
-
-func TestAStrangerAtTheForwardedPortMakesNoOtherReachable(t *testing.T) {
-	for nth, peers := range []int{30, 2000, 12_000, 30, 2000, 12_000} {
-		l := newLine(t, peers, none)
-		l.outside, l.forwarded, l.firstRun = withPort(home, 41_000), home, nth >= 3
-		for range 1200 {
-			l.arrive(other, l.outside, none)
-			l.run(100 * time.Millisecond)
-			if address, verdict := l.Verdict(); verdict == Reachable && address == l.outside {
-				t.Fatalf("among %d its closed port is called reachable", peers)
-			}
-		}
 	}
 }

@@ -60,7 +60,7 @@ func TestCensusOfAHaltedNetwork(t *testing.T) {
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(second)
 	check(t, err)
 	for _, text := range []string{second, "\ufeff" + strings.ReplaceAll(second, "\n", "\r\n"), utf16} {
-		compare(first, tempFile(t, text)).expect(t, 0, "this is a loss", "min-prefixes = 8")
+		compare(first, tempFile(t, text)).expect(t, 0, "Verdict: loss\n", "this is a loss", "min-prefixes = 8")
 	}
 	compare("--json", first, tempFile(t, second)).expect(t, 0, `"verdict": "loss"`, `"suggestedMinPrefixes": 8`)
 	var elsewhere census.Report

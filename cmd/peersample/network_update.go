@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/report/census"
 )
@@ -35,9 +36,13 @@ func newNetworkUpdate() *cobra.Command {
 	r := newPublication(cmd)
 	return calling(cmd, func(ctx context.Context, c *client.Client, paths []string) error {
 		r.unattended = len(paths) == 0
-		inForce, err := fileInForce(ctx, c)
+		status, err := c.Status(ctx)
 		if err != nil {
 			return laterIfAway(cmd, err)
+		}
+		inForce, err := fileIn(status)
+		if err != nil {
+			return err
 		}
 		next := inForce.Next
 		if r.unattended {
@@ -57,14 +62,14 @@ func newNetworkUpdate() *cobra.Command {
 			return r.finish(ctx, cmd, c, inForce, draft)
 		}
 		if len(paths) == 0 {
-			return stepFloor(ctx, cmd, c, publish)
+			return stepFloor(ctx, cmd, c, status, publish)
 		}
-		floor, counted, err := agreedFloor(paths, inForce.Network)
+		agreed, counted, err := agreedFloor(paths, inForce.Network, int(status.GetLivePrefixes()))
 		if err != nil {
 			return err
 		}
 		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
-		return publish(counted, map[string]any{"min-prefixes": floor, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
+		return publish(counted, map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
 	})
 }
 
@@ -87,10 +92,9 @@ func checkFollowed(status *pb.StatusResponse) error {
 }
 
 // stepFloor publishes what the census of one node supports.
-func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publish func(counted *census.Report, values map[string]any) error) error {
-	status, statusErr := c.Status(ctx)
+func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status *pb.StatusResponse, publish func(counted *census.Report, values map[string]any) error) error {
 	report, err := c.Census(ctx)
-	if err = errors.Join(statusErr, err); err != nil {
+	if err != nil {
 		return laterIfAway(cmd, err)
 	}
 	step, err := report.Step(int(status.GetUsualPrefixes()))
@@ -114,7 +118,8 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, publis
 }
 
 // agreedFloor returns the floor that the saved censuses of several nodes suggest, and the first of them.
-func agreedFloor(paths []string, network string) (floor int, counted *census.Report, _ error) {
+// The node at which it is to be published reaches so many live prefixes now.
+func agreedFloor(paths []string, network string, live int) (agreed int, counted *census.Report, _ error) {
 	reports, err := readCensuses(paths)
 	if err != nil {
 		return 0, nil, err
@@ -131,6 +136,10 @@ func agreedFloor(paths []string, network string) (floor int, counted *census.Rep
 		return 0, nil, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
 	case comparison.SuggestedMinPrefixes == 0:
 		return 0, nil, errors.New("nothing is published. " + comparison.Advice)
+	case floor.Judge(comparison.SuggestedMinPrefixes, live, live).TooLow:
+		// No force gets past this, since a confirmed floor that is too low is never meant.
+		return 0, nil, fmt.Errorf("nothing is published, since these censuses suggest a floor of %d, and this node now reaches %d prefixes: take them again in a minute, with this node's among them",
+			comparison.SuggestedMinPrefixes, live)
 	}
 	return comparison.SuggestedMinPrefixes, &first.Report, nil
 }

@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/netip"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/report/census"
 )
@@ -109,9 +111,13 @@ func TestNoFloorIsTakenFromCensusesOfASplitOrOfAnotherTimeOrNetwork(t *testing.T
 		"over an hour ago":       {save("test", 2*time.Hour, 0), save("test", 2*time.Hour, 1)},
 		`of the network "other"`: {save("other", 0, 0), save("other", 0, 1)},
 	} {
-		floor, _, err := agreedFloor(paths, "test")
+		floor, _, err := agreedFloor(paths, "test", 100)
 		if got := fmt.Sprint(floor, err); !strings.Contains(got, want) {
 			t.Errorf("got %s, want %s", got, want)
 		}
+	}
+	_, _, err := agreedFloor([]string{save("test", 0, 0), save("test", 0, 1)}, "test", 115)
+	if got := fmt.Sprint(err); !strings.Contains(got, "take them again") || errors.Is(err, peersample.ErrFileDoubtful) {
+		t.Errorf("for censuses from before a growth it says %s", got)
 	}
 }

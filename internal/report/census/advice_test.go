@@ -32,7 +32,7 @@ func TestAdvice(t *testing.T) {
 		},
 		"they have a newer file, serial 9":            allHold(9),
 		"of the prefixes say that they have serial 7": allHold(6),
-		"Do not raise the floor": func(w *ideal) {
+		"Publish min-prefixes = 240": func(w *ideal) {
 			w.join(scattered(200, 100))
 			w.run(3*time.Minute, nil)
 		},
@@ -68,24 +68,18 @@ func TestTooFewDrawsSuggestNoChange(t *testing.T) {
 	}
 }
 
-func TestAdviceIsSteadyWhileANetworkGrowsFast(t *testing.T) {
+func TestAdviceFollowsAFastGrowthAtOnceAndStaysSo(t *testing.T) {
 	for _, age := range []time.Duration{time.Minute, time.Hour} {
 		w := newIdeal(1, nil, scattered(0, 20))
 		w.status.Floor = 16
 		w.run(age, nil)
 		w.join(scattered(20, 80))
-		followed := false
+		w.run(40*time.Second, nil)
 		for range (2*growthLag + Window) / (2 * readEvery) {
 			w.run(2*readEvery, nil)
-			r := w.report()
-			follows := r.SuggestedMinPrefixes > 20
-			if followed && !follows || strings.HasPrefix(r.Advice, "Publish") && !follows {
+			if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
 				t.Fatalf("a node of %v suggests %d: %s", age, r.SuggestedMinPrefixes, r.Advice)
 			}
-			followed = follows
-		}
-		if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
-			t.Errorf("once the growth has lasted: %s", r.Advice)
 		}
 	}
 }

@@ -282,3 +282,20 @@ func TestAProviderThatIsCappedAtOnlyOneNodeIsNoSplit(t *testing.T) {
 	reports[0].Known = nil
 	wantVerdict(t, reports, Unsure)
 }
+
+func TestAComparisonFollowsAGrowthAtOnce(t *testing.T) {
+	var reports []Named
+	for seed := range uint64(3) {
+		w := newIdeal(seed, nil, scattered(0, 20))
+		w.status.Floor = 16
+		w.run(150*time.Second, nil)
+		w.join(scattered(20, 10))
+		w.run(40*time.Second, nil)
+		r := w.report()
+		r.Node = fmt.Sprint(seed)
+		reports = append(reports, Named{r.Node, r})
+	}
+	if got, err := Compare(reports); err != nil || got.Verdict != Agree || got.SuggestedMinPrefixes != 24 {
+		t.Errorf("%+v, %v", got, err)
+	}
+}

@@ -30,12 +30,12 @@ func TestAFloodMustLast(t *testing.T) {
 	}
 }
 
-func TestSuddenGrowthIsSignalledAndKeptOutOfTheFloor(t *testing.T) {
+func TestSuddenGrowthIsSignalledUntilItHasLasted(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 3000))
 	w.quiet(t, time.Hour)
 	w.join(scattered(3000, 300))
 	w.run(3*time.Minute, nil)
-	if r := w.report(); !r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2400 {
+	if r := w.report(); !r.Signals.SuddenGrowth || r.SuggestedMinPrefixes != 2640 {
 		t.Errorf("%+v, with a floor of %d", r.Signals, r.SuggestedMinPrefixes)
 	}
 	w.run(2*growthLag, nil)
@@ -88,4 +88,16 @@ func TestFewPrefixesAndPrivateSpaceAreNoLargeHolder(t *testing.T) {
 	if r := w.report(); r.TopBlocks[0].Prefixes != 50 || r.IsLarge(r.TopBlocks[0]) {
 		t.Errorf("%+v", r.TopBlocks)
 	}
+}
+
+func TestANetworkThatHasShrunkAgainHasNotGrown(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 30))
+	w.run(10*time.Minute, nil)
+	w.join(scattered(30, 15))
+	w.run(4*time.Minute, nil)
+	w.kill(16)
+	w.halt()
+	w.run(time.Minute, nil)
+	w.status.Refusal = nil
+	w.quiet(t, 30*time.Minute)
 }

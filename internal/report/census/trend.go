@@ -135,7 +135,7 @@ func flood(points []point) float64 {
 
 // growth returns the live prefixes before and now, or zeros if the node has not served long enough.
 // A slight growth takes several points to tell from noise. One that makes a right floor too low
-// counts at once, or publishers would be told to follow it before they were warned of it.
+// counts at once, so that publishers are warned of it by the time that they are told to follow it.
 func growth(points []point, live float64) (before, now float64) {
 	lives := served(points)
 	if len(lives) == 0 || points[len(points)-1].refused {
@@ -154,5 +154,6 @@ func growth(points []point, live float64) (before, now float64) {
 	for _, l := range lives[len(lives)-growthPoints:] {
 		now += l / growthPoints
 	}
-	return before, now
+	// Those points can be from before a loss.
+	return before, min(now, live)
 }

@@ -41,7 +41,7 @@ func warnings(r *census.Report) (list []string) {
 		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))
 	}
 	if s.SuddenGrowth {
-		list = append(list, fmt.Sprintf("The live prefixes have suddenly grown by %s. The floor to publish leaves that out.", percent(s.Growth)))
+		list = append(list, fmt.Sprintf("The live prefixes have suddenly grown by %s. See who holds the new ones, since they could halt the network by leaving.", percent(s.Growth)))
 	}
 	if s.Flood {
 		list = append(list, fmt.Sprintf("This node is flooded: %.0f packets a second come unasked.", s.UnaskedPerSecond))

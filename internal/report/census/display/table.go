@@ -53,6 +53,6 @@ func Comparison(out io.Writer, c *census.Comparison) error {
 		}
 		fmt.Fprintf(w, "%s\t%t\t%s\t%d\t%s\n", n.Name, n.Serving, count(n.LivePrefixes, n.LiveError), n.MinPrefixes, misses)
 	}
-	fmt.Fprintf(w, "\n%s\nAdvice: %s\n", intervals, c.Advice)
+	fmt.Fprintf(w, "\n%s\nVerdict: %s\nAdvice: %s\n", intervals, c.Verdict, c.Advice)
 	return w.Flush()
 }

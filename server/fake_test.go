@@ -155,7 +155,8 @@ func (f *fakeNode) Status() peersample.Status {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	s := peersample.Status{Serving: f.refusal == nil, Refusal: f.refusal, LivePrefixes: 40, Offered: f.offered, Floor: f.floors.All, LastStep: f.idle}
-	s.Warnings.FloorTooLow, s.Signals.Holder, s.Signals.HolderShare, s.ServicePort = true, "AS64496", 0.17, 9651
+	s.Warnings.FloorTooLow, s.ServicePort = true, 9651
+	s.Signals = peersample.Signals{LargeHolder: true, Holder: "AS64496", HolderShare: 0.17}
 	s.Counters.Malformed = 3
 	return s
 }

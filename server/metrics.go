@@ -54,8 +54,8 @@ func (s *service) collect(out metrics) {
 	out.gauge("large_holder", "1 while one AS or address block gets over 5% of the samples.", oneIf(status.Warnings.LargeHolder))
 	out.gauge("unasked_packets_per_second", "The lowest rate of gossip that came unasked in the last 2 minutes.", status.Signals.UnaskedPerSecond)
 	out.gauge("growth_ratio", "The live prefixes now against about 15 minutes ago: 0.1 is a tenth more.", status.Signals.Growth)
-	out.gauge("largest_holder_share", "The share of recent samples that the largest AS or address block got.",
-		status.Signals.HolderShare, "holder", status.Signals.Holder)
+	out.gauge("largest_holder_share", "The share of recent samples that the largest AS or address block got. It is named only while it is large.",
+		status.Signals.HolderShare, "holder", holderLabel(status.Signals))
 	out.gauge("reach_ratio", "The share of its usual live prefixes that the node reaches.", status.Reach)
 	out.gauge("offered", "1 unless the node is set to not serving.", oneIf(status.Offered))
 	out.gauge("answering", "1 while an application answers polls.", oneIf(status.Polling.Answering))
@@ -130,4 +130,12 @@ func oneIf(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+// holderLabel names no small holder. Chance picks the largest among those, and each name would begin a new series.
+func holderLabel(s peersample.Signals) string {
+	if !s.LargeHolder {
+		return ""
+	}
+	return s.Holder
 }

@@ -196,6 +196,12 @@ func TestMetrics(t *testing.T) {
 	}
 }
 
+func TestASmallHolderBeginsNoSeries(t *testing.T) {
+	if label := holderLabel(peersample.Signals{Holder: "AS64496", HolderShare: 0.03}); label != "" {
+		t.Errorf("it is labelled %q", label)
+	}
+}
+
 func TestEveryCounterIsPublished(t *testing.T) {
 	var c peersample.Counters
 	want := 0

@@ -89,6 +89,9 @@ func examples(t *testing.T) map[string][]byte {
 	tree.Address(&brief, 0)
 	brief.Signature = signer.Sign(transcript(&brief))
 
+	facts := plain
+	facts.Facts = wire.Facts{Clock: 0x01020304, Size: 900}
+
 	vectors := map[string][]byte{"Transcript": transcript(&answer)}
 	for name, p := range map[string]wire.Packet{
 		"Ping":      {Kind: wire.Ping, Nonce: nonce},
@@ -96,7 +99,7 @@ func examples(t *testing.T) map[string][]byte {
 		"Challenge": {Kind: wire.Challenge, Flags: wire.Seat, Nonce: nonce, Token: wire.Nonce(answer.Path), Host: responder},
 		"AskBrief":  {Kind: wire.Challenge, Flags: wire.Seat, Nonce: wire.NonceOf(token), Token: token, Host: responder},
 		"BriefPull": {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce, Brief: true},
-		"Answer":    answer, "Brief": brief, "Plain": plain, "Cofactored": cofactored, "WeakKey": weak,
+		"Answer":    answer, "Brief": brief, "Plain": plain, "Facts": facts, "Cofactored": cofactored, "WeakKey": weak,
 		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
 		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
 		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
@@ -251,7 +254,10 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("*receipt*, which is the first %d bytes", cookie),
 		row(wire.Ping, "Ping", fmt.Sprintf("%s, target host (%d)", nonce, host)),
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
-		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), token (%d), [offer](#boxed-answers), padding", nonce, host, len(p.Token))),
+		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), token (%d), [offer](#boxed-answers), padding, [unit](#facts) (%d), [version](#signed-files) (%d)",
+			nonce, host, len(p.Token), binary.Size(p.Unit), binary.Size(p.Edition))),
+		fmt.Sprintf("| clock (%d) |", binary.Size(p.Facts.Clock)),
+		fmt.Sprintf("| size (%d) |", binary.Size(p.Facts.Size)),
 		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),
 		row(wire.Pull, "Pull", nonce+", padding"),
 		row(wire.Peers, "Peers", nonce+", a [list](#lists)", wire.Packet{Kind: wire.Peers, Tips: fullest}),
@@ -275,7 +281,7 @@ func TestProtocolSizes(t *testing.T) {
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
 		"Sector": wire.Sector, "Votes": wire.Votes, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
-		"Unmet": wire.Unmet, "Attests": wire.Attests,
+		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}

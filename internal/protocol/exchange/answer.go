@@ -32,6 +32,7 @@ type batch struct {
 	count   int
 	callers [wire.MaxLeaves]prefix.Host
 	leaves  [wire.MaxLeaves]wire.Leaf
+	facts   [wire.MaxLeaves]wire.Facts
 }
 
 type statement struct {
@@ -50,14 +51,14 @@ func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Fl
 	}
 	if room == 1 || !leaf.Brief && !x.answerer.crowded(x.now) {
 		answer := x.newAnswer(&s)
-		answer.Nonce, answer.Host = p.Nonce, from
+		answer.Nonce, answer.Host, answer.Facts = p.Nonce, from, x.factsFor(p)
 		answer.ReturnToken(p)
 		x.sign(&answer, s.target)
 		x.Send(local, from, &answer)
 		return
 	}
 	b := x.batchOf(s)
-	b.callers[b.count], b.leaves[b.count] = from, leaf
+	b.callers[b.count], b.leaves[b.count], b.facts[b.count] = from, leaf, x.factsFor(p)
 	if b.count++; b.count == room {
 		x.answerBatch(b)
 	}
@@ -100,7 +101,7 @@ func (x *Exchange) answerBatch(b *batch) {
 		if tree.Address(&answer, i); i == 0 {
 			x.sign(&answer, b.target)
 		}
-		answer.Host = caller
+		answer.Host, answer.Facts = caller, b.facts[i]
 		x.Send(b.local, caller, &answer)
 	}
 	b.count = 0

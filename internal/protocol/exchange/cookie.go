@@ -22,8 +22,6 @@ type cookies struct {
 	secrets [2]keyed.Hash
 	// period is the latest that has its secret.
 	period uint64
-	// offset turns the node's time into the date, as that was at its start. Periods go by that.
-	offset time.Duration
 	// run is behind the runBits.
 	run keyed.Hash
 }
@@ -31,7 +29,7 @@ type cookies struct {
 func (x *Exchange) startCookies() {
 	c := &x.cookies
 	if x.KeySeed != [32]byte{} {
-		c.offset, c.run = time.Duration(x.WallClock.UnixNano())-x.now, keyed.New(x.Random)
+		c.run = keyed.New(x.Random)
 	}
 	c.period = x.period()
 	for bit := range uint64(2) {
@@ -39,7 +37,7 @@ func (x *Exchange) startCookies() {
 	}
 }
 
-func (x *Exchange) period() uint64 { return uint64(x.now+x.cookies.offset) / uint64(cookiePeriod) }
+func (x *Exchange) period() uint64 { return uint64(x.now+x.stated.epoch) / uint64(cookiePeriod) }
 
 // cookieSecret is the same in each run of a node. A query that a restart has lost would have no time for both a repeat and a Retry.
 func (x *Exchange) cookieSecret(period uint64) keyed.Hash {

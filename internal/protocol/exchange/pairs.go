@@ -158,7 +158,7 @@ func (x *Exchange) answerSealed(from prefix.Host, s *statement, challenge *wire.
 		return false
 	}
 	answer := x.newAnswer(s)
-	answer.Host, answer.Token, answer.Brief = from, challenge.Token, true
+	answer.Host, answer.Token, answer.Brief, answer.Facts = from, challenge.Token, true, x.factsFor(challenge)
 	x.transcript = x.network.AppendTranscript(x.transcript[:0], &answer, s.target)
 	query.Data = x.transcript
 	reply, ok := p.responder.Seal(&query, 0, nil)

@@ -68,9 +68,10 @@ type Reply struct {
 	Took time.Duration
 	Late bool
 	Contact
-	// Peer is set for a challenge, and Tips for a pull.
-	Peer Peer
-	Tips wire.Tips
+	// Peer and Facts are set for a challenge, and Tips for a pull.
+	Peer  Peer
+	Facts wire.Facts
+	Tips  wire.Tips
 	// Body is that of a Piece.
 	Body []byte
 }
@@ -127,7 +128,7 @@ func (x *Exchange) Ask(ask Request) {
 	}
 	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
 	if r.Kind == wire.Challenge {
-		r.token = x.newNonce()
+		r.token, r.Flags = x.newNonce(), r.Flags|wire.WantsFacts
 		r.nonce, r.offer = wire.NonceOf(r.token), x.offerTo(r.To)
 	}
 	x.requests.open, x.requests.marks = append(x.requests.open, r), append(x.requests.marks, uint32(r.To.Lo))
@@ -155,7 +156,7 @@ func (x *Exchange) transmit(r *request) {
 	if x.offer = x.offer[:0]; r.offer != nil {
 		x.offer = wire.AppendOffer(x.offer, r.offer.id, new(r.query()))
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Body: r.Body})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Unit: x.stated.unit, Body: r.Body})
 }
 
 // AbandonPing gives up a ping at once, and reports whether the node had it open. No other

@@ -72,6 +72,7 @@ type answer struct {
 
 func (x *Exchange) readAnswer(r *request, reply *Reply, p *wire.Packet) answer {
 	a := answer{Reply: *reply, nonce: r.nonce, signature: p.Signature}
+	a.Facts = p.Facts
 	a.Peer = Peer{
 		Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey), Session: x.openBox(r, p),
 	}

@@ -17,8 +17,8 @@ var (
 	ErrOtherNetwork = errors.New("packet of another network")
 )
 
-// markSize bytes of the network's digest are in every header.
-const markSize = 6
+// markSize bytes of the network's digest are in every header, from markAt on.
+const markAt, markSize = 2, 6
 
 // briefMark is added to the length of the service key in a brief Answer.
 const briefMark = 0x80
@@ -58,11 +58,12 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		return appendHost(b, p.Host)
 	case Challenge:
 		b = append(append(appendHost(b, p.Host), p.Token[:]...), p.Offer...)
-		b = append(b, zeros[:start+ChallengeSize-editionSize-len(b)]...)
-		return appendEdition(b, p.Edition)
+		b = append(b, zeros[:start+ChallengeSize-unitSize-editionSize-len(b)]...)
+		return appendEdition(order.AppendUint64(b, uint64(p.Unit)), p.Edition)
 	case Fetch, Piece:
 		return append(b, p.Body...)
 	case Answer:
+		p.Facts.mask(b[start+markAt:])
 		b = appendHost(b, p.Host)
 		b = append(b, p.Key[:]...)
 		b = append(b, p.Signature[:]...)
@@ -103,10 +104,11 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	case Challenge:
 		p.Host, p.Token, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
 		p.Offer = body[hostSize+nonceSize:][:offerSize]
+		p.Unit = Unit(order.Uint64(body[len(body)-editionSize-unitSize:]))
 	case Fetch, Piece:
 		p.Body = body
 	case Answer:
-		p.Host, body = readHost(body), body[hostSize:]
+		p.Facts, p.Host, body = n.readFacts(b[markAt:]), readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
 		length := body[serviceHeadSize-1]
@@ -123,11 +125,12 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 }
 
 // checkHeader refuses a packet of another version or network. It must have a whole header.
+// An Answer's mark may hold Facts. One of another network matches no request.
 func (n *Network) checkHeader(b []byte) error {
 	if b[0] != Version {
 		return ErrVersion
 	}
-	if [markSize]byte(b[2:]) != [markSize]byte(n.digest[:]) {
+	if Kind(b[1]) != Answer && [markSize]byte(b[markAt:]) != [markSize]byte(n.digest[:]) {
 		return ErrOtherNetwork
 	}
 	return nil

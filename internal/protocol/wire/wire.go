@@ -9,10 +9,11 @@
 //
 //	Ping       nonce(16) target(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) token(16) offer, zeros, edition(20), 214 bytes in all
+//	Challenge  nonce(16) target(18) token(16) offer, zeros, unit(8) edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most.
-//	           A brief one has the token in the nonce's place, and 128 added to the length
+//	           A brief one has the token in the nonce's place, and 128 added to the length.
+//	           Its header may hold Facts
 //	Pull       nonce(16) zeros, to 1,200 bytes in all; a brief one to 51
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
 //	           a packed part may come before the count; see AppendList
@@ -97,6 +98,9 @@ const (
 	// Unmet (Ping, Challenge): the sender is sure that it has not. One that is young or busy may set neither.
 	Unmet Flags = 0x20
 
+	// WantsFacts (Challenge): the sender can read Facts.
+	WantsFacts Flags = 0x40
+
 	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss.
 	Braced Flags = 0x80
 
@@ -164,15 +168,17 @@ type Packet struct {
 	ServicePort uint16
 	ServiceKey  []byte
 	// Path leads from the leaf to the root that is signed.
-	Path []byte
+	Path  []byte
+	Facts Facts
 
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips
 
 	// Offer may follow a Challenge's token; see AppendOffer. After Parse it points into the parsed bytes.
 	Offer []byte
-	// Edition is that of a challenger's network file.
+	// Edition is that of a challenger's network file, and Unit how it counts prefixes.
 	Edition Edition
+	Unit    Unit
 	// Body is what follows the nonce of a Fetch or a Piece. After Parse it points into the parsed bytes.
 	Body []byte
 }

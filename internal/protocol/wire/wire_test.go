@@ -36,6 +36,8 @@ func examples() map[string]*Packet {
 		"Answer":    answer,
 		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
 		"Offer":     {Kind: Challenge, Nonce: NonceOf(other), Token: other, Offer: AppendOffer(nil, sign.Key{}, &PollPacket{Kind: ShareQuery, Share: Share{9}})},
+		"AskFacts":  {Kind: Challenge, Flags: WantsFacts, Nonce: nonce, Host: responder, Unit: 7},
+		"Facts":     {Kind: Answer, Token: other, Brief: true, Host: caller, Facts: Facts{Clock: 1 << 31, Size: 900}},
 		"BriefPull": {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce, Brief: true},
 		"Brief":     {Kind: Answer, Cookie: cookie, Token: other, Brief: true, Host: caller, ServiceKey: []byte{0xca, 0xfe}, Path: nonce[:]},
 		"Peers":     {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: AppendTips(nil, []prefix.Host{wide, caller})},
@@ -56,7 +58,8 @@ func TestEveryCutOrForeignPacketIsRefused(t *testing.T) {
 				t.Errorf("%s of %d bytes: %v", name, len(bad), err)
 			}
 		}
-		if err := NewNetwork("other").Parse(packet, &p); !errors.Is(err, ErrOtherNetwork) {
+		// An Answer's mark may hold facts. TestAnAnswerOfAnotherNetworkProvesNothing, in package exchange, covers it.
+		if err := NewNetwork("other").Parse(packet, &p); example.Kind != Answer && !errors.Is(err, ErrOtherNetwork) {
 			t.Errorf("%s in another network: %v", name, err)
 		}
 		if packet[0]++; !errors.Is(network.Parse(packet, &p), ErrVersion) {

@@ -45,8 +45,7 @@ func (n *Node) censusSnapshot() (snapshot *census.Snapshot) {
 	return snapshot
 }
 
-func (n *Node) count(rules *prefix.Rules, floor int) (byFamily policy.ByFamily, quiet int, left float64) {
-	snapshot := n.censusSnapshot()
-	c := snapshot.Report()
-	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes, snapshot.LeftUnder(&c, rules, floor)
+func (n *Node) count() (byFamily policy.ByFamily, quiet int) {
+	c := n.Census()
+	return policy.ByFamily{prefix.IPv4: c.LiveIPv4, prefix.IPv6: c.LiveIPv6}, c.QuietPrefixes
 }

@@ -76,8 +76,10 @@ type Config struct {
 	// family. The promises are then about a tenth of its prefixes. The default is "both".
 	Family string
 	// ASMap is the path of a Bitcoin Core asmap file. With it no autonomous system
-	// counts for more than 2.5% of the prefixes that the node requires, or than 1.1.
+	// counts for more than ASCap prefixes.
 	ASMap string
+	// ASCap should be 2.5% of the floor. The default is that share of the floor that the network's file gives, or else of MinPrefixes.
+	ASCap float64
 	// ASMapSHA256 is the hash of the only ASMap that the node may have, or "none".
 	// If NetworkFile gives one, that replaces it, even with Merged.
 	// Unless the network is private, this or ASMap is required.
@@ -161,6 +163,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 	if !c.Merged {
 		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
 		c.ASMap = cmp.Or(c.ASMap, f.ASMap)
+		c.ASCap = cmp.Or(c.ASCap, f.ASCap)
 		c.Private = c.Private || f.Private
 		c.Votes = c.Votes || f.Votes
 		c.IPv4PrefixBits = cmp.Or(c.IPv4PrefixBits, f.IPv4Prefix)
@@ -183,9 +186,9 @@ func (c *Config) local() (policy.Local, error) {
 	seeds, seedErr := parseSeeds(c.Seeds)
 	floor, floorErr := c.floor()
 	family, familyErr := prefix.ParseFamily(c.Family)
-	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits}
+	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits, Cap: c.ASCap}
 	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Rules: rules}
-	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr, netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
+	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr, netfile.CheckCap(c.ASCap), netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
 }
 
 func (c *Config) addresses() (listen netip.AddrPort, advertise names.Target, _ error) {

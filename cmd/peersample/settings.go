@@ -92,6 +92,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")
 	f.StringVar(&s.ASMapSHA256, "asmap-sha256", "", "start only with the AS map that has this `HASH`, or with none if it is \"none\"")
+	f.Float64Var(&s.ASCap, "as-cap", 0, "with an AS map: the `N` prefixes that one autonomous system counts for at most (default: 2.5% of the floor)")
 	f.StringVar(&s.Family, "family", "", "sample and count only this address `FAMILY`: ipv4, ipv6 or both (default both)")
 	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
 	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
@@ -176,6 +177,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		Family:           s.Family,
 		ASMap:            s.ASMap,
 		ASMapSHA256:      s.ASMapSHA256,
+		ASCap:            s.ASCap,
 		CensusASMap:      s.CensusASMap,
 		Advertise:        s.Advertise,
 		ServicePort:      uint16(s.ServicePort),

@@ -27,8 +27,6 @@ type Sight struct {
 	Live, Stale int
 	// Quiet is how many were live in the quietest hour of the last day, or zero.
 	Quiet int
-	// NewCap says that the new floor changes the cap on an AS, and so that count.
-	NewCap bool
 	// ByFamily is empty while the node has made no draws.
 	ByFamily ByFamily
 	// OneFamily says that the node can't count one of the address families.
@@ -70,9 +68,6 @@ func Doubts(f *netfile.File, s Sight) error {
 	ownDoubts, moveDoubt := OwnDoubts(f), doubtMove(f, s)
 	f = asTakenBy(f, s.Unit())
 	floorDoubt := cmp.Or(doubtFloor(f, s), doubtIPv4(f, s))
-	if floorDoubt != nil && s.NewCap {
-		floorDoubt = fmt.Errorf("its floor changes the cap on an AS, and so the count: %w", floorDoubt)
-	}
 	return errors.Join(ownDoubts, floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -81,6 +82,7 @@ func Decide(local *Local, newest *netfile.File) InForce {
 	if f.ASMap != nil {
 		f.Rules.AS = f.ASMap.Lookup
 	}
+	f.Rules.Cap = quota.Effective(cmp.Or(local.Rules.Cap, quota.Cap(float64(FloorUnder(newest, f.unit(), local.Floor, local.IgnorePublishers)))))
 	// The local file's seeds stay. They are how a node that remembers nobody gets the
 	// next file, if the newest has mistyped ones.
 	f.Seeds = inTurns(slices.Concat(local.Seeds, local.File.Targets), newest.Targets)
@@ -129,6 +131,9 @@ func (f *InForce) unit() netfile.Unit { return netfile.UnitOf(&f.Rules, f.ASMap 
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
 	if f.ASMap != before.ASMap {
 		c.SetMap(now, f.Rules.AS)
+	}
+	if f.Rules.Cap != before.Rules.Cap {
+		c.SetCap(f.Rules.Cap)
 	}
 	c.SetFloors(now, f.Floors)
 }

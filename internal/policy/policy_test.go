@@ -60,7 +60,6 @@ func TestDoubts(t *testing.T) {
 		{8, "", Sight{Floor: 9, Live: 8}, ""},
 		{8, "", Sight{Floor: 9, Live: 19, Stale: 7}, ""},
 		{200, "", Sight{Floor: 100, Live: 1000}, ""},
-		{59, "", Sight{Floor: 60, Live: 37, NewCap: true}, "changes the cap on an AS, and so the count: it would halt"},
 		{480, "", Sight{Floor: 800, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "", Sight{Floor: 400, Live: 600, OneFamily: true}, ""},

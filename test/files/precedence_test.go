@@ -239,23 +239,6 @@ func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 	})
 }
 
-// Under a floor of 200 the cap is five prefixes, and under 12 it is one.
-func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
-	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		m.Crowd(0, 10)
-		m.Crowd(130, 64) // in one AS
-		alice := harness.NewPublisher(t, 1)
-		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\n", upperLoopback)
-		}
-		n := m.Start(harness.Address(10), peersample.Config{NetworkFile: mapped(1, 200), ASMap: upperLoopback})
-		harness.Await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })
-		harness.WantText(t, n.Publish(alice.Sign(t, mapped(2, 12)), peersample.PublishOptions{}), "over the 11 live prefixes")
-		harness.WantNoError(t, n.Publish(alice.Sign(t, mapped(2, 9)), peersample.PublishOptions{}))
-		harness.WaitReady(t, n.Node, time.Minute)
-	})
-}
-
 func TestANodesOwnFloorMisleadsNeitherTheCensusNorPublish(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
@@ -61,8 +62,7 @@ func (n *internet) place(prefixes int, inRoutes bool) (hosts []prefix.Host) {
 
 func (n *internet) remember(floor int, lists ...[]prefix.Host) *memory.Memory {
 	m := memory.New(memory.Capacity, n.random)
-	m.UseMap(n.Lookup)
-	m.SetRequired(float64(floor))
+	m.UseMap(n.Lookup, quota.Cap(float64(floor)))
 	for _, h := range slices.Concat(lists...) {
 		m.Vouch(plain.Of(h), h)
 	}
@@ -72,7 +72,7 @@ func (n *internet) remember(floor int, lists ...[]prefix.Host) *memory.Memory {
 // count returns the floor that is four fifths of what some hosts count for under it, and that count.
 func (n *internet) count(hosts []prefix.Host) (floor int, count float64) {
 	m := n.remember(len(hosts), hosts)
-	for before := -1; before != floor; m.SetRequired(float64(floor)) {
+	for before := -1; before != floor; m.UseMap(n.Lookup, quota.Cap(float64(floor))) {
 		before, floor = floor, reach.RightFloor(int(math.Round(m.Population())))
 	}
 	return floor, m.Population()

@@ -55,9 +55,8 @@ type Host struct {
 	Disk   *store.Saver
 	Seeder *seeds.Follower
 	Log    *slog.Logger
-	// Count takes a census, for the live prefixes of each family and those of the quietest hour, and
-	// the share of the count that a floor's cap on an AS would leave, or zero. It uses the driver's Do.
-	Count func(rules *prefix.Rules, floor int) (byFamily policy.ByFamily, quiet int, left float64)
+	// Count takes a census, for the live prefixes of each family and those of the quietest hour. It uses the driver's Do.
+	Count func() (byFamily policy.ByFamily, quiet int)
 	// Regrouped is called, as Do would, when either AS map has changed.
 	Regrouped func()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -122,16 +121,14 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 	return refused(e.Chain.CheckPublish(f))
 }
 
-// sight returns what the node knows, under the cap on an AS that a file would bring. The caller holds mu.
+// sight returns what the node knows. The caller holds mu.
 func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 	s := policy.Sight{
 		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt,
 		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
 	}
 	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
-	floor, _, _ := f.FloorFor(s.Unit())
-	var factor float64
-	s.ByFamily, s.Quiet, factor = e.Count(&e.Rules, floor)
+	s.ByFamily, s.Quiet = e.Count()
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0
 	if f.ShrunkAt > s.ShrunkAt {
@@ -144,11 +141,7 @@ func (e *Enforcer) sight(f *netfile.File) policy.Sight {
 		s.Refusing, s.CatchingUp = status.Refusal != nil, status.Refusal != nil && errors.Is(status.Refusal, core.ErrCatchingUp)
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
-		if factor == 0 || floor > status.Required { // no draw shows what a higher cap would add
-			factor = c.CountFactor(floor)
-		}
 	})
-	s.NewCap = factor != 1
-	s.Live, s.Stale = int(math.Round(factor*float64(live))), int(math.Round(factor*float64(live-recent)))
+	s.Live, s.Stale = live, live-recent
 	return s
 }

@@ -6,6 +6,7 @@ package netfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -65,10 +66,12 @@ type Settings struct {
 	MinPrefixesIPv6 int `toml:"min-prefixes-ipv6" reload:"yes"`
 
 	// These say what a prefix is. A node takes them only from its local file.
-	ASMap      string `toml:"asmap" reload:"yes"`
-	Private    bool   `toml:"private"`
-	IPv4Prefix int    `toml:"ipv4-prefix"`
-	IPv6Prefix int    `toml:"ipv6-prefix"`
+	ASMap string `toml:"asmap" reload:"yes"`
+	// ASCap is how many prefixes one AS of that map counts for at most.
+	ASCap      float64 `toml:"as-cap" reload:"yes"`
+	Private    bool    `toml:"private"`
+	IPv4Prefix int     `toml:"ipv4-prefix"`
+	IPv6Prefix int     `toml:"ipv6-prefix"`
 	// Family is the address family that counts: ipv4, ipv6 or both, which is the default.
 	Family string `toml:"family"`
 
@@ -204,7 +207,7 @@ func (f *File) checkNumbers() error {
 	if f.PublishersAt < 0 || f.PublishersAt > f.Serial {
 		return fmt.Errorf("publishers-at %d: must be the serial of this file (%d) or of an earlier one", f.PublishersAt, f.Serial)
 	}
-	return CheckFloor(f.MinPrefixes)
+	return cmp.Or(CheckFloor(f.MinPrefixes), CheckCap(f.ASCap))
 }
 
 // CheckFloor refuses a number that can't be a floor.

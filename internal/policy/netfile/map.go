@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/tessellate/peersample/internal/policy/asmap"
@@ -59,4 +60,12 @@ func CheckChosen(private bool, path, named string) error {
 	}
 	return errors.New(`a public network needs an AS map, or whoever rents in many ranges of one cloud takes a share of the samples for each: ` +
 		`give your network's map as asmap, or accept that with asmap-sha256 = "none"`)
+}
+
+// CheckCap refuses a number that can't be the cap on an AS. Zero is none.
+func CheckCap(limit float64) error {
+	if limit == 0 || limit >= 1 && limit <= math.MaxInt32 {
+		return nil
+	}
+	return fmt.Errorf("as-cap %v: must be a number of prefixes, from 1 up", limit)
 }

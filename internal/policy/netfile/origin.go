@@ -34,7 +34,7 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
+	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap"}},
 	stepTopic:    {"step", nil},
 	unmovedTopic: {"unmoved", nil},
 	mapTopic:     {"map", []string{"asmap", "asmap-sha256"}},

@@ -12,22 +12,13 @@ func (c *Core) SetMap(now Instant, lookup func(netip.Addr) uint32) {
 	}
 }
 
-func (c *Core) useMap() {
-	c.memory.UseMap(c.x.Rules.AS)
-	c.memory.SetRequired(c.gate.Size.Required())
+// SetCap replaces Rules.Cap.
+func (c *Core) SetCap(limit float64) {
+	c.x.Rules.Cap = limit
+	c.useMap()
 }
+
+func (c *Core) useMap() { c.memory.UseMap(c.x.Rules.AS, c.x.Rules.Cap) }
 
 // Providers returns how many prefixes the node knows in each AS that has several, dead or alive.
 func (c *Core) Providers() map[uint32]float64 { return c.memory.Providers() }
-
-// CountFactor returns by what the count of prefixes would be multiplied if the node required just
-// so many, since the cap on an AS follows that number. It is 1 unless an AS is over either cap.
-func (c *Core) CountFactor(required int) float64 {
-	before := c.memory.Population()
-	if before == 0 {
-		return 1
-	}
-	defer c.memory.SetRequired(c.gate.Size.Required())
-	c.memory.SetRequired(float64(required))
-	return c.memory.Population() / before
-}

@@ -129,11 +129,12 @@ func TestCloudsThatFallSilentTogetherStopNobody(t *testing.T) {
 	}
 }
 
-func TestTheCapFollowsWhatTheNodeRequires(t *testing.T) {
+func TestTheCapIsTheOneThatWasGivenWhateverTheFloor(t *testing.T) {
 	t.Parallel()
 	// Under the cap of this floor the cloud would get a ninth of one percent.
 	s := newSiege(t, 1000, 1)
-	s.settle(Config{MinPrefixes: 32, Rules: prefix.Rules{AS: oneCloud(s.isHostile)}})
+	s.settle(Config{MinPrefixes: 32, Rules: prefix.Rules{AS: oneCloud(s.isHostile), Cap: 18}})
+	s.victim.SetFloors(s.now, Floors{All: 16})
 	got := s.take(20, 5*time.Minute, s.isHostile)
 	if got.wantAtMost(t, 2.5); got.percent() < 1.5 {
 		t.Errorf("its tenants get only %.1f%%: %s", got.percent(), s.describe())

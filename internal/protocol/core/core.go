@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/spread"
 	"github.com/tessellate/peersample/internal/protocol/view"
@@ -52,6 +53,7 @@ type Core struct {
 func New(cfg Config, now Instant) *Core {
 	c := &Core{observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
 	c.winners = limit.NewRing[prefix.Host](keptWinners)
+	cfg.Rules.Cap = cmp.Or(cfg.Rules.Cap, quota.Cap(float64(cfg.MinPrefixes)))
 	c.secrets.source.Seed(cfg.Entropy)
 	random := rand.New(&c.secrets)
 	c.x = exchange.New(exchange.Config{
@@ -98,7 +100,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Advance(!c.gate.Open())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 
-	c.memory.SetRequired(c.gate.Size.Required())
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
 		c.view.Begin(proofFrom)

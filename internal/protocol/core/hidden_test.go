@@ -175,15 +175,15 @@ func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
 	}
 }
 
-func TestAHigherFloorStopsAMappedNodeOnlyIfItsOwnCapLeavesTooFew(t *testing.T) {
+func TestAHigherFloorRaisesNoCapAndStopsAMappedNodeOnlyIfTooFewAreLeft(t *testing.T) {
 	t.Parallel()
-	for seed, floor := range []int{480, 560, 800, 1500} {
+	for seed, floor := range []int{410, 420, 430, 440} {
 		for _, live := range []int{50, 25} {
 			s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, uint64(seed))
 			s.blocked = (50 - live) * 40
 			if s.victim.SetFloors(s.now, Floors{All: floor, Confirmed: time.Unix(1e9, 0)}); s.blocked == 0 {
 				s.passWhile(true, time.Minute)
-				s.victim.SetFloors(s.now, Floors{All: 3000, Confirmed: time.Unix(1e9, 0)})
+				s.victim.SetFloors(s.now, Floors{All: 800, Confirmed: time.Unix(1e9, 0)})
 				s.passUntil(false, time.Second)
 			} else {
 				s.passUntil(false, notice)

@@ -7,12 +7,7 @@ import (
 )
 
 // SetFloors replaces the floor and its confirmation.
-func (c *Core) SetFloors(_ Instant, floors Floors) {
-	before := c.memory.Population()
-	c.gate.Size.SetFloors(floors)
-	c.memory.SetRequired(c.gate.Size.Required())
-	c.gate.Rescale(c.memory.Population() / max(before, 1))
-}
+func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
 
 // ResetReach forgets the usual size, so that only the floor is required.
 func (c *Core) ResetReach(Instant) { c.gate.Size.Reset() }

@@ -10,21 +10,22 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/quota"
 )
 
-// UseMap puts the draws under a quota for each AS, or under none if lookup is nil. Call SetRequired next.
-func (p *Memory) UseMap(lookup func(netip.Addr) uint32) {
-	p.quota = nil
+// UseMap lets no AS count for more than limit prefixes. A nil lookup ends that.
+func (p *Memory) UseMap(lookup func(netip.Addr) uint32, limit float64) {
+	p.quota, p.limit = nil, quota.Effective(limit)
 	if lookup != nil {
 		p.quota = quota.New(lookup)
 	}
 	for cell := range p.Cells() {
 		p.changed(Cell(cell))
 	}
+	p.setBar(p.bar)
 }
 
-// SetRequired gives the quota the cap of a node that requires so many prefixes.
-func (p *Memory) SetRequired(required float64) {
-	if p.quota != nil {
-		p.quota.SetCap(max(1, quota.Cap(math.Ceil(required))/p.standsFor()))
+// setBar scales the cap too, since each prefix that is held stands for more under a lower bar.
+func (p *Memory) setBar(bar uint64) {
+	if p.bar = bar; p.quota != nil {
+		p.quota.SetCap(max(1, p.limit/p.standsFor()))
 	}
 }
 

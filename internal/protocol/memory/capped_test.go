@@ -16,10 +16,9 @@ func tenant(slash16, as, subnet int) prefix.Host {
 
 func asOfTenant(a netip.Addr) uint32 { return uint32(a.As4()[2] >> 4) }
 
-func newCapped(required float64) *Memory {
+func newCapped(limit float64) *Memory {
 	p := newPool(Capacity)
-	p.UseMap(asOfTenant)
-	p.SetRequired(required)
+	p.UseMap(asOfTenant, limit)
 	return p
 }
 
@@ -46,7 +45,7 @@ func TestNoASPassesItsCapAndThePopulationIsWhatIsDrawn(t *testing.T) {
 	p := newCapped(0)
 	for range 30 {
 		required := float64(random.IntN(400))
-		p.SetRequired(required)
+		p.UseMap(asOfTenant, required/40)
 		for range 200 {
 			h := tenant(random.IntN(60), random.IntN(1+random.IntN(6)), random.IntN(2))
 			switch key := rules.Of(h); random.IntN(6) {
@@ -73,7 +72,7 @@ func TestNoASPassesItsCapAndThePopulationIsWhatIsDrawn(t *testing.T) {
 }
 
 func TestDeadAddressesInAnASTakeNothingFromItsProvenHost(t *testing.T) {
-	p, honest := newCapped(32), tenant(0, 1, 0)
+	p, honest := newCapped(1), tenant(0, 1, 0)
 	p.Prove(rules.Of(honest), honest)
 	for i := range 100 {
 		p.rumour(tenant(1+i, 1, 0))
@@ -84,7 +83,7 @@ func TestDeadAddressesInAnASTakeNothingFromItsProvenHost(t *testing.T) {
 }
 
 func TestACloudCannotPutASharedPrefixUnderItsQuota(t *testing.T) {
-	p := newCapped(32)
+	p := newCapped(1)
 	for i := range 200 {
 		p.Vouch(rules.Of(tenant(i, 1, 0)), tenant(i, 1, 0))
 	}
@@ -106,33 +105,11 @@ func TestAMapComesAndGoesWithoutTheLossOfAPrefix(t *testing.T) {
 	for i := range 100 {
 		p.rumour(tenant(i, i%2, 0))
 	}
-	p.UseMap(asOfTenant)
-	p.SetRequired(80)
+	p.UseMap(asOfTenant, 2)
 	if math.Abs(p.Population()-52) > 1e-9 || p.Cap() != 2 {
 		t.Errorf("with the map it counts %v, and an AS for up to %v", p.Population(), p.Cap())
 	}
-	if p.UseMap(nil); p.Population() != 100 {
+	if p.UseMap(nil, 0); p.Population() != 100 {
 		t.Errorf("without it, it counts %v", p.Population())
-	}
-}
-
-// A lower floor brings a lower cap, and so a lower count.
-func TestANetworkThatMeetsAFloorMeetsEveryLowerOne(t *testing.T) {
-	random := rand.New(rand.NewPCG(3, 4))
-	for range 50 {
-		providers := 9 + random.Uint32N(80)
-		p := newPool(Capacity)
-		p.UseMap(func(a netip.Addr) uint32 { return 1 + uint32(a.As4()[1])%providers })
-		for range 200 {
-			p.rumour(tenant(random.IntN(400), 0, 0))
-		}
-		for floor, met := p.Len(), false; floor > 0; floor-- {
-			p.SetRequired(float64(floor))
-			meets := p.Population() > float64(floor)-1e-6
-			if met && !meets {
-				t.Fatalf("%d providers count for %.1f under a floor of %d, and met a higher one", providers, p.Population(), floor)
-			}
-			met = meets
-		}
 	}
 }

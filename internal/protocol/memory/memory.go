@@ -61,6 +61,8 @@ type Memory struct {
 	capacity int
 	// quota is nil without an AS map.
 	quota *quota.Quota
+	// limit is the cap on an AS.
+	limit float64
 	// renewing is set while the hosts of full prefixes may have left.
 	renewing bool
 }
@@ -246,7 +248,7 @@ func (p *Memory) barred(key prefix.Key) bool {
 // makeRoom lowers the bar until a cell is free.
 func (p *Memory) makeRoom() {
 	for p.Len() >= p.capacity {
-		p.bar -= p.bar / barSteps
+		p.setBar(p.bar - p.bar/barSteps)
 		for cell := range Cell(p.table.cells) {
 			var e entry
 			p.table.load(cell, &e)
@@ -263,6 +265,6 @@ func (p *Memory) makeRoom() {
 // relax lifts the bar once everything would fit again.
 func (p *Memory) relax() {
 	if p.bar != math.MaxUint64 && float64(p.Len())*p.standsFor() < float64(p.capacity)*relaxedShare {
-		p.bar = math.MaxUint64
+		p.setBar(math.MaxUint64)
 	}
 }

@@ -37,6 +37,10 @@ type Rules struct {
 	// AS, if set, returns an address's autonomous system, or zero if the map does not know it.
 	// It changes no prefix: see package quota.
 	AS func(netip.Addr) uint32
+	// Cap is how many prefixes one of those systems counts for at most. Zero lets a new core take it from its floor.
+	Cap float64
+	// Unit names this way of counting. Counts are comparable only between nodes that have the same.
+	Unit uint32
 }
 
 // Of returns the prefix that h belongs to.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// capShare is the cap as a part of the prefixes that a node requires, and so the most that an AS gets of its samples.
+	// capShare is the usual cap as a part of the floor, and so the most that an AS gets of a node's samples.
 	capShare = 1.0 / 40
 	// Anybody can name dead addresses in an honest AS, to spread its weight thin. So the prefixes where
 	// it has the proven host come first, up to provenShare of the cap. The rest lets the others be proven.
@@ -25,8 +25,11 @@ const (
 	leastCap = 1 / provenShare
 )
 
-// Cap returns how many prefixes an AS counts for at most, at a node that requires so many.
-func Cap(required float64) float64 { return max(leastCap, capShare*required) }
+// Cap returns the usual cap on an AS for a floor.
+func Cap(floor float64) float64 { return Effective(capShare * floor) }
+
+// Effective returns the cap by which a node goes when it is given this one.
+func Effective(limit float64) float64 { return max(leastCap, limit) }
 
 // system counts the prefixes in which one AS has a host, and those where that host is the proven one.
 type system struct {

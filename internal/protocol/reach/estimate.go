@@ -66,15 +66,6 @@ func (m *Meter) estimate(needed float64) {
 	}
 }
 
-// Rescale notes that the same prefixes now count for factor times as many, since a higher floor has raised the cap on each AS.
-// If only that meets the floor, the tries so far can't be held to it, and later ones decide.
-func (g *Gate) Rescale(factor float64) {
-	if m, needed := &g.Meter, g.Needed(); g.Open() && m.Live() < needed && needed <= factor*m.Live() {
-		m.decide(m.verdict, m.newest+1)
-		m.live, m.sampled, m.population = factor*m.live, factor*m.sampled, factor*m.population
-	}
-}
-
 // seemsEnough reports whether the memory would meet the requirement if it answered like the
 // latest tries. That is no proof, but it lags neither behind a heal nor behind a memory that grows.
 func (m *Meter) seemsEnough(needed float64) bool {

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
@@ -22,7 +20,7 @@ type Sight struct {
 	ShrunkAt  int64
 	// Now is by the node's wall clock.
 	Now time.Time
-	// Live are the prefixes that answer, as they would count under the new file.
+	// Live are the prefixes that answer.
 	// Stale is how many of them may have gone in the last half minute.
 	Live, Stale int
 	// Quiet is how many were live in the quietest hour of the last day, or zero.
@@ -37,17 +35,13 @@ type Sight struct {
 	Refusing, CatchingUp bool
 	// Final says that the file is a complete change of keys that has been overtaken. Nobody can make it again with a later date.
 	Final bool
-	// Rules say what the node counts as a prefix.
-	Rules    prefix.Rules
-	HasASMap bool
+	// Unit is what the node counts.
+	Unit netfile.Unit
 }
-
-// Unit returns what the node counts.
-func (s *Sight) Unit() netfile.Unit { return netfile.UnitOf(&s.Rules, s.HasASMap) }
 
 // OwnDoubts returns the likely mistakes that show without a node.
 func OwnDoubts(f *netfile.File) error {
-	return errors.Join(f.CheckLeap(), DoubtLeast(min(f.MinPrefixes, cmp.Or(f.MovedMinPrefixes, f.MinPrefixes))))
+	return errors.Join(f.CheckLeap(), DoubtLeast(min(f.Floor(), f.Turned().Floor())))
 }
 
 // DoubtLeast finds fault with a floor that promises to serve a network in which no node can.
@@ -63,17 +57,14 @@ func Needs(minPrefixes int) string {
 	return fmt.Sprintf("the network needs at least %d nodes in different prefixes, since a node counts neither itself nor those set to not serving", max(minPrefixes, core.MinPeers)+1)
 }
 
-// Doubts returns the likely mistakes in a file, as a node sees them.
+// Doubts returns the likely mistakes in a file's floor, as a node sees them.
 func Doubts(f *netfile.File, s Sight) error {
-	ownDoubts, moveDoubt := OwnDoubts(f), doubtMove(f, s)
-	f = asTakenBy(f, s.Unit())
-	floorDoubt := cmp.Or(doubtFloor(f, s), doubtIPv4(f, s))
-	return errors.Join(ownDoubts, floorDoubt, doubtLoss(f, s), doubtDate(f, s), doubtUnit(f, s), moveDoubt)
+	return errors.Join(OwnDoubts(f), cmp.Or(doubtFloor(f, s), doubtIPv4(f, s)), doubtLoss(f, s), doubtDate(f, s))
 }
 
 // doubtLoss looks at a file that accepts a smaller network, or should.
 func doubtLoss(f *netfile.File, s Sight) error {
-	lowers, confirms := f.MinPrefixes < s.Floor || f.ShrunkAt > s.ShrunkAt, f.Confirmed.Time().After(s.Confirmed.Time())
+	lowers, confirms := f.Floor() < s.Floor || f.ShrunkAt > s.ShrunkAt, f.Confirmed.Time().After(s.Confirmed.Time())
 	switch {
 	case f.ShrunkAt < s.ShrunkAt && f.Serial >= s.ShrunkAt: // a change of keys can start the serials afresh
 		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes of earlier releases that have missed that file would go on refusing", s.ShrunkAt)
@@ -92,18 +83,18 @@ const clocksDiffer = time.Hour
 func doubtDate(f *netfile.File, s Sight) error {
 	latest, date := s.Now.Add(clocksDiffer), f.Confirmed.Time()
 	isNews, live := f.Confirmed != s.Confirmed, min(s.Live-s.Stale, cmp.Or(s.Quiet, s.Live))
-	if 2*f.MinPrefixes < s.Live-s.Stale { // no daily swing explains that
+	if 2*f.Floor() < s.Live-s.Stale { // no daily swing explains that
 		live = s.Live - s.Stale
 	}
-	alone := !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.MinPrefixes < s.Floor)
-	switch v := floor.Judge(f.MinPrefixes, live, live); {
+	alone := !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.Floor() < s.Floor)
+	switch v := floor.Judge(f.Floor(), live, live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
 	case s.takesBack(f.Confirmed, s.Confirmed):
 		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
 	case alone && v.TooLow:
 		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
-	case alone && (s.CatchingUp || s.Refusing && f.MinPrefixes == s.Floor && s.Live < s.Floor):
+	case alone && (s.CatchingUp || s.Refusing && f.Floor() == s.Floor && s.Live < s.Floor):
 		return fmt.Errorf("nodes would go by its confirmed floor alone, and this node can't tell if that is too low, having counted only %d prefixes so far: publish it at a node that serves", s.Live)
 	}
 	return nil
@@ -116,9 +107,9 @@ func (s *Sight) takesBack(date, inForce netfile.Date) bool {
 }
 
 // doubtFloor has nothing against the floor in force, nor against a step towards the right one that
-// lets nodes serve. A low floor gets more room than the verdict gives, since one for an AS map is published before the map.
+// lets nodes serve.
 func doubtFloor(f *netfile.File, s Sight) error {
-	next := f.MinPrefixes
+	next := f.Floor()
 	switch v := floor.Judge(next, s.Live, s.Live); {
 	case next == s.Floor:
 	case v.Floor > v.Live:
@@ -129,25 +120,4 @@ func doubtFloor(f *netfile.File, s Sight) error {
 		return fmt.Errorf("its floor of %d is under half of the %d live prefixes that this node sees, so a node that is cut off would serve unfair samples", next, s.Live)
 	}
 	return nil
-}
-
-// DoubtDrop finds fault with a file from which volunteers would start in another unit than its floor counts, since it leaves a key out.
-func DoubtDrop(f, inForce *netfile.File) error {
-	if keys := f.Drops(inForce); len(keys) > 0 {
-		return fmt.Errorf("it leaves out %s of the file in force, so nodes that start from it would count its floor in another unit", strings.Join(keys, " and "))
-	}
-	return nil
-}
-
-// doubtUnit leaves the family to doubtMove.
-func doubtUnit(f *netfile.File, s Sight) error {
-	keys := f.Differences(s.Unit())
-	if len(keys) == 0 || len(keys) == 1 && f.MovedMinPrefixes != 0 {
-		return nil
-	}
-	key := keys[0]
-	if key == "family" {
-		return nil
-	}
-	return fmt.Errorf("it changes %s, which nodes take only from their local files, so they would count its floor in another unit", key)
 }

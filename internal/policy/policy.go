@@ -8,13 +8,13 @@ package policy
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -27,18 +27,20 @@ type Local struct {
 	Floor            int
 	// Seeds are tried beside the file's.
 	Seeds []names.Target
-	// Rules are those without an AS map.
-	Rules prefix.Rules
-	// Each map may be nil. The census's only names holders.
-	ASMap, CensusMap *asmap.Map
+	Counting
+	// NextMap is the one that File announces. CensusMap only names holders. Each may be nil.
+	NextMap, CensusMap *asmap.Map
+	// LastTag is the Tag by which the node has counted until now, in this run or the last, or zero.
+	LastTag uint32
 	// Override holds the floor that the application has set, or is zero.
 	Override Override
 }
 
-// Override replaces the floor for as long as the file of one edition is in force.
+// Override replaces the floor for as long as the file of one edition is in force, and the unit of one Tag.
 type Override struct {
 	Floor int
 	Under wire.Edition
+	Tag   uint32
 }
 
 // Follows reports whether the node takes signed files.
@@ -54,53 +56,59 @@ func (l *Local) Chain(kept [][]byte) *netfile.Chain {
 
 // InForce is what a node goes by.
 type InForce struct {
-	File   *netfile.File
-	Floors core.Floors
-	Seeds  []names.Target
-	// Rules have the lookup of ASMap, if that is not nil.
-	Rules prefix.Rules
-	ASMap *asmap.Map
+	File *netfile.File
+	// Due says that the date which File announces has come.
+	Due bool
+	// Counting is the node's at present. Rules are those of that, complete.
+	Counting Counting
+	Rules    prefix.Rules
+	Floors   core.Floors
+	// Barred says that the network counts in another unit than the node, which so has no floor and must refuse.
+	Barred bool
+	// Published is the floor that the publishers' file has for this node, whatever has replaced it here, or zero.
+	Published int
+	// Lacks says what the operator must install to end the bar, or to avoid one on the announced date.
+	Lacks string
+	Seeds   []names.Target
 	// Holders is the map by which the census names holders, or nil.
 	Holders *asmap.Map
 }
 
-// Decide returns what is in force when newest is the file that the chain has in force.
-func Decide(local *Local, newest *netfile.File) InForce {
-	f := InForce{
-		File: newest, Rules: local.Rules,
-		ASMap: local.ASMap, Holders: cmp.Or(local.CensusMap, local.ASMap),
+// Decide returns what is in force at a time, when newest is the file that the chain has in force.
+func Decide(local *Local, newest *netfile.File, now time.Time) InForce {
+	f := InForce{File: newest, Due: newest.IsDue(now), Counting: local.Counting}
+	// file gives the floor, and shipped is the local file's word on the unit.
+	file, shipped, own := newest.At(now), local.File, local.ownsFloor(newest)
+	if local.hasTurned(file) {
+		f.Counting, shipped, own = local.Next(), shipped.Turned(), false
+		// A wrong clock may have turned the node early.
+		if f.Counting.differences(newest.Turned(), shipped) == nil {
+			file = newest.Turned()
+		}
 	}
-	f.Floors.All = FloorUnder(newest, f.unit(), local.Floor, local.IgnorePublishers)
-	if local.Override != (Override{}) && local.Override.Under == newest.Version() {
-		f.Floors.All = local.Override.Floor
+	f.Barred = !own && f.Counting.differences(file, shipped) != nil
+	f.Lacks = f.toInstall(local, file)
+	if own || f.Barred {
+		f.Floors.All, f.Rules = local.Floor, f.Counting.rules(local.Floor, 0)
+	} else {
+		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
+		f.Floors.All, f.Rules = file.Floor(), f.Counting.rules(file.Floor(), file.ASCap)
 	}
-	// The publishers have confirmed no lower floor than theirs.
-	if floor, confirmed, _ := newest.FloorFor(f.unit()); f.Floors.All >= floor {
-		f.Floors.Confirmed = confirmed.Time()
-		f.Floors.Word = reach.Word{Floor: int64(cmp.Or(floor, local.Floor)), ShrunkAt: newest.ShrunkAt}
+	if !f.Barred && len(file.Publishers) > 0 {
+		f.Published = file.Floor()
 	}
-	if f.ASMap != nil {
-		f.Rules.AS = f.ASMap.Lookup
+	if o := local.Override; o.Floor != 0 && o.Under == newest.Version() && o.Tag == f.Rules.Unit {
+		f.Floors.All = o.Floor
 	}
-	f.Rules.Cap = quota.Effective(cmp.Or(local.Rules.Cap, quota.Cap(float64(FloorUnder(newest, f.unit(), local.Floor, local.IgnorePublishers)))))
+	if !f.Barred && f.Floors.All >= file.Floor() {
+		f.Floors.Confirmed = file.Confirmed.Time()
+		f.Floors.Word = reach.Word{Floor: int64(cmp.Or(file.Floor(), local.Floor)), ShrunkAt: file.ShrunkAt}
+	}
+	f.Holders = cmp.Or(local.CensusMap, f.Counting.ASMap)
 	// The local file's seeds stay. They are how a node that remembers nobody gets the
 	// next file, if the newest has mistyped ones.
 	f.Seeds = inTurns(slices.Concat(local.Seeds, local.File.Targets), newest.Targets)
 	return f
-}
-
-// FloorUnder returns the floor of a node that counts in a unit, and whose local settings give it a floor of its own.
-func FloorUnder(file *netfile.File, unit netfile.Unit, own int, ignorePublishers bool) int {
-	switch floor, _, meant := file.FloorFor(unit); {
-	case file.Signed == nil && !file.IsMerger(), ignorePublishers && own != file.MinPrefixes:
-		return own
-	case meant:
-		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		return floor
-	default:
-		// A floor that counts other prefixes can be far too low for this node.
-		return max(floor, own)
-	}
 }
 
 // inTurns joins two lists without repeats. A node tries only so many seeds, and neither list may crowd out the other.
@@ -116,24 +124,17 @@ func inTurns(local, signed []names.Target) (all []names.Target) {
 	return all
 }
 
-// Published returns the floor of the publishers' file, whatever has replaced it at this node, or zero if there is none.
-func (f *InForce) Published() int {
-	if len(f.File.Publishers) == 0 {
-		return 0
-	}
-	floor, _, _ := f.File.FloorFor(f.unit())
-	return floor
+// CountsLike reports whether both count prefixes in the same way.
+func (f *InForce) CountsLike(other *InForce) bool {
+	return f.Counting.ASMap == other.Counting.ASMap && f.Rules.Unit == other.Rules.Unit && f.Rules.Cap == other.Rules.Cap
 }
-
-func (f *InForce) unit() netfile.Unit { return netfile.UnitOf(&f.Rules, f.ASMap != nil) }
 
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
 func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
-	if f.ASMap != before.ASMap {
-		c.SetMap(now, f.Rules.AS)
+	if !f.CountsLike(before) {
+		c.SetRules(now, f.Rules)
 	}
-	if f.Rules.Cap != before.Rules.Cap {
-		c.SetCap(f.Rules.Cap)
+	if c.SetBarred(f.Barred); !f.Barred {
+		c.SetFloors(now, f.Floors)
 	}
-	c.SetFloors(now, f.Floors)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -41,6 +42,7 @@ type Enforcer struct {
 	follows bool
 	// behind wakes Run.
 	behind clock.Signal
+	wallClock func() time.Time
 
 	// mu guards what follows, and orders changes, which take too long for the driver's Do.
 	mu    sync.Mutex
@@ -57,14 +59,15 @@ type Host struct {
 	Log    *slog.Logger
 	// Count takes a census, for the live prefixes of each family and those of the quietest hour. It uses the driver's Do.
 	Count func() (byFamily policy.ByFamily, quiet int)
-	// Regrouped is called, as Do would, when either AS map has changed.
+	// Regrouped is called, as Do would, when the way of counting or either AS map has changed.
 	Regrouped func()
 }
 
 // New decides what a node starts with.
-func New(local policy.Local, kept [][]byte) *Enforcer {
-	e := &Enforcer{local: local, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
-	e.InForce = policy.Decide(&local, e.Chain.InForce())
+func New(local policy.Local, kept [][]byte, wallClock func() time.Time) *Enforcer {
+	e := &Enforcer{local: local, wallClock: wallClock, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
+	e.InForce = policy.Decide(&local, e.Chain.InForce(), wallClock())
+	e.local.LastTag = e.Rules.Unit
 	e.Source = e.sourceOf(e.File, Disk)
 	return e
 }
@@ -90,48 +93,49 @@ func keptOf(chain *netfile.Chain) store.NetworkFiles {
 	return store.NetworkFiles{InForce: chain.Newest().Edition, Signed: chain.Signed()}
 }
 
-// Change edits the local settings, other than the file, and puts the outcome in force at once.
-func (e *Enforcer) Change(edit func(local *policy.Local, inForce *netfile.File)) {
+// Change edits the local settings, other than the file, and puts the outcome in force at once. After an error nothing has changed.
+func (e *Enforcer) Change(edit func(local *policy.Local, inForce *policy.InForce) error) error {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	edit(&e.local, e.File)
+	local := e.local
+	if err := edit(&local, &e.InForce); err != nil {
+		return err
+	}
+	e.local = local
 	e.update(Disk)
+	return nil
 }
 
-// Install replaces the local file and floor, and edits the other local settings. After an error nothing has changed.
-func (e *Enforcer) Install(file *netfile.File, floor int, edit func(*policy.Local)) (err error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if file.Counted != 0 && file.Counted != e.local.File.Counted && file.Counted != e.local.Rules.Family {
-		return errors.New("family has changed, which needs a restart") // until then its floor would be too low
-	}
-	e.Driver.Do(func(c *core.Core, now core.Instant) {
-		kept := e.Chain.Signed()
-		if err = file.CheckInstall(kept); err != nil {
-			return
+// Install is Change for an edit that replaces the local file too. Its local settings start out with the node's present way of counting.
+func (e *Enforcer) Install(edit func(local *policy.Local) error) error {
+	return e.Change(func(local *policy.Local, inForce *policy.InForce) (err error) {
+		local.Counting, local.Override = inForce.Counting, policy.Override{}
+		if err = edit(local); err != nil {
+			return err
 		}
-		if !e.follows {
-			kept = e.Chain.Shelf()
-		}
-		e.local.File, e.local.Floor, e.local.Override = file, floor, policy.Override{}
-		e.Chain, e.follows = e.local.Chain(kept), e.local.Follows()
-		c.SetChain(now, e.Chain)
+		e.Driver.Do(func(c *core.Core, now core.Instant) {
+			kept := e.Chain.Signed()
+			if err = local.File.CheckInstall(kept); err != nil {
+				return
+			}
+			if !e.follows {
+				kept = e.Chain.Shelf()
+			}
+			e.Chain, e.follows = local.Chain(kept), local.Follows()
+			c.SetChain(now, e.Chain)
+		})
+		return err
 	})
-	if err == nil {
-		edit(&e.local)
-		e.update(Disk)
-	}
-	return err
 }
 
 // Watch is called at each step of the driver's loop.
 func (e *Enforcer) Watch() {
-	if e.Chain.InForce() != e.File {
+	if e.Chain.InForce() != e.File || e.File.Announces() && e.File.IsDue(e.wallClock()) != e.Due {
 		e.behind.Raise()
 	}
 }
 
-// Run applies the files that peers give, until ctx ends.
+// Run applies the files that peers give, and the dates that those announce, until ctx ends.
 func (e *Enforcer) Run(ctx context.Context) {
 	e.Disk.SaveSoon()
 	for e.behind.Wait(ctx) {
@@ -150,7 +154,8 @@ func (e *Enforcer) update(source string) {
 	if !giver.IsZero() {
 		source = Peer
 	}
-	before, next := e.InForce, policy.Decide(&e.local, newest)
+	before, next := e.InForce, policy.Decide(&e.local, newest, e.wallClock())
+	e.local.LastTag = next.Rules.Unit
 
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
 		if newest.Version() != before.File.Version() || e.Source == Local {
@@ -159,7 +164,7 @@ func (e *Enforcer) update(source string) {
 		e.InForce, e.Source = next, e.sourceOf(newest, e.Source)
 		next.Apply(c, now, &before)
 		e.Seeder.Set(c, now, next.Seeds)
-		if next.ASMap != before.ASMap || next.Holders != before.Holders {
+		if !next.CountsLike(&before) || next.Holders != before.Holders {
 			e.Regrouped()
 		}
 	})
@@ -182,7 +187,13 @@ func (e *Enforcer) logChanges(before *policy.InForce) {
 	if e.Floors != before.Floors {
 		e.Log.Info("floors changed", "min_prefixes", e.Floors.All, "confirmed", e.File.Confirmed)
 	}
-	if e.ASMap != before.ASMap {
+	if e.Counting.ASMap != before.Counting.ASMap {
 		e.Log.Info("AS map changed")
+	}
+	if e.Rules.Unit != before.Rules.Unit {
+		e.Log.Info("the node counts in another unit, and forgets the sizes that it has seen", "unit", e.Counting.Unit().String())
+	}
+	if e.Lacks != before.Lacks && e.Lacks != "" {
+		e.Log.Warn("the node needs a new network file", "advice", e.Lacks)
 	}
 }

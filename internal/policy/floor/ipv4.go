@@ -42,16 +42,11 @@ func (v Verdict) NearsChoice() bool {
 	return v.Action != Choose && hasIPv4(v.IPv4) && v.Suggested > core.MinPeers && 100*v.Suggested > nearPercent*v.IPv4
 }
 
-// Choice returns the settings with which a network counts only its larger family.
+// Choice returns the settings that announce that a network will count only its larger family.
 func (v Verdict) Choice() string {
 	family, counted := "ipv4", v.IPv4
 	if v.IPv6 > v.IPv4 {
 		family, counted = "ipv6", v.IPv6
 	}
-	// Nodes count both families until they install the file, and keep their floor if they can meet it.
-	unmoved := max(v.Floor, core.RightFloor(counted))
-	if v.TooHigh {
-		unmoved = core.RightFloor(v.Live)
-	}
-	return fmt.Sprintf("family = %q, min-prefixes = %d and moved-min-prefixes = %d", family, unmoved, core.RightFloor(counted))
+	return fmt.Sprintf("next-family=%s next-min-prefixes=%d", family, core.RightFloor(counted))
 }

@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,17 +17,7 @@ import (
 func (f *File) Next(values map[string]any) ([]byte, error) { return f.next(values, topicsOf(values)) }
 
 // Step is Next for the timer. Its floor and date give way to any floor that a person has published meanwhile.
-func (f *File) Step(values map[string]any) ([]byte, error) {
-	text, err := f.next(values, nil)
-	if err != nil {
-		return nil, err
-	}
-	next, err := Parse(text)
-	if err != nil {
-		return nil, err
-	}
-	return f.keeping(bare(text), next.stepsFrom(f)), nil
-}
+func (f *File) Step(values map[string]any) ([]byte, error) { return f.next(values, []topic{stepTopic}) }
 
 func (f *File) next(values map[string]any, set []topic) ([]byte, error) {
 	if f.Serial == MaxSerial {
@@ -48,25 +39,14 @@ func (f *File) Change(change, values map[string]any) ([]byte, error) {
 func (f *File) ChangeFrom(other *File, change, values map[string]any) ([]byte, error) {
 	all := maps.Clone(change)
 	maps.Copy(all, values)
-	body, err := Edit([]byte(other.Text), all)
-	if err != nil {
-		return nil, err
-	}
-	next, _ := Parse(body) // as Edit has done
-	return f.keeping(body, topicsOf(other.values())), other.checkMove(next, values)
+	body, err := other.edit(all)
+	return f.keeping(body, topicsOf(other.values())), err
 }
 
 func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
-	body, err := Edit([]byte(f.Text), values)
+	body, err := f.edit(values)
 	if err != nil {
 		return nil, err
-	}
-	next, _ := Parse(body) // as Edit has done
-	if err := f.checkMove(next, values); err != nil {
-		return nil, err
-	}
-	if !next.mapsLike(f) {
-		set = append(set, floorTopic, stepTopic, unmovedTopic)
 	}
 	return f.keeping(body, set), nil
 }
@@ -112,18 +92,26 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 	return values
 }
 
-// Edit sets keys of a file, and takes its signatures off. A nil value removes its key.
+// edit is Edit for the file as it stands, which may be turned.
+func (f *File) edit(values map[string]any) ([]byte, error) {
+	all := f.changesFrom(&cmp.Or(f.unturned, f).Settings)
+	maps.Copy(all, f.lackingCap())
+	maps.Copy(all, f.implied(values))
+	return Edit([]byte(f.Text), all)
+}
+
+// Edit sets keys of a file, and takes its signatures off. A nil value removes its key, and a map gets a cap if it has none.
 // Comments and order stay, except for a comment inside a list that is replaced.
 func Edit(text []byte, values map[string]any) ([]byte, error) {
 	body, _, err := Split(text)
+	if err == nil {
+		body, err = setKeys(bare(body), values)
+	}
 	if err != nil {
 		return nil, err
 	}
-	body = bare(body)
-	if f, err := Parse(body); err == nil { // the values may yet mend a fault
-		values = f.forMoved(body, values)
-	}
-	return setKeys(body, values)
+	f, _ := Parse(body) // as setKeys has done
+	return setKeys(body, f.lackingCap())
 }
 
 // setKeys reads its result as a node would, and refuses one that does not say what was asked.

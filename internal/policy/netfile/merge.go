@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -87,17 +86,7 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	m.version = wire.Edition{Serial: f.Edition.Serial, Digest: digestOf(digests)}
 	for t, from := range best {
 		m.origins[t] = from.origins[t]
-		if topic(t) == mapTopic && !from.mapsLike(best[floorTopic]) {
-			from = best[floorTopic]
-		}
-		for field, value := range reflect.ValueOf(&m.Settings).Elem().Fields() {
-			if slices.Contains(topics[t].keys, field.Tag.Get("toml")) {
-				value.Set(reflect.ValueOf(from.Settings).FieldByIndex(field.Index))
-			}
-		}
-	}
-	if from := best[unmovedTopic]; m.MovedMinPrefixes != 0 && from.MovedMinPrefixes != 0 {
-		m.MinPrefixes, m.UnmovedConfirmed = from.MinPrefixes, from.UnmovedConfirmed
+		m.take(&from.Settings, topics[t].keys)
 	}
 	if m.ShrunkAt > m.Serial { // the serials have started afresh
 		m.ShrunkAt = 0

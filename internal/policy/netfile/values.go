@@ -30,10 +30,29 @@ func KeysIn(body []byte) (map[string]bool, error) {
 // values returns every setting by its key, with nil for those that are not given.
 func (s *Settings) values() map[string]any {
 	values := map[string]any{}
-	for field, value := range reflect.ValueOf(*s).Fields() {
-		values[field.Tag.Get("toml")] = given(value.Interface())
+	for key, field := range s.fields() {
+		values[key] = given(field.Interface())
 	}
 	return values
+}
+
+// fields returns the field of each key.
+func (s *Settings) fields() map[string]reflect.Value {
+	fields, all := map[string]reflect.Value{}, reflect.ValueOf(s).Elem()
+	for _, field := range reflect.VisibleFields(all.Type()) {
+		if !field.Anonymous {
+			fields[field.Tag.Get("toml")] = all.FieldByIndex(field.Index)
+		}
+	}
+	return fields
+}
+
+// take copies the values of some keys.
+func (s *Settings) take(from *Settings, keys []string) {
+	own, theirs := s.fields(), from.fields()
+	for _, key := range keys {
+		own[key].Set(theirs[key])
+	}
 }
 
 // given returns nil for a value that means the same as none.

@@ -1,0 +1,63 @@
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tessellate/peersample/internal/policy/floor"
+	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// ByFamily holds the live prefixes of each address family, as a node's census has them.
+type ByFamily map[prefix.Family]int
+
+// doubtIPv4 finds a new floor that halts every host which has only IPv4.
+func doubtIPv4(f *netfile.File, s Sight) error {
+	next, ipv4 := f.Floor(), s.ByFamily[prefix.IPv4]
+	// It does them no harm if the floor in force does so already.
+	if s.ByFamily[prefix.IPv6] == 0 || !floor.ShutsOutIPv4(next, ipv4) || floor.ShutsOutIPv4(s.Floor, ipv4) {
+		return nil
+	}
+	return fmt.Errorf("a floor of %d halts hosts that have only IPv4, which reach %d prefixes: peersample census says how to count only one family", next, ipv4)
+}
+
+// DoubtUnit looks at what a file counts, and what it announces. Both files are as they stand now.
+func DoubtUnit(f, inForce *netfile.File, s Sight) error {
+	// A prefix length that the file in force leaves to each node is the same at all, since no other would work.
+	was, is := inForce.Unit(), f.WholeUnit()
+	was.Cap = inForce.WholeUnit().Cap
+	changes := was.Differences(is, netfile.Unit{Family: is.Family, Map: is.Map})
+	// A map or a family of the node's own makes it count too few prefixes to judge the floor of others.
+	unlike := f.Unit().Differences(s.Unit, netfile.Unit{Family: s.Unit.Family, Map: s.Unit.Map})
+	switch {
+	case f.ASCap == 0 && slices.Equal(changes, []string{"as-cap"}):
+		return fmt.Errorf("it would move the cap on an AS, which follows the floor in a file that gives none: add as-cap = %v", was.Cap)
+	case changes != nil && f.Proposal == "": // a change of keys may take back a thief's unit
+		return fmt.Errorf("it changes %s at once, which stops every node whose local file lacks that: announce the change for a later next-date, with next-min-prefixes", strings.Join(changes, " and "))
+	case unlike != nil && (changes != nil || f.Floor() != inForce.Floor() || f.Confirmed != inForce.Confirmed || f.ShrunkAt != inForce.ShrunkAt):
+		return fmt.Errorf("its floor counts %v, and this node %v: publish it at a node that counts as the network does", f.Unit(), s.Unit)
+	case !f.Announces(), f.Turned().WholeUnit() == inForce.Turned().WholeUnit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
+		return nil
+	}
+	if err := doubtNextFloor(is, f.Turned().WholeUnit(), f.NextMinPrefixes, s); err != nil {
+		return fmt.Errorf("next-min-prefixes: as this node sees it, %w", err)
+	}
+	return nil
+}
+
+// doubtNextFloor judges the floor of a new unit, as far as the node's count bounds the new one. A newer map changes that little.
+func doubtNextFloor(now, next netfile.Unit, nextFloor int, s Sight) error {
+	live, otherFamily := s.Live, now.Family != 0 && next.Family != now.Family
+	if now.Family == 0 && next.Family != 0 {
+		live = s.ByFamily[next.Family]
+	}
+	mayRise := otherFamily || now.Mapped() && (!next.Mapped() || next.Cap > now.Cap)
+	mayFall := otherFamily && next.Family != 0 || next.Mapped() && (!now.Mapped() || next.Cap < now.Cap)
+	if v := floor.Judge(nextFloor, live, live); v.TooLow && !mayFall || (v.Action == floor.Lower || v.Floor > live) && !mayRise {
+		return errors.New(v.Finding())
+	}
+	return nil
+}

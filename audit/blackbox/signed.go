@@ -68,7 +68,7 @@ func (t *trial) planFiles(binary string) error {
 	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
 	p.more = fmt.Sprintf("rotation = 1\nproposal = %q\n", p.public['p'])
 	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "acdp"), ""), 15)
-	p.more = "rotation = 1\n"
+	p.more, p.completes = "rotation = 1\n", true
 	t.add(300, expect(4, 21), followers...)
 	t.add(300.2, publish(p.file(networkName, 4, 21, "cde", "de"), ""), 16)
 	t.add(325, publish(tempting, "signed by replaced keys"), 16)
@@ -88,8 +88,10 @@ type press struct {
 	more   string // lines that each file gets
 	// confirms says that each file confirms its floor.
 	confirms bool
-	public   map[rune]string
-	err      error
+	// completes says that each file is a draft, which needs its last signature before the API takes it.
+	completes bool
+	public    map[rune]string
+	err       error
 }
 
 func (t *trial) newPress(binary string) *press {
@@ -126,6 +128,10 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", p.keyFile(key), draft)
+	}
+	if p.completes {
+		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
+		file = p.run("sign", "--key", "draft.key", draft)
 	}
 	return file
 }

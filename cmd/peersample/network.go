@@ -48,7 +48,6 @@ func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
 
 // publication is how the commands that make a file's next version end.
 type publication struct {
-	*signer
 	keyFiles []string
 	force    bool
 	// unattended makes it an error to end with a draft, since nobody may be there to pass it on.
@@ -56,7 +55,7 @@ type publication struct {
 }
 
 func newPublication(cmd *cobra.Command) *publication {
-	r := &publication{signer: newSigner(cmd)}
+	r := new(publication)
 	cmd.Flags().StringArrayVar(&r.keyFiles, "key", nil, "sign with this `KEYFILE` from keygen (repeatable)")
 	_ = cmd.MarkFlagRequired("key") // it fails only for a flag that does not exist
 	cmd.Flags().BoolVar(&r.force, "force", false, forceHelp)
@@ -88,12 +87,11 @@ func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.
 		return suggestForce(fmt.Errorf("%w: this node's file is neither signed nor a network's first, so it may be a draft, "+
 			"and the next would publish all that it says: use a node that has the signed file", peersample.ErrFileDoubtful))
 	}
-	for _, keyFile := range r.keyFiles {
-		if draft, err = r.sign(draft, keyFile); err != nil {
-			return err
-		}
+	signed, err := signAll(draft, r.keyFiles...)
+	if err != nil {
+		return err
 	}
-	f, err := netfile.Parse(draft)
+	f, err := netfile.Parse(signed)
 	if err != nil {
 		return err
 	}
@@ -108,10 +106,16 @@ func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.
 	if !f.IsDraft() && f.Signatures() == 0 {
 		return lacking // or a timer whose key has been replaced would seem to work
 	}
-	if err := rehearse(ctx, c, draft, r.force); err != nil {
+	if err := rehearse(ctx, c, signed, r.force); err != nil {
 		return suggestForce(err)
 	}
-	cmd.PrintErrf("peersample: this draft is not published, since %v; pass it on for sign, and then publish it\n", lacking)
+	if draft, err = asDraft(draft); err != nil {
+		return err
+	}
+	if draft, err = signAll(draft, r.keyFiles...); err != nil {
+		return err
+	}
+	cmd.PrintErrf("peersample: this draft is not published, since %v; pass it on for sign, and then publish it from this folder\n", lacking)
 	if _, err = cmd.OutOrStdout().Write(draft); err == nil && r.unattended {
 		return errors.New("the floor is not confirmed: give the timer a key that the file in force lists under timers")
 	}

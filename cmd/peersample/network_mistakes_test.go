@@ -22,7 +22,9 @@ func TestAThiefsSpellingOfTheKeysPreventsNoChange(t *testing.T) {
 	body, _, _ := strings.Cut(readFile(t, filepath.Join(d.dir, "tessellate.signed")), "\n\n")
 	carol := strings.TrimSpace(readFile(t, filepath.Join(d.dir, "carol.pub")))
 	body = strings.NewReplacer("serial = 1", "serial = 2", "'"+carol+"'", `"`+carol[:30]+strings.Repeat(`\n`, 3600)+carol[30:]+`"`).Replace(body[strings.Index(body, "network ="):])
-	d.shell("peersample sign --key timer.key "+tempFile(t, body+"\n")+" > theft; peersample publish theft").expect(t, 0, "is in force")
+	theft, err := signWith([]byte(body+"\n"), d.key("timer"))
+	check(t, err)
+	d.shell("peersample publish "+tempFile(t, string(theft))).expect(t, 0, "is in force")
 	d.shell("peersample network rotate --force --key alice.key --key bob.key --timer timer2.key --from tessellate.signed").expect(t, 0, "is in force")
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -15,9 +14,8 @@ import (
 
 // rotation is a change of keys, as the flags give it.
 type rotation struct {
-	add, remove, timers []string
-	minSignatures       int
-	from                string
+	add, remove, timers, abandon []string
+	from                         string
 }
 
 func newNetworkRotate() *cobra.Command {
@@ -34,7 +32,7 @@ func newNetworkRotate() *cobra.Command {
 	cmd.Flags().StringArrayVar(&change.add, "add", nil, "make this `KEY` a publisher's (repeatable)")
 	cmd.Flags().StringArrayVar(&change.remove, "remove", nil, "drop this `KEY` of a publisher or a timer (repeatable)")
 	cmd.Flags().StringArrayVar(&change.timers, "timer", nil, "replace the timers' keys by this `KEY` (repeatable)")
-	cmd.Flags().IntVar(&change.minSignatures, "min-signatures", 0, "`N` of the publishers must sign other files (default: as now)")
+	cmd.Flags().StringArrayVar(&change.abandon, "abandon", nil, "outrank the rival draft with this `LIST`, as a key that refuses to sign prints it; over half of that list must then sign too (repeatable)")
 	cmd.Flags().StringVar(&change.from, "from", "", "take the other settings from this `FILE`, since those in force may be a thief's")
 	r := newPublication(cmd)
 	return r.command(cmd, func(inForce *netfile.File, values map[string]any) ([]byte, error) {
@@ -43,8 +41,15 @@ func newNetworkRotate() *cobra.Command {
 }
 
 func (r *rotation) draft(inForce *netfile.File, values map[string]any, force bool) (_ []byte, err error) {
+	rivals, number := make([]netfile.List, len(r.abandon)), inForce.Rotation+1
+	for i, text := range r.abandon {
+		if rivals[i], err = netfile.ParseList(text); err != nil {
+			return nil, fmt.Errorf("--abandon: %w", err)
+		}
+		number = max(number, rivals[i].Rotation+1)
+	}
 	// Otherwise the keys would refuse this draft, and advise abandoning the other.
-	if info, err := os.Stat(savedChange(inForce.Rotation + 1)); err == nil && info.Size() > 0 {
+	if info, err := os.Stat(savedChange(inForce.Rotation)); err == nil && info.Size() > 0 {
 		return nil, errComplete(info.Name())
 	}
 	base := inForce
@@ -63,20 +68,23 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 	if len(keys.Publishers) == riskyCount && !force {
 		return nil, suggestForce(fmt.Errorf("%w: %w", peersample.ErrFileDoubtful, errRiskyCount))
 	}
-	proposal, err := proposalKey()
+	proposal, err := folderKey(proposalFile)
 	if err != nil {
 		return nil, err
 	}
 	all := inForce.Rotate(keys, proposal)
+	all["rotation"] = number
+	var text []byte
 	if r.from == "" {
-		return inForce.Change(all, values)
+		text, err = inForce.Change(all, values)
+	} else {
+		text, err = inForce.ChangeFrom(base, all, values)
 	}
-	return inForce.ChangeFrom(base, all, values)
+	return inForce.Replacing(text, rivals...), err
 }
 
 func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {
 	keys := inForce.Keys()
-	keys.MinSignatures = cmp.Or(r.minSignatures, keys.MinSignatures)
 	for _, name := range r.remove {
 		public, err := findKey(name)
 		if err != nil {

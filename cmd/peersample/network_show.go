@@ -36,7 +36,7 @@ func newNetworkShow() *cobra.Command {
 			cmd.PrintErrln("peersample: these settings come from several files that were published at once, so nobody has signed them together; network set does that, as does the timer")
 		}
 		if f.IsDraft() {
-			cmd.PrintErrln("peersample: this is a draft of a change of keys, which no node takes until its maker publishes it")
+			cmd.PrintErrln("peersample: this is a draft, which no node takes until its maker publishes it")
 		}
 		return err
 	})

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,95 +17,63 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
-// Two changes from one list of keys would split the nodes, so the signers prevent that.
-// Each change names a proposal's key, which signs last and only once. And each publisher signs
-// for only one proposal at each rotation. Two majorities share a publisher, so only one change is completed.
+// A draft names a key that signs last, at publication, and that stays in the folder in which the draft was made.
+const (
+	// proposalFile holds that key for changes of keys, until one is published. So a folder completes only one of its drafts.
+	proposalFile = "proposal.key"
+	// draftKeyFile holds it for all other drafts.
+	draftKeyFile = "draft.key"
+)
 
-// proposalFile holds the key of the drafts that were made in this folder, until one is published.
-const proposalFile = "proposal.key"
-
-// proposalKey returns the public half of this folder's proposal, which it makes if need be.
-func proposalKey() (string, error) {
-	public, err := makeKey(proposalFile)
+// folderKey returns the public half of one of those keys, which it makes if need be.
+func folderKey(keyFile string) (string, error) {
+	public, err := makeKey(keyFile)
 	if errors.Is(err, os.ErrExist) {
-		return publicKeyIn(proposalFile)
+		return publicKeyIn(keyFile)
 	}
 	return public, err
 }
 
-// signer signs with key files.
-type signer struct{ abandon bool }
-
-func newSigner(cmd *cobra.Command) *signer {
-	s := new(signer)
-	cmd.Flags().BoolVar(&s.abandon, "abandon", false, "sign a change of keys though the key has signed another's draft, which will never be published")
-	return s
+// asDraft returns a text that is to be signed and passed on, in a form that only this folder can publish.
+func asDraft(text []byte) ([]byte, error) {
+	f, err := netfile.Parse(text)
+	if err != nil || !f.NeedsLastKey() {
+		return text, err
+	}
+	last, err := folderKey(draftKeyFile)
+	return f.AsDraft(last), err
 }
 
-func (s *signer) sign(text []byte, keyFile string) ([]byte, error) {
-	signed, err := signWith(text, keyFile)
-	if err != nil {
+// signLast completes a draft with a key of this folder.
+func signLast(draft *netfile.File, keyFile string) ([]byte, error) {
+	if public, err := publicKeyIn(keyFile); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
+	} else if public != draft.LastKey() {
+		return nil, fmt.Errorf("the draft's %s is not here: publish it from the folder in which it was made", keyFile)
 	}
-	f, err := netfile.Parse(signed)
-	// Nothing makes the proposal's key sign last, so a change that it has signed is recorded too.
-	if err != nil || f.Proposal == "" {
-		return signed, err
-	}
-	return signed, s.pledge(f, keyFile)
+	return signWith(draft.Signed, keyFile)
 }
 
-func signWith(text []byte, keyFile string) ([]byte, error) {
-	secret, err := readText(keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("key %s: %w", keyFile, err)
-	}
-	return netfile.Sign(text, string(secret))
-}
-
-// pledge records beside a key for which proposal it signs at a rotation, and refuses a second one.
-func (s *signer) pledge(draft *netfile.File, keyFile string) error {
-	keyFile, err := filepath.EvalSymlinks(keyFile)
-	if err != nil {
-		return fmt.Errorf("a change of keys needs a key in a file, beside which it is recorded: %w", err)
-	}
-	path := fmt.Sprintf("%s.rotation-%d", keyFile, draft.Rotation)
-	return store.Update(path, []byte(draft.Proposal), ownerOnly, func() error {
-		text, err := readText(path)
-		if err != nil && !errors.Is(err, os.ErrNotExist) {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		// An earlier release left the record empty if it was killed, and had then given out no signature.
-		if pledged := strings.TrimSpace(string(text)); pledged == "" || pledged == draft.Proposal || s.abandon {
-			return nil
-		}
-		return fmt.Errorf("%s has signed a draft of rotation %d that was made elsewhere, and two such changes would split the network: "+
-			"have its maker publish it or draft the new one, or give --abandon if its %s is gone for good", keyFile, draft.Rotation, proposalFile)
-	})
-}
-
-// savedChange names the file in which complete keeps a change.
-func savedChange(rotation int) string { return fmt.Sprintf("rotation-%d.signed", rotation) }
+// savedChange names the file in which complete keeps the change from a rotation.
+func savedChange(from int) string { return fmt.Sprintf("rotation-%d.signed", from+1) }
 
 func errComplete(saved string) error {
 	return fmt.Errorf("%s is complete, and nodes may have it: publish that, and then make this change", saved)
 }
 
-// complete gives a draft of a change its last signature, and destroys the key that made it.
-// The change is saved first, since from then on it can only be published, and never withdrawn.
+// complete gives a draft its last signature. Other than a change of keys, the result goes only to the node, so
+// nothing is left of it if that refuses. A change is checked and saved first, since its key is then destroyed.
 func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *netfile.File, force bool) ([]byte, error) {
+	if draft.Proposal == "" {
+		return signLast(draft, draftKeyFile)
+	}
 	if err := checkDraft(ctx, c, draft, force); err != nil {
 		return nil, suggestForce(err)
 	}
-	saved := savedChange(draft.Rotation)
-	if public, err := publicKeyIn(proposalFile); err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
-	} else if public != draft.Proposal {
-		return nil, fmt.Errorf("the draft's %s is not here: publish it from the folder in which it was made, or publish %s if that folder has it", proposalFile, saved)
-	}
-	signed, err := signWith(draft.Signed, proposalFile)
+	saved := savedChange(draft.From())
+	signed, err := signLast(draft, proposalFile)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w, or publish %s if that folder has it", err, saved)
 	}
 	if err := store.Create(saved, signed, readableByAll); errors.Is(err, os.ErrExist) {
 		return nil, errComplete(saved)

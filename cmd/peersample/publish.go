@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -21,6 +22,7 @@ func newSign() *cobra.Command {
 		Use:   "sign --key KEYFILE FILE",
 		Short: "Sign a network's file",
 		Long: "Check a network's file, and print it signed. To a signed file it adds a signature.\n" +
+			"Any other but a network's first becomes a draft, which must be published from this folder.\n" +
 			"It needs no daemon. With --api it first has one look for the mistakes that publish would refuse.",
 		Example: "  peersample sign --key alice.key tessellate.toml > tessellate.signed",
 		Args:    cobra.ExactArgs(1),
@@ -29,9 +31,8 @@ func newSign() *cobra.Command {
 	_ = cmd.MarkFlagRequired("key") // it fails only for a flag that does not exist
 	address := cmd.Flags().String("api", "", "`ADDRESS` of a daemon that is to check the file (default: none)")
 	force := cmd.Flags().Bool("force", false, forceHelp)
-	by := newSigner(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		signed, err := by.signFile(args[0], *keyFile)
+		signed, err := signFile(args[0], *keyFile)
 		if err != nil {
 			return err
 		}
@@ -60,16 +61,19 @@ func newSign() *cobra.Command {
 	return cmd
 }
 
-func (s *signer) signFile(path, keyFile string) ([]byte, error) {
+func signFile(path, keyFile string) ([]byte, error) {
 	// A file that no node could start from must not be signed.
 	l, err := new(settings).readLayer(path, networkSettings())
 	if err == nil {
-		err = l.given.CheckMapChoice()
+		err = cmp.Or(checkFilled(l.text), l.given.CheckMapChoice())
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+	signed := l.text
+	if err == nil {
+		signed, err = asDraft(signed)
 	}
-	signed, err := s.sign(l.text, keyFile)
+	if err == nil {
+		signed, err = signAll(signed, keyFile)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -93,7 +97,7 @@ func newPublish() *cobra.Command {
 		Use:   "publish SIGNED",
 		Short: "Give a signed network file to a node, which passes it on",
 		Long: "Give a signed network file to a node, which applies it and passes it on to the whole network.\n" +
-			"A draft of a change of keys needs the " + proposalFile + " of the folder in which it was made.\nExits with 2 and the reason if the node does not take it.",
+			"A draft needs the " + draftKeyFile + " or " + proposalFile + " of the folder in which it was made.\nExits with 2 and the reason if the node does not take it.",
 		Example: "  peersample publish tessellate.signed",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -122,10 +126,18 @@ func publish(ctx context.Context, cmd *cobra.Command, c *client.Client, f *netfi
 	return err
 }
 
+// checkFilled refuses what the shell leaves of a command that failed to print a draft.
+func checkFilled(text []byte) error {
+	if body, _, err := netfile.Split(text); err == nil && len(bytes.TrimSpace(body)) == 0 {
+		return errors.New("the file is empty")
+	}
+	return nil
+}
+
 func readNetworkFile(path string) (f *netfile.File, err error) {
 	text, err := readText(path)
-	if err == nil && len(text) == 0 {
-		err = errors.New("the file is empty") // as after a command that failed to print a draft
+	if err == nil {
+		err = checkFilled(text)
 	}
 	if err == nil {
 		f, err = netfile.Parse(text)

@@ -42,7 +42,9 @@ func TestASavedChangeIsNeverReportedAsOneThatFailed(t *testing.T) {
 	d := newDesk(t, "alice")
 	d.launch(1, 8, "alice")
 	signed := func(serial int64) string {
-		return d.sign(tempFile(t, "rotation = 1\n"+readFile(t, d.file(serial, 8, "alice"))), "alice")
+		signed, err := signWith([]byte("rotation = 1\n"+readFile(t, d.file(serial, 8, "alice"))), d.key("alice"))
+		check(t, err)
+		return tempFile(t, string(signed))
 	}
 	late := d.behind(d.nodes[0], func(*http.Server) { time.Sleep(callTimeout + time.Second) })
 	execute(t, d.binary, "publish", "--api", late, signed(2)).expect(t, 0, "Serial 2 is in force", "waiting")

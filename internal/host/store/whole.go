@@ -35,10 +35,11 @@ func CheckFree(path string) error {
 	return nil
 }
 
-// Update gives a file new contents, unless allow objects. No other process changes the file between the two.
-func Update(path string, data []byte, mode fs.FileMode, allow func() error) error {
+// Update gives a file the contents that next returns. No other process changes its folder between the two.
+func Update(path string, mode fs.FileMode, next func() ([]byte, error)) error {
 	return inFolder(path, func() error {
-		if err := allow(); err != nil {
+		data, err := next()
+		if err != nil {
 			return err
 		}
 		return writeWhole(path, data, mode)

@@ -18,7 +18,7 @@ func TestAChangeOutsideTheStateSucceedsOnlyOnceItsFolderIsSynced(t *testing.T) {
 		return syscall.EIO
 	}
 	t.Cleanup(func() { syncFolder = syncDir })
-	for _, err := range []error{Create(path, []byte("made"), 0o600), Update(path, []byte("changed"), 0o600, func() error { return nil }), Remove(path)} {
+	for _, err := range []error{Create(path, []byte("made"), 0o600), Update(path, 0o600, func() ([]byte, error) { return []byte("changed"), nil }), Remove(path)} {
 		if !errors.Is(err, syscall.EIO) {
 			t.Errorf("a failed sync gives %v", err)
 		}

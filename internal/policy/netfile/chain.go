@@ -27,9 +27,6 @@ type Chain struct {
 	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
 	shelf [][]byte
-	// shipped says that the node has never had another signed file than its local one, and that nobody has published
-	// that at the node. It may be a draft that was given up, so it does not count beside a later file.
-	shipped bool
 	// short is the newest file at the start, if that lacked signatures which peers demand.
 	short *File
 	// private says that the node admits private addresses.
@@ -38,9 +35,6 @@ type Chain struct {
 
 // besideMark goes before a kept file that is no link of the chain. Earlier releases then skip it.
 const besideMark = "beside\n"
-
-// shippedMark is kept as if it were a file, while a chain is shipped.
-const shippedMark = "shipped\n"
 
 // Shelved returns the chain of a node that follows no publishers. It has only the local file, and loses none that was kept.
 func Shelved(local *File, kept [][]byte) *Chain {
@@ -56,9 +50,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	var earlier, later, beside, past, last []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
-	var wasShipped bool
 	for _, entry := range kept {
-		wasShipped = wasShipped || string(entry) == shippedMark
 		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
 		signed, isPast := bytes.CutPrefix(signed, []byte(pastMark))
 		f, err := Parse(signed)
@@ -110,12 +102,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		before = f
 	}
 	follow(wire.MaxRotation)
-	// Only what counted before goes on counting. Installing an outranked file does no more than publishing it would.
 	c.beside = beside
-	c.shipped = local.Signed != nil && len(c.files) == 1 && (wasShipped || len(c.shelf) == len(kept))
-	if wasShipped {
-		last = nil
-	}
 	c.settle(last...)
 	if f := c.Newest(); f.Signed != nil && f.Serial > 1 && c.approveCopy(f) != nil {
 		c.short = f
@@ -189,9 +176,6 @@ func (c *Chain) admit(f *File, kept bool) error {
 func (c *Chain) push(f *File) {
 	n := len(c.files)
 	last := slices.Clone(c.files[max(n-1, 0):])
-	if c.shipped {
-		last, c.shipped = nil, false
-	}
 	if f.Signed != nil && n > 1 && c.files[n-1].sameKeys(c.files[n-2]) {
 		c.files = c.files[:n-1]
 	}
@@ -269,9 +253,6 @@ func (c *Chain) Holds(f *File) bool {
 	return f.Edition == c.Newest().Edition || slices.ContainsFunc(c.merged, func(m *File) bool { return m.Edition == f.Edition })
 }
 
-var errStillCounts = errors.New("it has settings that nobody has published since, and a new node that starts from it would bring them into force: " +
-	"to end that, give the right ones to `peersample network set`")
-
 // CheckPublish returns what Publish would, and changes nothing.
 func (c *Chain) CheckPublish(f *File) error {
 	last := len(c.files) - 1
@@ -279,25 +260,26 @@ func (c *Chain) CheckPublish(f *File) error {
 		// She may be repeating a publication, to learn what has become of it.
 		trial := c.Clone()
 		trial.settle(f)
-		lost := trial.inForce.Overrules(f)
-		if trial.Holds(f) && !c.Holds(f) {
-			return errors.Join(f.checkOrder(c.files[last]), lost, errStillCounts)
-		}
-		if lost != nil {
+		if lost := trial.inForce.Overrules(f); lost != nil {
 			return errors.Join(f.checkOrder(c.files[last]), lost)
 		}
 		if c.Holds(f) {
 			return nil
 		}
 	}
-	if f.Edition == c.files[last].Edition && !f.IsDraft() {
+	if f.Edition == c.files[last].Edition {
 		return c.approveCopy(f)
 	}
 	return cmp.Or(f.ambiguous, f.checkOrder(c.files[last]), c.admit(f, false))
 }
 
 // approveCopy judges a copy of the newest as peers do, by the file before. A chain that has none can only suppose the same publishers.
-func (c *Chain) approveCopy(f *File) error { return c.files[max(len(c.files)-2, 0)].Approve(f) }
+func (c *Chain) approveCopy(f *File) error {
+	if f.IsDraft() {
+		return errDraft
+	}
+	return c.files[max(len(c.files)-2, 0)].Approve(f)
+}
 
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,
 // since that may have been installed without the signatures that peers demand.
@@ -306,7 +288,7 @@ func (c *Chain) Publish(f *File) error {
 	switch {
 	case err != nil:
 	case f.Edition == c.Newest().Edition:
-		c.files[len(c.files)-1], c.shipped = f, false
+		c.files[len(c.files)-1] = f
 		c.settle()
 	case !c.Holds(f):
 		c.push(f)
@@ -337,9 +319,6 @@ func (c *Chain) Next(held wire.Rank) []byte {
 // Signed returns the files to keep for NewChain.
 func (c *Chain) Signed() [][]byte {
 	kept := slices.Clone(c.shelf)
-	if c.shipped {
-		kept = append(kept, []byte(shippedMark))
-	}
 	for _, f := range c.past {
 		kept = addEntries(kept, append([]byte(pastMark), f.Signed...))
 	}

@@ -96,7 +96,8 @@ type File struct {
 	// Counted is Family, parsed.
 	Counted prefix.Family
 
-	signers, timers, proposer quorum
+	signers, timers quorum
+	drafting
 	// origins says which file set each topic. Version is zero unless the file is a merger of several.
 	origins [len(topics)]origin
 	version wire.Edition

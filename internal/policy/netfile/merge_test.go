@@ -201,54 +201,6 @@ func TestNoValueInAMergerPreventsAChangeOfKeys(t *testing.T) {
 	}
 }
 
-// outrankedDraft returns a node that has gone on from the floor 100, and a file with 160 that it never took.
-func outrankedDraft(t *testing.T) (first, draft *File, node *Chain) {
-	first = parsed(t, trio.file(t, 1, 100))
-	step := made(t, first.Step, map[string]any{"serial": 5}, trio.timer)
-	change := made(t, changeTo(step, first.Keys()), nil, alice, bob, proposer)
-	return first, made(t, first.Next, floorOf(160), alice, bob), chainOf(t, first.Text, step.Text, change.Text)
-}
-
-func TestInstallingAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
-	first, draft, node := outrankedDraft(t)
-	err := node.Publish(draft)
-	if wantError(t, err, "nobody has published since"); err != nil && strings.Contains(err.Error(), "has replaced") {
-		t.Error(err)
-	}
-	for _, local := range []*File{draft, draft, first, draft, node.Newest()} {
-		node = restarted(t, local.Text, node)
-		wantFloor(t, node, 100)
-	}
-}
-
-func TestANewNodeThatStartsFromAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
-	for restarts := range 3 {
-		for published, floor := range map[bool]int{false: 100, true: 160} {
-			_, draft, node := outrankedDraft(t)
-			fresh := chainOf(t, draft.Text)
-			if published && fresh.Publish(draft) != nil {
-				t.Fatal("it can't be published")
-			}
-			for range restarts {
-				fresh = restarted(t, draft.Text, fresh)
-			}
-			wantFloor(t, NewChain(node.Newest(), false, fresh.Signed()), floor)
-			catchUp(fresh, node)
-			_ = node.Take(restarted(t, draft.Text, fresh).Merged(1))
-			wantFloor(t, fresh, floor)
-			wantFloor(t, node, floor)
-		}
-	}
-}
-
-func TestALateNodeThatIsGivenAnOutrankedDraftDoesNotPublishIt(t *testing.T) {
-	first, draft, node := outrankedDraft(t)
-	late := chainOf(t, first.Text, draft.Text)
-	catchUp(late, node)
-	_ = node.Take(late.Merged(1))
-	knownbug.Shows(t, "refused-draft-never-dies", node.InForce().MinPrefixes == 160, "the floor is %d", node.InForce().MinPrefixes)
-}
-
 func TestANodeThatStartsFromTheTextOfAMergerFetchesItsFiles(t *testing.T) {
 	first := parsed(t, trio.file(t, 1, 100))
 	cure := made(t, first.Next, map[string]any{"serial": 3, "min-prefixes": 50}, alice, bob)
@@ -268,13 +220,6 @@ func TestADraftThatIsNotSignedNeverPassesForAMerger(t *testing.T) {
 			t.Errorf("it does, or has lost its keys:\n%s", f.Text)
 		}
 	}
-}
-
-func TestAChangeThatAsksForMoreSignaturesLeavesACure(t *testing.T) {
-	first := parsed(t, trio.file(t, 1, 100))
-	change := made(t, changeTo(first, Keys{first.Publishers, first.Timers, 3}), nil, alice, bob, carol, proposer)
-	floor := chainOf(t, first.Text, made(t, first.Next, floorOf(50), alice, bob).Text, change.Text).InForce().MinPrefixes
-	knownbug.Shows(t, "stricter-keys-undo-cure", floor == 100, "the floor is %d", floor)
 }
 
 func TestACompleteChangeOutlastsTheTimersRuns(t *testing.T) {

@@ -117,6 +117,7 @@ func (f *File) readOrigins(body []byte) {
 	unmoved := topics[unmovedTopic].name
 	kept[unmoved] = cmp.Or(kept[unmoved], kept[topics[stepTopic].name])
 	f.follows = PublicKey(kept[followsName])
+	f.readDraft(kept)
 	for t := range topics {
 		o := &f.origins[t]
 		_, err := fmt.Sscanf(kept[topics[t].name], originFormat, &o.rotation, &o.serial, &o.digest)

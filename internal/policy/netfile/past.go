@@ -25,14 +25,16 @@ func (f *File) keysCameBy() string {
 	return ""
 }
 
-// vouchesForPast reports whether a signed file may be the change before f. Only if f names none will one of its keys do.
+// vouchesForPast reports whether a signed file may be the change before f. The proposal that f names says so, or
+// most of the publishers that this change brought. Only if f states neither will one of its own keys do.
 func (f *File) vouchesForPast(signed []byte) bool {
-	count, _ := f.signers.count(signed)
-	if f.follows == "" {
-		return count > 0
+	vouchers := f.signers.majority()
+	if len(f.after) > 0 {
+		vouchers = f.after[0].majority(0)
+	} else if f.follows == "" {
+		vouchers.needed = 1
 	}
-	named, _ := newQuorum("", []string{f.follows}, 0) // PublicKey has read it
-	return named.approve(signed, "") == nil || count >= f.signers.majority().needed
+	return signedByKey(signed, f.follows) || vouchers.approve(signed, "") == nil
 }
 
 // Lacks returns the rotation of the latest change of keys that the chain lacks, or zero.
@@ -46,7 +48,7 @@ func (c *Chain) gap() (rotation int, next *File) {
 	links := c.links()
 	for i, f := range slices.Backward(links) {
 		if rotation = f.Rotation; f.Signed != nil && f.Proposal != "" {
-			rotation--
+			rotation = f.From()
 		}
 		// A network's first file follows no change.
 		if (i == 0 || links[i-1].Rotation < rotation) && f.Serial != 1 && len(c.past) < MaxChain/2 {

@@ -58,10 +58,21 @@ func TestAChainLearnsAChangeThatNoKeyOfTheNextListHasSigned(t *testing.T) {
 	}
 }
 
+// A file that was written by hand lies before each change, so none names the proposal of the last.
 func TestAChainLearnsAChangeThatNoLaterFileNames(t *testing.T) {
 	first, second, third := boardOf(1, alice), boardOf(2, bob), boardOf(3, carol)
-	err := chainOf(t, second.change(t, third, 3)).TakePast([]byte(first.change(t, second, 2)))
-	knownbug.Shows(t, "change-behind-new-list-forgotten", err != nil, "the verdict is: %v", err)
+	toSecond, toThird := first.replacedBy(t, second, 2), second.replacedBy(t, third, 4)
+	c, late := chainOf(t, third.file(t, 5, 100)), chainOf(t, first.text(1, 100))
+	for _, change := range []string{toThird, toSecond} {
+		if forged := boardOf(c.Lacks(), mallory); c.TakePast([]byte(forged.replacedBy(t, forged, 2))) == nil {
+			t.Fatal("it takes a stranger's change")
+		}
+		if err := c.TakePast([]byte(change)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	catchUp(late, c)
+	wantSerial(t, late, 5)
 }
 
 func TestOneStolenKeyCannotForgeAPastChange(t *testing.T) {
@@ -74,7 +85,8 @@ func TestOneStolenKeyCannotForgeAPastChange(t *testing.T) {
 	}
 }
 
-func TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome(t *testing.T) {
+// A thief of most keys heeds no record of what they have signed.
+func TestNodesAgreeInWhicheverOrderAThiefsChangeAndThePublishersCome(t *testing.T) {
 	local := trio.text(1, 100)
 	east, west := chainOf(t, local, trio.change(t, boardOf(2, dave), 2)), chainOf(t, local, trio.change(t, boardOf(2, mallory), 2))
 	catchUp(east, west)

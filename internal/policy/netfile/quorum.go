@@ -30,7 +30,7 @@ func (f *File) readKeys() error {
 	var signersErr, timersErr, proposerErr, numberErr error
 	f.signers, signersErr = newQuorum("publishers", f.Publishers, f.MinSignatures)
 	f.timers, timersErr = newQuorum("timers", f.Timers, 0)
-	f.proposer, proposerErr = newQuorum("proposal", strings.Fields(f.Proposal), 0)
+	_, proposerErr = newQuorum("proposal", strings.Fields(f.Proposal), 0)
 	for key := range f.timers.keys {
 		if f.signers.keys[key] != nil {
 			timersErr = errors.New("timers: a timer's key must not be a publisher's too, since it could then change keys")
@@ -159,10 +159,13 @@ func (f *File) checkUnedited() error {
 
 // SignedBy returns those of the file's own publishers and timers that have signed it.
 func (f *File) SignedBy() []string {
-	return slices.DeleteFunc(slices.Concat(f.Publishers, f.Timers), func(key string) bool {
-		one, _ := newQuorum("", []string{key}, 0) // as readKeys has done
-		return one.approve(f.Signed, "") != nil
-	})
+	return slices.DeleteFunc(slices.Concat(f.Publishers, f.Timers), func(key string) bool { return !signedByKey(f.Signed, key) })
+}
+
+// signedByKey reports whether one public key has signed a file.
+func signedByKey(signed []byte, key string) bool {
+	one, err := newQuorum("", []string{key}, 0)
+	return err == nil && one.approve(signed, "") == nil
 }
 
 // Signatures returns how many of the publishers that the file itself names have signed it.

@@ -17,9 +17,10 @@ func (f *File) Approve(next *File) error {
 	// Before the first rotation, min-signatures can bring in any keys, so settings need no more.
 	if next.Rotation > f.Rotation && (f.Rotation > 0 || next.Proposal != "") {
 		// Any two majorities share a key, whose holder won't sign for two rivals.
-		return cmp.Or(
-			f.signers.majority().approve(next.Signed, "the publishers in force"),
-			next.signers.majority().approve(next.Signed, "the publishers that it names"))
+		if err := f.signers.majority().approve(next.Signed, "the publishers in force"); err != nil {
+			return err
+		}
+		return cmp.Or(next.signers.majority().approve(next.Signed, "the publishers that it names"), next.approveReplacing())
 	}
 	return f.approveSettings(next)
 }
@@ -52,7 +53,18 @@ func (c *Chain) checkKeys(f *File) error {
 const useRotate = "to change keys, use `peersample network rotate`"
 
 // CheckFollows refuses to publish a file that can't be the next one, whoever signs it.
-func (c *Chain) CheckFollows(f *File) error { return cmp.Or(f.checkOrder(c.Newest()), c.checkKeys(f)) }
+func (c *Chain) CheckFollows(f *File) error {
+	return cmp.Or(f.checkOrder(c.Newest()), c.checkKeys(f), f.checkNeeded(c.Newest()))
+}
+
+// checkNeeded refuses a draft that raises min-signatures. A file that was published at the same time would then have too few,
+// and the floor before it would return. Nodes still follow the complete changes of that kind which release 0.8 made.
+func (f *File) checkNeeded(inForce *File) error {
+	if f.IsDraft() && inForce.Rotation > 0 && f.Needed() > inForce.Needed() {
+		return fmt.Errorf("it raises min-signatures from %d, which could take back a floor that was published meanwhile: replace the keys that you doubt", inForce.Needed())
+	}
+	return nil
+}
 
 // checkOrder also refuses a repeated serial. Nodes would settle that by its digest, which is a toss of a coin.
 func (f *File) checkOrder(inForce *File) error {
@@ -78,7 +90,7 @@ func (c *Chain) DoubtList(f *File) error {
 		return nil
 	case f.Rotation == 0:
 		return errors.New("its publishers may be those of an old draft: " + useRotate)
-	case f.Rotation != newest.Rotation+1 || f.Proposal == "":
+	case f.From() > newest.Rotation || f.Proposal == "":
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
 	case f.Serial <= newest.Serial && !newest.spent() && (f.IsDraft() || !f.onlyStepsFrom(c.inForce)):
 		advice := "since it is complete and can't be made again, force it, and then run `peersample network set` with any value that it has taken back"
@@ -138,14 +150,6 @@ func (f *File) DisownsMove(inForce *File, node Unit) bool {
 	leaves := len(inForce.Differences(f.Unit())) > 0 && !f.hasUnmoved(inForce.Unit())
 	return slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced) && meant && leaves && len(inForce.Differences(node)) > 0
 }
-
-// IsDraft reports whether f is a change of keys that its proposal's key has not signed. That key
-// signs last, and only once, so no node takes a draft that was abandoned, whoever else has signed it.
-func (f *File) IsDraft() bool {
-	return f.Proposal != "" && f.proposer.approve(f.Signed, "the proposal's keys") != nil
-}
-
-var errDraft = errors.New("it is a draft of a change of keys: publish it from the folder in which `peersample network rotate` made it")
 
 // CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,
 // or the signature of a key which it names, or which one of the signed files that the node has kept names.

@@ -64,7 +64,7 @@ func TestOnlyMostKeysAndForceCanSkipRotations(t *testing.T) {
 func TestNoNodeTakesAnAbandonedDraft(t *testing.T) {
 	local, draft := trio.text(1, 100), trio.draft(t, boardOf(2, dave), 2)
 	wantArrival(t, false, local, nil, draft)
-	wantError(t, parsed(t, draft).CheckInstall(nil), "draft of a change")
+	wantError(t, parsed(t, draft).CheckInstall(nil), "it is a draft")
 }
 
 func TestAChangeOutranksEverySerial(t *testing.T) {

@@ -50,6 +50,8 @@ type Neighbourhood struct {
 	// again. Peers are then those from before, and may be past their ExpiresAt. Keep their
 	// connections, but attackers' share of those that still work has no bound.
 	Refusal error
+	// Elapsed is how long after the sequence began the node made this report, by a clock that is never set.
+	Elapsed time.Duration
 }
 
 var _ NeighbourSource = (*Node)(nil)
@@ -84,12 +86,14 @@ func (n *Node) followNeighbours(ctx context.Context, request NeighboursRequest, 
 		told       *Neighbourhood
 		toldOldest core.Instant
 	)
-	buffer := make([]core.Peer, request.Count)
+	began, buffer := n.driver.Now(), make([]core.Peer, request.Count)
 	for err = ctx.Err(); err == nil; err = sleep(core.Rest) {
+		elapsed := n.driver.Now() - began
 		hood, oldest, err := n.neighbourhood(buffer)
 		if err != nil {
 			return err
 		}
+		hood.Elapsed = elapsed
 		renewed := hood.Refusal == nil && oldest != toldOldest
 		if told == nil {
 			hood = hood.Since(nil)

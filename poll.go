@@ -133,6 +133,8 @@ type PollResult struct {
 	TooSoon  int
 	Reach    float64
 	Partial  bool
+	// AskedAt is when the round was drawn and its peers were asked.
+	AskedAt time.Time
 }
 
 // Agreed returns the reply that has reached the poll's quorum, if one has.
@@ -158,7 +160,7 @@ func (r PollResult) Round() Round {
 	for i := range r.Votes {
 		peers[i] = r.Votes[i].Peer
 	}
-	return Round{Peers: peers, Distinct: r.Distinct, TooSoon: r.TooSoon, Reach: r.Reach, Partial: r.Partial}
+	return Round{Peers: peers, Distinct: r.Distinct, TooSoon: r.TooSoon, Reach: r.Reach, Partial: r.Partial, DrawnAt: r.AskedAt}
 }
 
 // Poll draws a round and puts the query to its peers. It returns as soon as all have replied or
@@ -196,7 +198,7 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 	p.running, err = n.driver.StartPoll(request.by(user), asked, func(dealt core.Round, now core.Instant) {
 		p.result = PollResult{
 			Query: asked.Query, Quorum: asked.Quorum, Votes: make([]Vote, len(dealt.Peers)),
-			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial,
+			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial, AskedAt: wall,
 		}
 		for i, peer := range dealt.Peers {
 			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)

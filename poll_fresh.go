@@ -7,8 +7,7 @@ import (
 )
 
 // ErrExpired refuses a round or a poll that has grown too old before it could be handed over.
-// A pause of the process, or a clock that is set forward, causes it now and then. If it lasts,
-// the daemon is on another host whose clock is behind.
+// A pause of the process, or a date that is set forward, causes it now and then.
 var ErrExpired = errors.New("expired: the round was too old when it arrived")
 
 // Expired reports whether the peer may no longer be used at now.

@@ -89,6 +89,8 @@ type Round struct {
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool
+	// DrawnAt is when the round was drawn. Its peers' Age is as of then.
+	DrawnAt time.Time
 	// DueAt is when a round of a stream is to be used. It is zero in other rounds.
 	DueAt time.Time
 }
@@ -148,7 +150,7 @@ func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead tim
 		for filled := dealt.Distinct; filled < len(peers); {
 			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
 		}
-		round = Round{Peers: peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial}
+		round = Round{Peers: peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial, DrawnAt: wall}
 	})
 	return round, err
 }

@@ -34,10 +34,12 @@ func (s PollSchedule) Validate() error {
 }
 
 // PollEvent is the result of a poll, the reason for none, its round, or a vote that has just arrived.
-// Number and Refusal are only for schedules.
+// Number, Elapsed and Refusal are only for schedules.
 type PollEvent struct {
 	// Number counts intervals from 1. A gap means that the reader was too slow, or the node was overloaded or stood still for long.
 	Number uint64
+	// Elapsed is how long after the schedule began the poll was started or refused, by a clock that is never set.
+	Elapsed time.Duration
 	// PollResult is empty if Refusal, Asked or Arrived is set.
 	PollResult
 	// Refusal is the error that Poll would have returned. The schedule goes on.
@@ -118,7 +120,7 @@ type scheduledPoll struct {
 	*openPoll
 	number  uint64
 	refusal error
-	staleAt core.Instant
+	began   core.Instant
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
 	// owed says that the reader gets its outcome even if it goes stale: it has seen a vote, or had already waited too long when it began.
@@ -167,7 +169,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		}
 		event, ok := s.takeEvent()
 		if event.Arrived != nil && event.Expired(s.node.config.WallClock()) {
-			event = PollEvent{Number: event.Number, Refusal: ErrExpired}
+			event.Arrived, event.Refusal = nil, ErrExpired
 		}
 		if ok {
 			return event, nil
@@ -229,7 +231,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 		request.Query = s.schedule.NextQuery()
 		s.slowQuery = s.node.driver.Now()-called > fresh.Grace/2
 	}
-	p := &scheduledPoll{number: number, refusal: request.Validate(), staleAt: fresh.PollEnd(s.node.driver.Now(), request.Timeout)}
+	p := &scheduledPoll{number: number, refusal: request.Validate(), began: s.node.driver.Now()}
 	if p.refusal == nil {
 		request.Missed = s.dropped.Take()
 		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
@@ -237,11 +239,15 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	return p
 }
 
+// timeLeft returns how long it is until a poll is stale.
+func (s *scheduler) timeLeft(p *scheduledPoll) time.Duration {
+	return fresh.PollEnd(p.began, s.schedule.Timeout) - s.node.driver.Now()
+}
+
 // dropStale drops the polls that are too old. One that is owed is left, as a refusal.
 func (s *scheduler) dropStale() {
-	now := s.node.driver.Now()
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
-		if now <= p.staleAt {
+		if s.timeLeft(p) >= 0 {
 			return false
 		}
 		if p.refusal == nil {
@@ -258,22 +264,23 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	s.dropStale()
 	for i, p := range s.open {
 		s.collect(p)
+		event = PollEvent{Number: p.number, Elapsed: p.began - s.began}
 		switch {
 		case len(p.arrived) > 0:
-			event = PollEvent{Number: p.number, Arrived: &p.arrived[0]}
-			p.arrived = p.arrived[1:]
-			p.owed = true
+			event.Arrived, p.arrived, p.owed = &p.arrived[0], p.arrived[1:], true
 			return event, true
 		case i == 0 && p.refusal != nil:
-			s.open = s.open[1:]
-			return PollEvent{Number: p.number, Refusal: p.refusal}, true
+			event.Refusal, s.open = p.refusal, s.open[1:]
+			return event, true
 		case i == 0 && p.done:
 			expired := p.result.Expired(s.node.config.WallClock())
 			p.end(!expired)
 			if s.open = s.open[1:]; expired {
-				return PollEvent{Number: p.number, Refusal: ErrExpired}, true
+				event.Refusal = ErrExpired
+			} else {
+				event.PollResult = p.result
 			}
-			return PollEvent{Number: p.number, PollResult: p.result}, true
+			return event, true
 		}
 	}
 	return PollEvent{}, false
@@ -291,7 +298,7 @@ func (s *scheduler) collect(p *scheduledPoll) {
 		})
 	}
 	// Single votes must not use up the time in which the result can still be given.
-	if len(p.arrived) > 0 && s.node.driver.Now() > p.staleAt-fresh.Grace/2 {
+	if len(p.arrived) > 0 && s.timeLeft(p) < fresh.Grace/2 {
 		p.arrived = nil
 	}
 }

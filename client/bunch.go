@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
@@ -25,7 +24,7 @@ func cheapestBunch(r peersample.StreamRequest) int {
 func (c *Client) askForBunch(ctx context.Context, request peersample.StreamRequest, a arrival) {
 	p, most, untilDraw := a.turn.pace, cheapestBunch(request), a.nextBunch-clock.Now()
 	rounds := min(cmp.Or(request.Bunch, most), most)
-	if rounds == 1 || untilDraw <= 0 || p.ask == nil || p.distance() > 0 || c.sleep(ctx, untilDraw) != nil {
+	if rounds == 1 || untilDraw <= 0 || p.distance() > 0 || c.sleep(ctx, untilDraw) != nil {
 		return
 	}
 	p.mu.Lock()
@@ -45,27 +44,4 @@ func (t turn) lostWithBunch(overtaken bool) bool {
 		p.dropUpTo(p.bunchEnd)
 	}
 	return lost
-}
-
-// spaceOut holds an event that has come early in a bunch, until an interval after the last. If that was late, it is held
-// only until its own time since the stream began, or the delays would add up.
-// The wall clock may be stepped meanwhile, and then the event's times are moved with it.
-func (c *Client) spaceOut(ctx context.Context, request peersample.StreamRequest, began time.Duration, last *arrival, event *Event) error {
-	if request.Early(event.Number) == 0 || event.Number != last.Number+1 {
-		return nil
-	}
-	due := last.due + request.Interval
-	if err := c.sleep(ctx, min(due-request.Ahead, began+time.Duration(last.Number)*request.Interval)-clock.Now()); err != nil {
-		return err
-	}
-	step := c.WallClock().Add(due - clock.Now()).Sub(event.DueAt)
-	if step.Abs() <= stampSlack {
-		return nil
-	}
-	event.DueAt = event.DueAt.Add(step)
-	for i := range event.Peers {
-		p := &event.Peers[i]
-		p.ExpiresAt, p.KeepUntil = p.ExpiresAt.Add(step), p.KeepUntil.Add(step)
-	}
-	return nil
 }

@@ -40,7 +40,7 @@ func TestBunchIsSpacedOutAndOutlivesAClockStep(t *testing.T) {
 				t.Fatalf("step %v: event %d has %v, %v", step, event.Number, event.Refusal, err)
 			}
 			left, early := event.DueAt.Sub(c.WallClock()), request.Early(event.Number)
-			if left <= 0 || left > request.Ahead || time.Since(began) < early-stampSlack || !event.Peers[1].ExpiresAt.After(event.DueAt) {
+			if left <= 0 || left > request.Ahead || time.Since(began) < early-100*time.Millisecond || !event.Peers[1].ExpiresAt.After(event.DueAt) {
 				t.Errorf("step %v: after %v came %+v, due in %v", step, time.Since(began), event, left)
 			}
 			stepped.Store(int64(step))

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http/httptest"
 	"net/netip"
 	"path/filepath"
 	"strings"
@@ -17,7 +16,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // lateDaemon gives a number of rounds whose last peer has expired, and then good ones.
@@ -29,7 +28,7 @@ type lateDaemon struct {
 func roundExpiringIn(left time.Duration) peersample.Round {
 	good := peersample.Peer{Addr: netip.MustParseAddrPort("192.0.2.1:7946"), Prefix: peersample.Prefix{AS: 64496}, ExpiresAt: time.Now().Add(time.Hour)}
 	last := good
-	last.ExpiresAt = time.Now().Add(left)
+	last.Age, last.ExpiresAt = max(0, core.Validity-left), time.Now().Add(left)
 	return peersample.Round{Peers: []peersample.Peer{good, last}}
 }
 
@@ -42,7 +41,7 @@ func (d *lateDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleRespo
 
 func (d *lateDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
 	round, _ := d.Sample(ctx, nil)
-	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, Result: &pb.StreamRoundsResponse_Round{Round: round}})
+	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}})
 	<-ctx.Done()
 	return err
 }
@@ -54,10 +53,7 @@ func (d *lateDaemon) Status(context.Context, *pb.StatusRequest) (*pb.StatusRespo
 func lateClient(t *testing.T, late int32) *Client {
 	daemon := &lateDaemon{}
 	daemon.late.Store(late)
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(daemon)
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return newClient(t, "tcp:"+server.Listener.Addr().String())
+	return clientOf(t, daemon)
 }
 
 func newClient(t *testing.T, address string) *Client {
@@ -79,7 +75,7 @@ func TestExpiredRoundIsNeverReturned(t *testing.T) {
 }
 
 func TestStreamMarksAnExpiredRoundAndEndsWithClose(t *testing.T) {
-	c := lateClient(t, 1)
+	c := lateClient(t, 3) // the round that is asked for in its place is late too, twice
 	var events []Event
 	var end error
 	for event, err := range c.Rounds(t.Context(), peersample.Request{Count: 2}, 0) {
@@ -96,7 +92,9 @@ func TestStreamMarksAnExpiredRoundAndEndsWithClose(t *testing.T) {
 func TestClockSetBackDoesNotFreshenARound(t *testing.T) {
 	round := roundExpiringIn(time.Hour)
 	round.Peers[1].Age = 20 * time.Second
-	if expired(peersOf(round), clock.Now(), time.Now()) || !expired(peersOf(round), clock.Now()-11*time.Second, time.Now()) {
+	c := newClient(t, "unix:none")
+	now := c.now()
+	if !c.admit(peersOf(round), now, time.Now()) || c.admit(peersOf(round), moment{at: now.at - 11*time.Second}, time.Now()) {
 		t.Error("a peer 20 s old should pass at once, and not after 11 s")
 	}
 }

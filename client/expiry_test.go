@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +13,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -56,7 +56,7 @@ func (d *steppingDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleR
 
 func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
 	round, _ := d.Sample(ctx, nil)
-	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, Result: &pb.StreamRoundsResponse_Round{Round: round}})
+	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}})
 	<-ctx.Done()
 	return err
 }
@@ -68,16 +68,13 @@ func (d *steppingDaemon) Poll(ctx context.Context, _ *pb.PollRequest) (*pb.PollR
 
 func (d *steppingDaemon) StreamPolls(ctx context.Context, _ *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
 	result, _ := d.Poll(ctx, nil)
-	err := stream.Send(&pb.StreamPollsResponse{Number: 1, Event: &pb.StreamPollsResponse_Result{Result: result}})
+	err := stream.Send(&pb.StreamPollsResponse{Number: 1, ElapsedMs: new(0.0), Event: &pb.StreamPollsResponse_Result{Result: result}})
 	<-ctx.Done()
 	return err
 }
 
 func (d *steppingDaemon) client(t *testing.T) *Client {
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(d)
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	c := newClient(t, "tcp:"+server.Listener.Addr().String())
+	c := clientOf(t, d)
 	c.WallClock = d.wallClock
 	return c
 }
@@ -144,23 +141,43 @@ func TestClockSetBackDoesNotPostponeAnExpiry(t *testing.T) {
 	}
 }
 
-func TestClockSetForwardCostsOnlyTheRoundOnItsWay(t *testing.T) {
-	d := &steppingDaemon{step: time.Hour, firstAge: time.Second}
-	if peers, err := d.client(t).Sample(2); err != nil || len(peers) != 2 || !peers[0].ExpiresAt.After(d.wallClock()) {
-		t.Errorf("Sample: %v, %v", peers, err)
-	}
-	d = &steppingDaemon{step: time.Hour, firstAge: time.Second}
-	if peers, err := firstStreamed(t, d.client(t)); !errors.Is(err, ErrExpired) || peers != nil {
-		t.Errorf("Rounds: %v, %v", peers, err)
+// The machine may have been frozen for that long.
+func TestARoundOnItsWayWhileTheClockIsSetForwardIsReplaced(t *testing.T) {
+	for name, ask := range waysToAsk {
+		for _, step := range []time.Duration{time.Second, time.Hour} {
+			d := &steppingDaemon{step: step, firstAge: time.Second}
+			if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 || !peers[0].ExpiresAt.After(d.wallClock()) {
+				t.Errorf("%s, with a step of %v: %v, %v", name, step, peers, err)
+			}
+		}
 	}
 }
 
-func TestEventIsDueByItsNumber(t *testing.T) {
-	const asked, read = time.Minute, time.Hour
-	request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Bunch: 3}
-	for number, want := range map[uint64]time.Duration{1: asked, 241: 2 * time.Minute, 243: 2 * time.Minute, 100_000: read} {
-		if got := earliestDraw(request, asked, number, read); got != want {
-			t.Errorf("event %d is due at %v, want %v", number, got, want)
+func TestDatesAreByTheClientsClockWhateverTheDaemonsSays(t *testing.T) {
+	for name, ask := range waysToAsk {
+		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+			d := &steppingDaemon{step: skew, firstAge: time.Second}
+			d.shift.Store(int64(skew))
+			peers, err := ask(t, clientOf(t, d))
+			if err != nil || len(peers) != 2 || d.rounds.Load() != 1 {
+				t.Fatalf("%s: %v, %v after %d rounds", name, peers, err, d.rounds.Load())
+			}
+			if left := time.Until(peers[0].ExpiresAt); left <= 0 || left > core.Validity-d.firstAge-heldFor {
+				t.Errorf("%s, with a skew of %v: a peer has %v left", name, skew, left)
+			}
+		}
+	}
+}
+
+func TestAStreamsOriginFollowsADaemonWhoseClockRunsFastOrSlow(t *testing.T) {
+	const hour, drift = time.Hour, 400 * time.Millisecond
+	for _, gained := range []time.Duration{drift, -drift} {
+		began := clock.Now() - hour
+		o := origin{earliest: moment{at: began}, latest: began, heard: clock.Now() - time.Minute}
+		before := clock.Now()
+		drawn := o.date(hour + gained)
+		if after := clock.Now(); drawn.at > after || drawn.at < before-hour/1000 || o.latest+hour+gained < before || o.latest+hour+gained > after {
+			t.Errorf("with %v gained: drawn %v ago, from %+v", gained, after-drawn.at, o)
 		}
 	}
 }

@@ -65,7 +65,7 @@ func serveUntil(conn net.Conn, last int) {
 	round := apiconv.EncodeRound(roundExpiringIn(peersample.LeaveTime))
 	message := map[string]proto.Message{
 		api.SamplerServiceSampleProcedure:       round,
-		api.SamplerServiceStreamRoundsProcedure: &pb.StreamRoundsResponse{Number: 1, Result: &pb.StreamRoundsResponse_Round{Round: round}},
+		api.SamplerServiceStreamRoundsProcedure: &pb.StreamRoundsResponse{Number: 1, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}},
 	}[request.URL.Path]
 	reply := []byte("HTTP/1.1 200 OK\r\nContent-Type: application/proto\r\nContent-Length: 0\r\n\r\n")
 	if message != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"io"
 	"iter"
 	"slices"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 var _ peersample.NeighbourSource = (*Client)(nil)
@@ -47,19 +48,10 @@ func (c *Client) Neighbours(ctx context.Context, request peersample.NeighboursRe
 	}
 }
 
-// report is a neighbourhood, and the reading of clock.Now at which the daemon made it.
+// report is a neighbourhood, and the earliest that the daemon can have made it.
 type report struct {
 	peersample.Neighbourhood
-	made time.Duration
-}
-
-// newReport dates one that has just been read. The wall clock tells how long it lay in the socket.
-func newReport(hood peersample.Neighbourhood, now time.Duration, wall time.Time) report {
-	r := report{hood, now}
-	for _, p := range hood.Peers {
-		r.made = min(r.made, now+p.ExpiresAt.Sub(wall)+p.Age-core.Validity)
-	}
-	return r
+	made moment
 }
 
 // refusingExpired passes on each neighbourhood, and adds a refusal if a peer expires before the next has come.
@@ -67,10 +59,11 @@ func (c *Client) refusingExpired(latest <-chan report) iter.Seq[peersample.Neigh
 	return func(yield func(peersample.Neighbourhood) bool) {
 		for r, open := <-latest; open; {
 			var expiry <-chan time.Time
-			expired := report{Neighbourhood: peersample.Neighbourhood{Peers: slices.Clone(r.Peers), Refusal: silenceError{}}}
+			expired := report{Neighbourhood: peersample.Neighbourhood{Peers: slices.Clone(r.Peers), Refusal: silenceError{}, Elapsed: r.Elapsed}}
 			if r.Refusal == nil && len(r.Peers) > 0 {
-				if peers := peersOf(peersample.Round{Peers: r.Peers}); c.admit(peers, r.made) {
-					expiry = time.After(timeLeft(peers, r.made, c.WallClock()))
+				peers := peersOf(peersample.Round{Peers: r.Peers})
+				if c.admit(peers, r.made, c.dateOf(r.made.at)) {
+					expiry = time.After(timeLeft(peers, r.made))
 				} else {
 					r = expired
 				}
@@ -102,37 +95,41 @@ func (c *Client) receiveNeighbours(ctx context.Context, request peersample.Neigh
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	for {
-		if err := c.receiveUntilSetBack(ctx, request, latest); err != nil {
-			return err
+	for began := clock.Now(); ; {
+		err := c.persist(ctx, func() (begun bool, err error) { return c.receiveReports(ctx, request, began, latest) })
+		if err != nil {
+			return c.explain(err)
 		}
 	}
 }
 
-// receiveUntilSetBack reads one of the daemon's streams. It returns nil once the wall clock has been set back,
-// since nothing then tells the age of a report.
-func (c *Client) receiveUntilSetBack(ctx context.Context, request peersample.NeighboursRequest, latest chan report) error {
-	var fault error
-	opened := c.WallClock().Round(0)
-	asked, begun := clock.Now(), false
-	use := func(m *pb.StreamNeighboursResponse) bool {
-		now := clock.Now()
-		wall := c.WallClock().Round(0)
-		var hood peersample.Neighbourhood
-		if hood, fault = apiconv.DecodeNeighbourhood(m); fault != nil || wall.Sub(opened) < now-asked-stampSlack {
-			return false
+// receiveReports reads one of the daemon's streams. It returns no error once the age of its reports is in doubt.
+func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, latest chan report) (begun bool, _ error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	origin := origin{earliest: c.now()}
+	stream, err := c.api.StreamNeighbours(ctx, &pb.StreamNeighboursRequest{Count: int32(request.Count)})
+	if err != nil {
+		return false, err
+	}
+	// Close reads the stream to its end, which only cancel brings about.
+	defer stream.Close()
+	defer cancel()
+	for ; stream.Receive(); begun = true {
+		hood, err := apiconv.DecodeNeighbourhood(stream.Msg())
+		made := origin.date(hood.Elapsed)
+		if err != nil || c.frozenSince(made) {
+			return true, err
 		}
 		select {
 		case <-latest:
 		default:
 		}
-		latest <- newReport(hood, now, wall)
-		begun = true
-		return true
+		hood.Elapsed = made.at - began
+		// A report comes seconds before a neighbour expires, so that much doubt does no harm.
+		if latest <- (report{hood, made}); origin.vague(fresh.Grace) {
+			return true, nil
+		}
 	}
-	ended := c.persist(ctx, func() (bool, error) {
-		err := streamOverHTTP(ctx, c.api.StreamNeighbours, &pb.StreamNeighboursRequest{Count: int32(request.Count)}, use)
-		return begun, err
-	})
-	return c.explain(cmp.Or(ended, fault))
+	return begun, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 }

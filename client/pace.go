@@ -27,14 +27,14 @@ type pace struct {
 	interval time.Duration
 	// overlap is how far the daemon may hold an event back, and then send it together with later ones.
 	overlap time.Duration
-	// ask lets the daemon send so many more events. It is nil if the daemon does not wait.
+	// ask lets the daemon send so many more events.
 	ask func(events int)
 	// measure starts a measurement of the round trip, which ends in a call of measured.
 	measure func()
 	// dropped counts the events that the reader has not had, until the daemon is told.
 	dropped *missed.Rounds
-	// requested is a reading of clock.Now from after a paced pipe was opened, and before its request was sent. Otherwise it is zero.
-	requested time.Duration
+	// origin is only for the goroutine that reads the stream.
+	origin origin
 
 	mu sync.Mutex
 	// trips are the last two measurements. Any delay adds to one, so the shorter counts.
@@ -50,8 +50,8 @@ type pace struct {
 	earlyUpTo uint64
 	// bunchEnd is the place of the last event that was asked for as part of a bunch.
 	bunchEnd uint64
-	// asked has a reading of clock.Now for each event that has been asked for and has not come.
-	asked []time.Duration
+	// asked is the place of the last event that has been asked for.
+	asked uint64
 	// late says that an event has been lost, or nearly, since the last measurement.
 	late bool
 }
@@ -60,8 +60,6 @@ type pace struct {
 type turn struct {
 	pace  *pace
 	place uint64
-	// asked is a reading of clock.Now from before the daemon could send it, or zero.
-	asked time.Duration
 }
 
 // start follows the request, which asks for the first event. The upgrade took trip. If remote is false
@@ -69,7 +67,7 @@ type turn struct {
 func (p *pace) start(trip time.Duration, remote bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.trips, p.measuredAt, p.asked = [2]time.Duration{trip, trip}, clock.Now(), []time.Duration{0}
+	p.trips, p.measuredAt, p.asked = [2]time.Duration{trip, trip}, clock.Now(), 1
 	if p.trip() > 0 {
 		p.remeasure()
 	}
@@ -122,11 +120,7 @@ func (p *pace) arrived(number uint64, late bool) turn {
 	defer p.mu.Unlock()
 	p.late = p.late || late || number > p.number+1
 	p.came, p.number = p.came+1, number
-	t := turn{pace: p, place: p.came}
-	if len(p.asked) > 0 {
-		t.asked, p.asked = p.asked[0], p.asked[1:]
-	}
-	return t
+	return turn{pace: p, place: p.came}
 }
 
 // use says that the reader gets an event, and so will get none of those before it that it has not had.
@@ -145,27 +139,22 @@ func (t turn) use() (early bool) {
 func (p *pace) end() (dropped int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.dropUpTo(p.came + uint64(len(p.asked)))
+	p.dropUpTo(p.asked)
 	return p.dropped.Take() + p.dropped.TakeRests()
 }
 
 func (p *pace) dropUpTo(place uint64) {
 	if place > p.settled {
 		p.dropped.Add(int(place - p.settled))
-		p.settled, p.earlyUpTo = place, p.came+uint64(len(p.asked))
+		p.settled, p.earlyUpTo = place, p.asked
 	}
 }
 
 // done says that the reader has finished with an event and all before it, and whether that was in time for the next.
-// It reports whether the daemon has had to wait for that.
-func (t turn) done(keptUp bool) (awaited bool) {
+func (t turn) done(keptUp bool) {
 	p := t.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.ask == nil {
-		return false
-	}
-	awaited = p.came+uint64(len(p.asked)) == t.place
 	window := uint64(1)
 	if keptUp {
 		window = p.window()
@@ -176,15 +165,11 @@ func (t turn) done(keptUp bool) (awaited bool) {
 	if age := clock.Now() - p.measuredAt; !p.measuring && (p.late && age > measureWhileLate || p.trip() > 0 && age > measureWhileFar) {
 		p.remeasure()
 	}
-	return awaited
 }
 
 func (p *pace) askUpTo(place uint64) {
-	before := len(p.asked)
-	for now := clock.Now(); p.ask != nil && p.came+uint64(len(p.asked)) < place; {
-		p.asked = append(p.asked, now)
-	}
-	if more := len(p.asked) - before; more > 0 {
-		p.ask(more)
+	if place > p.asked {
+		p.ask(int(place - p.asked))
+		p.asked = place
 	}
 }

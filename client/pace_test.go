@@ -58,25 +58,6 @@ func TestOneSlowUpgradeDoesNotMakeADaemonFar(t *testing.T) {
 	}
 }
 
-// An event that was asked for ahead may be older than the reader's last word.
-func TestEventsAgeCountsFromWhenItWasAskedFor(t *testing.T) {
-	p, _ := startedPace(300*time.Millisecond, 0, true)
-	first := p.arrived(1, false)
-	before := clock.Now()
-	if first.done(true) {
-		t.Error("the daemon counts as having waited")
-	}
-	for number := uint64(2); number <= 4; number++ {
-		turn := p.arrived(number, false)
-		if ahead := number < 4; ahead && turn.asked > before || !ahead && turn.asked < before {
-			t.Errorf("event %d was asked for %v after the first was done", number, turn.asked-before)
-		}
-		if awaited := turn.done(false); awaited != (number == 4) {
-			t.Errorf("after event %d, awaited is %v", number, awaited)
-		}
-	}
-}
-
 func TestRoundsThatAFarDaemonDrewBeforeItHeardOfADropSayTooSoon(t *testing.T) {
 	c, err := New("unix:unused")
 	if err != nil {
@@ -88,7 +69,7 @@ func TestRoundsThatAFarDaemonDrewBeforeItHeardOfADropSayTooSoon(t *testing.T) {
 		p.dropped = new(missed.Rounds)
 		var early []uint64
 		for number := uint64(1); number < 12; number++ {
-			a := arrival{turn: p.arrived(number, false), earliest: clock.Now(), due: clock.Now() + time.Hour}
+			a := arrival{turn: p.arrived(number, false), drawn: c.now(), due: clock.Now(), limit: clock.Now() + time.Hour}
 			if number == 5 && trip > 0 {
 				continue // the next has overtaken it
 			}

@@ -2,16 +2,13 @@ package client
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/url"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -21,7 +18,6 @@ import (
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/api/rawconn"
-	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // maxIdlePipes is for each method.
@@ -30,17 +26,12 @@ const maxIdlePipes = 16
 // lastWrite bounds the wait for a daemon that does not read, once a stream has ended.
 const lastWrite = time.Second
 
-// errNoPipes says that the daemon takes a method only over HTTP, as earlier releases do.
-var errNoPipes = errors.New("the daemon has no pipe for this method")
-
 // pipes carry the calls of one method.
 type pipes struct {
 	client    *Client
 	procedure string
 	// calls holds a token for each call that is under way.
 	calls chan struct{}
-	// refusedUntil is the reading of clock.Now at which a daemon without this pipe is asked again, since it may have been upgraded.
-	refusedUntil atomic.Int64
 
 	mu   sync.Mutex
 	idle []*pipeEnd
@@ -57,15 +48,13 @@ type pipeEnd struct {
 	net.Conn
 	in     *bufio.Reader
 	buffer []byte
-	// paced says that the daemon draws nothing more for a stream until it is told that the reader is ready.
-	paced bool
 	// trip is how long the upgrade took.
 	trip time.Duration
 }
 
-// piped returns a method that goes through a pipe if it can, and else is overHTTP.
-func piped[Request, Reply any](p *pipes, overHTTP func(context.Context, Request) (*Reply, error)) func(context.Context, Request) (*Reply, error) {
-	return func(ctx context.Context, request Request) (*Reply, error) {
+// piped returns a method that goes through a pipe.
+func piped[Request, Reply any](p *pipes) func(context.Context, *Request) (*Reply, error) {
+	return func(ctx context.Context, request *Request) (*Reply, error) {
 		select {
 		case p.calls <- struct{}{}:
 			defer func() { <-p.calls }()
@@ -74,9 +63,6 @@ func piped[Request, Reply any](p *pipes, overHTTP func(context.Context, Request)
 		}
 		reply := new(Reply)
 		err := p.exchange(ctx, request, func(end *pipeEnd) (bool, error) { return false, end.receive(reply) })
-		if errors.Is(err, errNoPipes) {
-			return overHTTP(ctx, request)
-		}
 		return reply, err
 	}
 }
@@ -118,12 +104,9 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 
 // streamed passes each message of a stream to use until that returns false, and then returns nil.
 // Otherwise it returns why the stream has ended. Each message but a single vote must take a turn of pace.
-func streamed[Request, Reply any](
-	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
-	request Request, pace *pace, use func(*Reply) bool,
-) error {
+func streamed[Reply any](ctx context.Context, p *pipes, request any, pace *pace, use func(*Reply) bool) error {
 	return p.client.persist(ctx, func() (begun bool, _ error) {
-		err := streamOnce(ctx, p, overHTTP, request, pace, func(reply *Reply) bool {
+		err := streamOnce(ctx, p, request, pace, func(reply *Reply) bool {
 			begun = true
 			return use(reply)
 		})
@@ -131,28 +114,20 @@ func streamed[Request, Reply any](
 	})
 }
 
-func streamOnce[Request, Reply any](
-	ctx context.Context, p *pipes, overHTTP func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
-	request Request, pace *pace, use func(*Reply) bool,
-) error {
+func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pace, use func(*Reply) bool) error {
 	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
-	if errors.Is(err, errNoPipes) {
-		return streamOverHTTP(ctx, overHTTP, request, use)
-	}
 	if err != nil {
 		return err
 	}
 	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
 	defer end.hangUp()
 	context.AfterFunc(ctx, end.interrupt)
-	if end.paced {
-		defer func() { end.leave(pace.end()) }()
-		pace.ask = func(events int) { end.ask(events, pace.dropped.Take(), pace.dropped.TakeRests()) }
-		pace.requested = clock.Now()
-	}
+	defer func() { end.leave(pace.end()) }()
+	pace.ask = func(events int) { end.ask(events, pace.dropped.Take(), pace.dropped.TakeRests()) }
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
+	pace.origin = origin{earliest: p.client.now()}
 	err = end.send(request)
 	for pace.start(end.trip, p.client.at.Network == "tcp"); err == nil && ctx.Err() == nil; {
 		reply := new(Reply)
@@ -164,28 +139,6 @@ func streamOnce[Request, Reply any](
 		return err
 	}
 	return broken(ctx, err)
-}
-
-// streamOverHTTP is streamed for a daemon that has no pipe for the method.
-func streamOverHTTP[Request, Reply any](
-	ctx context.Context, method func(context.Context, Request) (*connect.ServerStreamForClient[Reply], error),
-	request Request, use func(*Reply) bool,
-) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	stream, err := method(ctx, request)
-	if err != nil {
-		return err
-	}
-	// Close reads the stream to its end, which only cancel brings about.
-	defer stream.Close()
-	defer cancel()
-	for stream.Receive() {
-		if !use(stream.Msg()) {
-			return nil
-		}
-	}
-	return cmp.Or(stream.Err(), io.ErrUnexpectedEOF)
 }
 
 // measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.
@@ -209,12 +162,7 @@ func broken(ctx context.Context, err error) error {
 	return connect.NewError(connect.CodeUnavailable, err)
 }
 
-const askAgainAfter = 5 * time.Second
-
 func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
-	if clock.Now() < time.Duration(p.refusedUntil.Load()) {
-		return nil, errNoPipes
-	}
 	socket, err := p.client.dial(ctx, "", "")
 	if err != nil {
 		return nil, broken(ctx, err)
@@ -228,15 +176,14 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 		p.procedure, pipe.Protocol, endpoint.ClientHeader, url.PathEscape(p.client.Name), headers)
 	response, err := http.ReadResponse(end.in, nil) //nolint:bodyclose // it ends with the socket
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
-		end.paced, end.trip = response.Header.Get(pipe.PacedHeader) != "", time.Since(began)
+		end.trip = time.Since(began)
 		return end, nil
 	}
 	end.hangUp()
 	if err != nil {
 		return nil, broken(ctx, err)
 	}
-	p.refusedUntil.Store(int64(clock.Now() + askAgainAfter))
-	return nil, errNoPipes
+	return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("it has no pipe for %s, or a proxy does not pass one on: %s", p.procedure, response.Status))
 }
 
 func (p *pipes) take() (end *pipeEnd) {

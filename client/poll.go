@@ -12,8 +12,6 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 var _ peersample.Voter = (*Client)(nil)
@@ -43,11 +41,11 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	return event.PollResult, nil
 }
 
-// askedPoll is a poll on demand, which was asked for at a reading of clock.Now.
+// askedPoll is a poll on demand.
 type askedPoll struct {
 	client  *Client
 	request peersample.PollRequest
-	at      time.Duration
+	began   pollStart
 }
 
 // openPoll adds one to openPolls, which the caller must take off again.
@@ -62,16 +60,12 @@ func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (
 		return nil, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
 	}
 	request.Query, request.Missed = bytes.Clone(request.Query), c.lostResults.Take()
-	return &askedPoll{c, request, clock.Now()}, nil
+	return &askedPoll{c, request, pollStart{moment: c.now()}}, nil
 }
 
 // admit returns ErrExpired for an event that is too old. It gives a result what the request knows.
 func (p *askedPoll) admit(event *peersample.PollEvent) error {
-	peers := votersOf(event.Votes, event.Arrived)
-	if event.Asked != nil {
-		peers = peersOf(*event.Asked)
-	}
-	if clock.Now() > fresh.PollEnd(p.at, p.request.Timeout) || !p.client.admit(peers, p.at) {
+	if !p.client.admitVotes(event, &p.began, p.request.Timeout) {
 		return ErrExpired
 	}
 	if event.Votes != nil {

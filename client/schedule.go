@@ -28,7 +28,7 @@ import (
 // daemon too late, that poll asks the earlier query, as its result then says.
 func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		s := &pollStream{client: c, schedule: schedule, yield: yield}
+		s := &pollStream{client: c, schedule: schedule, yield: yield, opening: opening{began: clock.Now()}}
 		s.schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
 		s.schedule.Query = bytes.Clone(schedule.Query)
 		err := schedule.Validate()
@@ -37,7 +37,7 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 				break
 			}
 			if !s.heard {
-				s.open[1] = true // a daemon that is always too late must not look idle
+				s.open[1] = openPoll{pollStart{moment: s.asked}, true} // a daemon that is always too late must not look idle
 			}
 			if s.giveUp(^uint64(0)); !s.stopped {
 				err = c.sleep(ctx, s.skip(s.schedule.Interval, s.last))
@@ -52,8 +52,8 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 // queryLead is how long before a poll starts its query is sent, at most.
 const queryLead = 20 * time.Millisecond
 
-// noBacklog is a wait for a message which shows that it did not lie in the socket.
-const noBacklog = 5 * time.Millisecond
+// lookEvery is how soon an idle stream notices a sign of a pause. It is then replaced, before another poll is lost to that.
+const lookEvery = peersample.DefaultInterval * 6 / 5
 
 // pollStream runs one schedule, over one of the daemon's streams after another.
 type pollStream struct {
@@ -68,27 +68,28 @@ type pollStream struct {
 
 	// The rest is about the present stream, and has its numbers.
 	opening
-	// open has the polls of which single votes have come but no outcome, and whether the reader has seen any.
-	open map[uint64]bool
+	// open has the polls of which single votes have come but no outcome.
+	open map[uint64]openPoll
 	// heard says that the reader has had an event, and last is the highest number that it has seen.
 	heard bool
 	last  uint64
-	// timely says that a message has come so soon that the stream cannot have begun late.
-	timely bool
-	// putOff has the times until which the reader has held up the starts of polls that have had no outcome.
-	putOff map[uint64]time.Duration
 }
 
-// pollMessage has come at a reading of clock.Now. Only an outcome has a turn.
+type openPoll struct {
+	pollStart
+	// seen says that the reader has had one of its votes.
+	seen bool
+}
+
+// pollMessage is an event, with what was known of its stream once it had come. Only an outcome has a turn.
 type pollMessage struct {
-	*pb.StreamPollsResponse
-	at   time.Duration
-	turn turn
-	// requested is that of the stream's pace.
-	requested time.Duration
+	peersample.PollEvent
+	began  moment
+	origin origin
+	turn   turn
 }
 
-// run returns nil once the reader has stopped or an event is too old.
+// run returns nil once the reader has stopped, or the stream is to be replaced.
 func (s *pollStream) run(ctx context.Context) error {
 	c := s.client
 	request := apiconv.EncodeSchedule(s.schedule)
@@ -96,8 +97,7 @@ func (s *pollStream) run(ctx context.Context) error {
 	if s.schedule.NextQuery != nil {
 		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
 	}
-	s.asked, s.open, s.heard, s.last = clock.Now(), map[uint64]bool{}, false, 0
-	s.putOff, s.timely = map[uint64]time.Duration{}, false
+	s.asked, s.open, s.heard, s.last = c.now(), map[uint64]openPoll{}, false, 0
 	ctx, cancel := c.untilClosed(ctx)
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -110,11 +110,10 @@ func (s *pollStream) run(ctx context.Context) error {
 		next = nil
 		return setter.set(ctx, s.nextQuery())
 	}
-	for {
+	for look := time.NewTimer(lookEvery); ; look.Reset(lookEvery) {
 		if next == nil && s.schedule.NextQuery != nil && !s.slowQuery {
 			next = time.After(s.untilNextQuery())
 		}
-		idleSince := clock.Now()
 		select {
 		case err := <-ended:
 			return c.explain(err)
@@ -122,14 +121,11 @@ func (s *pollStream) run(ctx context.Context) error {
 			if err := c.ended(ctx); err != nil {
 				return err
 			}
-			if m.requested > s.asked { // the pipe is paced, so receive does not read it
-				s.asked = m.requested
-			}
 			began := clock.Now()
-			if isFresh, err := s.deliver(m, m.at-idleSince > noBacklog); !isFresh || s.stopped {
-				return c.explain(err)
+			if !s.deliver(m) || s.stopped {
+				return nil
 			}
-			if m.GetArrived() != nil {
+			if m.Arrived != nil {
 				continue
 			}
 			setter.ahead = m.turn.pace.distance() > 0 && clock.Now()-began < s.schedule.Interval
@@ -140,7 +136,11 @@ func (s *pollStream) run(ctx context.Context) error {
 				}
 			default:
 			}
-			s.resume(m)
+			m.turn.done(clock.Now()-m.origin.heard < s.schedule.Interval)
+		case <-look.C:
+			if c.frozenSince(s.asked) {
+				return nil
+			}
 		case <-next:
 			if err := renewQuery(); err != nil {
 				return err
@@ -149,52 +149,31 @@ func (s *pollStream) run(ctx context.Context) error {
 	}
 }
 
-// resume lets the daemon go on after an outcome. If it has waited, a poll that has fallen due since that came starts no sooner than now.
-func (s *pollStream) resume(outcome pollMessage) {
-	maps.DeleteFunc(s.putOff, func(number uint64, _ time.Duration) bool { return number <= outcome.GetNumber() })
-	now := clock.Now()
-	present := uint64((now-s.asked)/s.schedule.Interval) + 1
-	if awaited := outcome.turn.done(now-outcome.at < s.schedule.Interval); awaited && s.due(present) > outcome.at {
-		s.putOff[present] = now
-	}
-}
-
-// receive passes the daemon's messages on. It hangs up and returns nil if one goes stale before it is
-// taken, since a daemon that is not paced may be unable to tell that the reader is away, and would go on polling.
+// receive passes the daemon's messages on, and returns why the stream has ended.
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
+	var fault error
 	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout), dropped: &s.dropped}
-	return streamed(ctx, s.client.streamPolls, s.client.api.StreamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
-		message := pollMessage{StreamPollsResponse: m, at: clock.Now(), requested: pace.requested}
-		if m.GetArrived() == nil {
-			message.turn = pace.arrived(m.GetNumber(), false)
+	ended := streamed(ctx, s.client.streamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
+		var message pollMessage
+		if message.PollEvent, fault = apiconv.DecodePollEvent(m); fault != nil {
+			return false
 		}
-		var stale <-chan time.Time
-		if pace.ask == nil {
-			stale = time.After(fresh.PollEnd(s.due(m.GetNumber()), s.schedule.Timeout) - clock.Now())
+		message.began = pace.origin.date(message.Elapsed)
+		if message.origin = pace.origin; message.Arrived == nil {
+			message.turn = pace.arrived(message.Number, false)
 		}
 		select {
 		case messages <- message:
 		case <-ctx.Done():
-		case <-stale:
-			return false
 		}
 		return true
 	})
-}
-
-// due returns the earliest that a poll can have fallen due.
-func (s *pollStream) due(number uint64) time.Duration {
-	return earliestDraw(peersample.StreamRequest{Interval: s.schedule.Interval}, s.asked, number, clock.Now())
-}
-
-// started returns the earliest that a poll can have begun.
-func (s *pollStream) started(number uint64) time.Duration {
-	return max(s.due(number), s.putOff[number])
+	return cmp.Or(ended, fault)
 }
 
 // timeLeft returns how long it is until a poll is stale.
-func (s *pollStream) timeLeft(number uint64) time.Duration {
-	return fresh.PollEnd(s.started(number), s.schedule.Timeout) - clock.Now()
+func (s *pollStream) timeLeft(began moment) time.Duration {
+	return fresh.PollEnd(began.at, s.schedule.Timeout) - clock.Now()
 }
 
 // nextQuery cuts a query that is far too long to what a request can carry.
@@ -208,27 +187,25 @@ func (s *pollStream) nextQuery() []byte {
 func (s *pollStream) untilNextQuery() time.Duration {
 	interval := s.schedule.Interval
 	lead := min(queryLead, interval/4)
-	return interval - (clock.Now()-s.asked+lead)%interval
+	return interval - (clock.Now()-s.asked.at+lead)%interval
 }
 
-// deliver yields a message if it is of use, and reports whether it was fresh. If the reader has waited for it, awaited is set.
-func (s *pollStream) deliver(m pollMessage, awaited bool) (isFresh bool, _ error) {
-	event, err := apiconv.DecodePollEvent(m.StreamPollsResponse)
-	if err != nil {
-		return false, err
-	}
-	number := event.Number
-	s.timely = s.timely || clock.Now()-s.due(number) < fresh.Grace/2
-	if event.Arrived == nil {
+// deliver yields a message if it is of use, and reports whether the stream is to be kept.
+func (s *pollStream) deliver(m pollMessage) (keep bool) {
+	event, number := m.PollEvent, m.Number
+	if s.asked = m.origin.earliest; event.Arrived == nil {
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
-	// The daemon's word that a poll has expired is late by its nature, and stays true.
-	if s.timeLeft(number) < 0 && !errors.Is(event.Refusal, ErrExpired) {
-		return false, nil
+	p, known := s.open[number]
+	if !known {
+		p.moment = m.began
 	}
-	if !s.client.admit(votersOf(event.Votes, event.Arrived), s.started(number)) {
-		s.open[number] = true
-		return false, nil
+	// The daemon's word that a poll has expired is late by its nature, and stays true.
+	if !errors.Is(event.Refusal, ErrExpired) && !s.client.admitVotes(&event, &p.pollStart, s.schedule.Timeout) {
+		if s.timeLeft(m.began) >= 0 && !s.client.frozenSince(m.began) { // a peer has expired
+			s.open[number] = openPoll{p.pollStart, true}
+		}
+		return false
 	}
 	if event.Arrived == nil {
 		if event.Votes != nil {
@@ -237,22 +214,21 @@ func (s *pollStream) deliver(m pollMessage, awaited bool) (isFresh bool, _ error
 		delete(s.open, number)
 		s.slowQuery = false
 		m.turn.use()
-		s.show(event)
-		return true, nil
+		s.show(event, m.began)
+		return true
 	}
 	// Single votes must not use up the time in which the oldest result behind them can still be given.
-	oldest := number
-	for other := range s.open {
-		oldest = min(oldest, other)
+	inTime := s.timeLeft(m.began) > fresh.Grace/2
+	for _, other := range s.open {
+		inTime = inTime && s.timeLeft(other.moment) > fresh.Grace/2
 	}
-	inTime := s.timeLeft(oldest) > fresh.Grace/2
-	if awaited && !inTime && !s.timely {
-		return false, nil // it is not the reader that is late: the stream began late, and all its polls would look old
+	if !inTime && m.origin.vague(0) {
+		return false
 	}
-	if s.open[number] = s.open[number] || inTime; inTime {
-		s.show(event)
+	if s.open[number] = (openPoll{p.pollStart, p.seen || inTime}); inTime {
+		s.show(event, m.began)
 	}
-	return true, nil
+	return true
 }
 
 // giveUp ends the open polls before a number. The quickest votes are no fair sample,
@@ -262,15 +238,15 @@ func (s *pollStream) giveUp(before uint64) {
 		if number >= before {
 			return
 		}
-		if s.open[number] {
-			s.show(peersample.PollEvent{Number: number, Refusal: ErrExpired})
+		if p := s.open[number]; p.seen {
+			s.show(peersample.PollEvent{Number: number, Refusal: ErrExpired}, p.moment)
 		}
 		delete(s.open, number)
 	}
 }
 
-func (s *pollStream) show(event peersample.PollEvent) {
+func (s *pollStream) show(event peersample.PollEvent, began moment) {
 	s.heard, s.last = true, max(s.last, event.Number)
-	event.Number += s.skipped
+	event.Number, event.Elapsed = event.Number+s.skipped, began.at-s.began
 	s.stopped = s.stopped || !s.yield(event, nil)
 }

@@ -35,15 +35,12 @@ var quickPolls = peersample.PollSchedule{
 // eagerDaemon sends at each tick, whether or not anybody reads. Its first call stands still for a while.
 type eagerDaemon struct {
 	peersamplev1connect.UnimplementedSamplerServiceHandler
-	firstPause     time.Duration
-	calls, streams atomic.Int32
+	firstPause time.Duration
+	calls      atomic.Int32
 }
 
 func (d *eagerDaemon) client(t *testing.T) *Client {
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(d)
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return newClient(t, "tcp:"+server.Listener.Addr().String())
+	return clientOf(t, d)
 }
 
 func (d *eagerDaemon) pause(ctx context.Context) {
@@ -55,12 +52,10 @@ func (d *eagerDaemon) pause(ctx context.Context) {
 	}
 }
 
-func (d *eagerDaemon) eachTick(ctx context.Context, send func(number uint64) error) (err error) {
-	d.streams.Add(1)
-	defer d.streams.Add(-1)
+func (d *eagerDaemon) eachTick(ctx context.Context, send func(number uint64, elapsedMs *float64) error) (err error) {
 	d.pause(ctx)
 	for began, number := time.Now(), uint64(1); err == nil && ctx.Err() == nil; number++ {
-		err = send(number)
+		err = send(number, new(float64(time.Since(began).Milliseconds())))
 		time.Sleep(time.Until(began.Add(time.Duration(number) * tick)))
 	}
 	return err
@@ -84,12 +79,12 @@ func (d *eagerDaemon) Poll(ctx context.Context, _ *pb.PollRequest) (*pb.PollResp
 }
 
 func (d *eagerDaemon) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, stream *connect.ServerStream[pb.StreamPollsResponse]) error {
-	return d.eachTick(ctx, func(number uint64) (err error) {
+	return d.eachTick(ctx, func(number uint64, elapsedMs *float64) (err error) {
 		result := stamped()
 		for i := 0; m.GetEachVote() && i < votesEach; i++ {
-			err = errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: result.GetVotes()[i]}}))
+			err = errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, ElapsedMs: elapsedMs, Event: &pb.StreamPollsResponse_Arrived{Arrived: result.GetVotes()[i]}}))
 		}
-		return errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Result{Result: result}}))
+		return errors.Join(err, stream.Send(&pb.StreamPollsResponse{Number: number, ElapsedMs: elapsedMs, Event: &pb.StreamPollsResponse_Result{Result: result}}))
 	})
 }
 
@@ -106,8 +101,8 @@ func (*eagerDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleRespon
 }
 
 func (d *eagerDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
-	return d.eachTick(ctx, func(number uint64) error {
-		return stream.Send(apiconv.EncodeEvent(Event{Number: number, Round: oldRound()}))
+	return d.eachTick(ctx, func(number uint64, elapsedMs *float64) error {
+		return stream.Send(apiconv.EncodeEvent(Event{Number: number, Elapsed: time.Duration(*elapsedMs) * time.Millisecond, Round: oldRound()}))
 	})
 }
 
@@ -171,24 +166,6 @@ func TestLateResultOfPollIsRefused(t *testing.T) {
 	}
 }
 
-func TestPollsStopWhileTheReaderIsAway(t *testing.T) {
-	t.Parallel()
-	d, results := new(eagerDaemon), 0
-	for event, err := range d.client(t).Polls(t.Context(), quickPolls) {
-		if err != nil || event.Refusal != nil {
-			t.Fatal(err, event.Refusal)
-		}
-		if results++; results == 2 {
-			return
-		}
-		for began := time.Now(); d.streams.Load() > 0; time.Sleep(tick) {
-			if time.Since(began) > 5*time.Second {
-				t.Fatal("the daemon is still polling")
-			}
-		}
-	}
-}
-
 func TestStreamThatOpensLateIsReplaced(t *testing.T) {
 	t.Parallel()
 	d, request, last, rounds := &eagerDaemon{firstPause: 1500 * time.Millisecond}, farAhead, uint64(0), 0
@@ -228,20 +205,18 @@ func TestPollsThatOpenLateStillGiveSingleVotes(t *testing.T) {
 
 func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
 	for _, beganOnTime := range []bool{true, false} {
-		// Poll 1 is too old for single votes and not for its result, and poll 7 has just begun.
 		s := &pollStream{
-			client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]bool{},
+			client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]openPoll{},
 			yield: func(peersample.PollEvent, error) bool { return true },
 		}
-		s.asked = clock.Now() - tick - fresh.Grace/2 - time.Millisecond
-		voteOf := func(number uint64) *pb.StreamPollsResponse {
-			return &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Arrived{Arrived: stamped().GetVotes()[0]}}
-		}
+		// The first poll is too old for single votes, and not for its result.
+		m := pollMessage{origin: origin{earliest: moment{at: clock.Now() - tick - fresh.Grace/2 - time.Millisecond}}}
 		if beganOnTime {
-			_, _ = s.deliver(pollMessage{StreamPollsResponse: voteOf(7)}, true) // the next shows its effect
+			m.origin.date(6 * tick) // a vote of the seventh has just come
 		}
-		if kept, err := s.deliver(pollMessage{StreamPollsResponse: voteOf(1)}, true); err != nil || kept != beganOnTime {
-			t.Errorf("began on time: %v; kept: %v, error %v", beganOnTime, kept, err)
+		m.Number, m.Arrived, m.began = 1, new(peersample.Vote), m.origin.date(0)
+		if kept := s.deliver(m); kept != beganOnTime {
+			t.Errorf("began on time: %v; kept: %v", beganOnTime, kept)
 		}
 	}
 }
@@ -312,8 +287,8 @@ func (d *eagerDaemon) farPipe(w http.ResponseWriter, r *http.Request) {
 	defer socket.Close()
 	time.Sleep(tick)
 	_, _ = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\n%s: 1\r\n\r\n", pipe.PacedHeader)
-	_ = d.eachTick(r.Context(), func(number uint64) error { // until the client hangs up
-		frame, _ := pipe.Append(nil, apiconv.Proto{}, &pb.StreamPollsResponse{Number: number, Event: &pb.StreamPollsResponse_Result{Result: stamped()}}, false)
+	_ = d.eachTick(r.Context(), func(number uint64, elapsedMs *float64) error { // until the client hangs up
+		frame, _ := pipe.Append(nil, apiconv.Proto{}, &pb.StreamPollsResponse{Number: number, ElapsedMs: elapsedMs, Event: &pb.StreamPollsResponse_Result{Result: stamped()}}, false)
 		_, err := socket.Write(frame)
 		return err
 	})
@@ -359,10 +334,9 @@ func TestADaemonsWordThatAPollExpiredIsPassedOnHoweverLate(t *testing.T) {
 		got = append(got, event)
 		return true
 	}}
-	s.asked = clock.Now() - time.Minute
-	expired := new(apiconv.Encoder).PollEvent(peersample.PollEvent{Number: 2, Refusal: ErrExpired})
-	goesOn, err := s.deliver(pollMessage{StreamPollsResponse: expired, turn: new(pace).arrived(2, false)}, true)
-	if !goesOn || err != nil || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
-		t.Errorf("the reader got %v, and the error %v", got, err)
+	expired := peersample.PollEvent{Number: 2, Refusal: ErrExpired}
+	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(pace).arrived(2, false)})
+	if !goesOn || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
+		t.Errorf("the reader got %v", got)
 	}
 }

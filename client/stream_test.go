@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -38,11 +37,12 @@ func (d *scriptedDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsReq
 	return errors.Join(err, ctx.Err())
 }
 
+func (*scriptedDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
+	return apiconv.EncodeRound(roundExpiringIn(time.Hour)), nil
+}
+
 func scripted(t *testing.T, script ...*pb.StreamRoundsResponse) *Client {
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(&scriptedDaemon{script: script})
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return newClient(t, "tcp:"+server.Listener.Addr().String())
+	return clientOf(t, &scriptedDaemon{script: script})
 }
 
 func dueIn(left time.Duration, number uint64, refusal error) *pb.StreamRoundsResponse {
@@ -111,18 +111,6 @@ func TestClockSetBackDoesNotPostponeARound(t *testing.T) {
 	event, err := first(scripted(t, dueIn(time.Hour, 1, nil)).Stream(t.Context(), farAhead))
 	if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(event.DueAt) != 5*time.Second {
 		t.Errorf("got %+v, %v", event, err)
-	}
-}
-
-func TestDaemonWithoutLookAhead(t *testing.T) {
-	old := dueIn(0, 1, nil)
-	old.DueAt = nil
-	c := scripted(t, old)
-	if _, err := first(c.Stream(t.Context(), farAhead)); err == nil || !strings.Contains(err.Error(), "upgrade") {
-		t.Errorf("with look-ahead: %v", err)
-	}
-	if event, err := first(c.Rounds(t.Context(), farAhead.Request, 0)); err != nil || len(event.Peers) != 2 {
-		t.Errorf("without: %+v, %v", event, err)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
@@ -31,24 +32,23 @@ const (
 
 // connect sets up the ways to the daemon. None is opened yet.
 func (c *Client) connect() {
-	c.api = c.newAPI(maxConnections)
-	// A daemon without pipes knows no names either, and keeps rounds independent for each connection.
-	c.sample = piped(c.newPipes(api.SamplerServiceSampleProcedure, quickCalls), c.newAPI(1).Sample)
-	c.poll = piped(c.newPipes(api.SamplerServicePollProcedure, endpoint.MaxOpenPolls), c.api.Poll)
-	c.setQuery = piped(c.newPipes(api.SamplerServiceSetQueryProcedure, quickCalls), c.api.SetQuery)
-	c.setReply = piped(c.newPipes(api.SamplerServiceSetReplyProcedure, quickCalls), c.api.SetReply)
-	c.takeQueries = piped(c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxConnections), c.api.TakeQueries)
+	c.api = c.newAPI()
+	c.sample = piped[pb.SampleRequest, pb.SampleResponse](c.newPipes(api.SamplerServiceSampleProcedure, quickCalls))
+	c.poll = piped[pb.PollRequest, pb.PollResponse](c.newPipes(api.SamplerServicePollProcedure, endpoint.MaxOpenPolls))
+	c.setQuery = piped[pb.SetQueryRequest, pb.SetQueryResponse](c.newPipes(api.SamplerServiceSetQueryProcedure, quickCalls))
+	c.setReply = piped[pb.SetReplyRequest, pb.SetReplyResponse](c.newPipes(api.SamplerServiceSetReplyProcedure, quickCalls))
+	c.takeQueries = piped[pb.TakeQueriesRequest, pb.TakeQueriesResponse](c.newPipes(api.SamplerServiceTakeQueriesProcedure, maxConnections))
 	c.streamRounds = c.newPipes(api.SamplerServiceStreamRoundsProcedure, 0)
 	c.streamPolls = c.newPipes(api.SamplerServiceStreamPollsProcedure, 0)
 	c.streamVotes = c.newPipes(api.SamplerServiceStreamVotesProcedure, 0)
 }
 
-// newAPI returns a generated client with connections of its own.
-func (c *Client) newAPI(connections int) api.SamplerServiceClient {
+// newAPI returns the generated client, for the methods that have no pipe.
+func (c *Client) newAPI() api.SamplerServiceClient {
 	transport := &http.Transport{
 		DialContext:        c.dial,
 		DisableCompression: true,
-		MaxConnsPerHost:    connections,
+		MaxConnsPerHost:    maxConnections,
 		IdleConnTimeout:    time.Minute,
 	}
 	c.closers = append(c.closers, transport.CloseIdleConnections)

@@ -75,7 +75,7 @@ func (c *Client) streamPoll(ctx context.Context, request peersample.PollRequest,
 
 // receiveVotes passes each message to use until that returns false. A pipe that has given its result is kept for another poll.
 func (c *Client) receiveVotes(ctx context.Context, request *pb.StreamVotesRequest, use func(*pb.StreamVotesResponse) bool) error {
-	err := c.streamVotes.exchange(ctx, request, func(end *pipeEnd) (more bool, _ error) {
+	return c.streamVotes.exchange(ctx, request, func(end *pipeEnd) (more bool, _ error) {
 		m := new(pb.StreamVotesResponse)
 		if err := end.receive(m); err != nil {
 			return false, err
@@ -85,8 +85,4 @@ func (c *Client) receiveVotes(ctx context.Context, request *pb.StreamVotesReques
 		}
 		return more, nil
 	})
-	if errors.Is(err, errNoPipes) {
-		return streamOverHTTP(ctx, c.api.StreamVotes, request, use)
-	}
-	return err
 }

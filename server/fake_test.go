@@ -105,7 +105,7 @@ func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request 
 			for i := range round.Peers {
 				round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
 			}
-			if !yield(peersample.Event{Number: number, Round: round, Refusal: err}, nil) {
+			if !yield(peersample.Event{Number: number, Elapsed: time.Since(began), Round: round, Refusal: err}, nil) {
 				return
 			}
 		}
@@ -137,8 +137,8 @@ func (f *fakeNode) draw(request peersample.Request) (peersample.Round, error) {
 	if f.refusal != nil && !request.AllowPartial {
 		return peersample.Round{}, f.refusal
 	}
-	round := peersample.Round{Peers: make([]peersample.Peer, request.Count), Distinct: request.Count, Reach: 0.98, Partial: f.refusal != nil}
-	expires := time.Now().Add(30 * time.Second)
+	round := peersample.Round{Peers: make([]peersample.Peer, request.Count), Distinct: request.Count, Reach: 0.98, Partial: f.refusal != nil, DrawnAt: time.Now()}
+	expires := round.DrawnAt.Add(30 * time.Second)
 	key, _ := peersample.NewServiceKey(bytes.Repeat([]byte{0xab}, peersample.MaxServiceKey))
 	for i := range round.Peers {
 		ip := netip.AddrFrom4([4]byte{127, byte(9 + i%200), byte(i / 200), 1})

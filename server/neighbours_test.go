@@ -18,9 +18,10 @@ import (
 
 func (f *fakeNode) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
 	return func(yield func(peersample.Neighbourhood, error) bool) {
-		for {
+		for began := time.Now(); ; {
 			select {
 			case hood := <-f.hoods:
+				hood.Elapsed = time.Since(began)
 				if hood.Peers = hood.Peers[:min(len(hood.Peers), request.Count)]; !yield(hood, nil) {
 					return
 				}
@@ -143,7 +144,7 @@ func TestTheClientRefusesForADaemonThatLetsItsNeighboursExpire(t *testing.T) {
 	r := newRig(t)
 	for _, left := range []time.Duration{-time.Second, 300 * time.Millisecond} {
 		old, fresh := r.somePeers(t), r.somePeers(t)
-		old[3].ExpiresAt = time.Now().Add(left)
+		old[3].Age, old[3].ExpiresAt = 30*time.Second-left, time.Now().Add(left)
 		r.fake.hoods <- peersample.Neighbourhood{Peers: old}
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		refused := false

@@ -14,8 +14,8 @@ type overduePolls struct{ user }
 
 func (overduePolls) Polls(ctx context.Context, _ peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		for number := uint64(1); ; number++ {
-			if !yield(peersample.PollEvent{Number: number, Refusal: peersample.ErrOverloaded}, ctx.Err()) {
+		for number, began := uint64(1), time.Now(); ; number++ {
+			if !yield(peersample.PollEvent{Number: number, Elapsed: time.Since(began), Refusal: peersample.ErrOverloaded}, ctx.Err()) {
 				return
 			}
 		}

@@ -53,9 +53,10 @@ func (overlappingPolls) Polls(ctx context.Context, _ peersample.PollSchedule) it
 	return func(yield func(peersample.PollEvent, error) bool) {
 		round, _ := new(fakeNode).draw(peersample.Request{Count: 1})
 		votes := []peersample.Vote{{Peer: round.Peers[0]}}
+		startOf := func(number uint64) time.Duration { return time.Duration(number-1) * peersample.DefaultInterval }
 		for number := uint64(1); ctx.Err() == nil; number++ {
-			if !yield(peersample.PollEvent{Number: number, Arrived: &votes[0]}, nil) ||
-				number > 2 && !yield(peersample.PollEvent{Number: number - 2, PollResult: peersample.PollResult{Votes: votes}}, nil) {
+			if !yield(peersample.PollEvent{Number: number, Elapsed: startOf(number), Arrived: &votes[0]}, nil) ||
+				number > 2 && !yield(peersample.PollEvent{Number: number - 2, Elapsed: startOf(number - 2), PollResult: peersample.PollResult{Votes: votes}}, nil) {
 				return
 			}
 			time.Sleep(peersample.DefaultInterval)

@@ -103,7 +103,7 @@ func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent,
 		unsent.Add(1)
 	}
 	if expired {
-		*event = peersample.PollEvent{Number: event.Number, Refusal: peersample.ErrExpired}
+		*event = peersample.PollEvent{Number: event.Number, Elapsed: event.Elapsed, Refusal: peersample.ErrExpired}
 	}
 	return err
 }
@@ -133,7 +133,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
 	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
 	stream := &pollStream{
-		service: s, call: c, send: send, schedule: schedule, owed: map[uint64]bool{},
+		service: s, call: c, send: send, schedule: schedule, owed: map[uint64]time.Duration{},
 		share: &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout},
 	}
 	stream.schedule.NextQuery = func() []byte {

@@ -59,15 +59,16 @@ func (f *fakeClient) Polls(ctx context.Context, schedule peersample.PollSchedule
 	return func(yield func(peersample.PollEvent, error) bool) {
 		f.schedules.Add(1)
 		defer f.schedules.Add(-1)
-		for number := uint64(1); ; number++ {
+		for number, began := uint64(1), time.Now(); ; number++ {
 			if schedule.NextQuery != nil {
 				schedule.Query = schedule.NextQuery()
 			}
+			elapsed := time.Since(began)
 			result, err := f.Poll(ctx, schedule.PollRequest)
-			if schedule.EachVote && !yield(peersample.PollEvent{Number: number, Arrived: &result.Votes[len(result.Votes)-1]}, nil) {
+			if schedule.EachVote && !yield(peersample.PollEvent{Number: number, Elapsed: elapsed, Arrived: &result.Votes[len(result.Votes)-1]}, nil) {
 				return
 			}
-			if !yield(peersample.PollEvent{Number: number, PollResult: result, Refusal: err}, nil) {
+			if !yield(peersample.PollEvent{Number: number, Elapsed: elapsed, PollResult: result, Refusal: err}, nil) {
 				return
 			}
 			select {

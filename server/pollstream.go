@@ -26,10 +26,9 @@ type pollStream struct {
 	schedule peersample.PollSchedule
 	share    *pollShare
 	encoder  apiconv.Encoder
-	// began is by the node's clock, which also numbers the polls.
-	began time.Duration
-	// owed has the polls of which single votes have been sent, and no outcome yet.
-	owed map[uint64]bool
+	began    time.Duration
+	// owed has the polls of which single votes have been sent, and no outcome yet, each with its Elapsed.
+	owed map[uint64]time.Duration
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
 	dropped missed.Rounds
 	// The polls up to earlyUpTo were drawn as if a result would be used that was not sent.
@@ -54,12 +53,12 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 		}
 		// The quickest votes are no fair sample, so their reader is told that the rest will not come.
 		for _, number := range slices.Sorted(maps.Keys(s.owed)) {
-			if err := s.deliver(ctx, peersample.PollEvent{Number: number, Refusal: peersample.ErrExpired}); err != nil {
+			if err := s.deliver(ctx, peersample.PollEvent{Number: number, Elapsed: s.owed[number], Refusal: peersample.ErrExpired}); err != nil {
 				return err
 			}
 		}
 		skipped = s.present()
-		if sleep(ctx, s.start(skipped+1)-s.service.now()); ctx.Err() != nil {
+		if sleep(ctx, s.began+time.Duration(skipped)*s.schedule.Interval-s.service.now()); ctx.Err() != nil {
 			return whyEnded(ctx)
 		}
 	}
@@ -68,11 +67,6 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 // present returns the number of the latest poll that is due.
 func (s *pollStream) present() uint64 {
 	return uint64((s.service.now()-s.began)/s.schedule.Interval) + 1
-}
-
-// start returns when a poll is due.
-func (s *pollStream) start(number uint64) time.Duration {
-	return s.began + time.Duration(number-1)*s.schedule.Interval
 }
 
 // whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it
@@ -84,13 +78,14 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	defer stop()
 	stale := s.schedule.Timeout + fresh.Grace
 	large := s.schedule.Count*int(stale/s.schedule.Interval+1) > mostKept
-	for {
+	for before := s.service.now() - s.began; ; {
 		event, err, _ := next() // only an error ends a schedule
 		if err != nil {
 			s.countUnused()
 			return failure(ctx, err)
 		}
-		if event.Number += skipped; event.Arrived == nil {
+		event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
+		if event.Arrived == nil {
 			s.share.settle()
 		}
 		inTime := func() bool { return true }
@@ -115,8 +110,7 @@ func (s *pollStream) countUnused() {
 // deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
 func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) error {
 	c, isVote := s.call, event.Arrived != nil
-	// A poll may have started after it was due. The node knows when, and has just found the event fresh.
-	staleAt := max(fresh.PollEnd(s.start(event.Number), s.schedule.Timeout), s.service.now()+readerCheck)
+	staleAt := fresh.PollEnd(s.began+event.Elapsed, s.schedule.Timeout)
 	wasResult := event.Votes != nil
 	if err := s.service.prepareVotes(ctx, &event, staleAt, &s.dropped); err != nil {
 		return err
@@ -132,7 +126,7 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	case event.Refusal != nil:
 		return nil // the vote has expired, and the poll's outcome will say so
 	default:
-		s.owed[event.Number] = true
+		s.owed[event.Number] = event.Elapsed
 	}
 	encoder := &s.encoder
 	if c.holdsLarge { // only the messages of a small round are kept for the next

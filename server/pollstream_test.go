@@ -15,8 +15,8 @@ import (
 // A result that a schedule has given counts as used, unless the stream reports it as dropped.
 func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 	const ms = time.Millisecond
-	result := func(number uint64) (event peersample.PollEvent) {
-		event.Number, event.Votes = number, make([]peersample.Vote, 1)
+	result := func(number uint64, interval time.Duration) (event peersample.PollEvent) {
+		event.Number, event.Elapsed, event.Votes = number, time.Duration(number-1)*interval, make([]peersample.Vote, 1)
 		event.Votes[0].Peer.ExpiresAt = time.Now().AddDate(100, 0, 0)
 		return event
 	}
@@ -45,9 +45,9 @@ func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 			asked, began := uint64(0), time.Now()
 			s.service.now = func() time.Duration { return time.Since(began) }
 			_ = s.whileRead(ctx, func(yield func(peersample.PollEvent, error) bool) {
-				for more := true; more; more = yield(result(asked), ctx.Err()) {
+				for more := true; more; more = yield(result(asked, c.interval), ctx.Err()) {
 					asked++
-					sleep(ctx, s.start(asked)-s.service.now()+c.pollTime)
+					sleep(ctx, time.Duration(asked-1)*c.interval-s.service.now()+c.pollTime)
 				}
 			}, 0)
 			given := asked - 1 // the last was the error

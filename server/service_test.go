@@ -28,10 +28,12 @@ func TestSampleJSON(t *testing.T) {
 		t.Fatal(code, body, err)
 	}
 	expires := got["peers"].([]any)[0].(map[string]any)["expiresAt"].(string)
-	if at, err := time.Parse(time.RFC3339, expires); err != nil || !at.After(time.Now()) {
-		t.Errorf("expiresAt %q: %v", expires, err)
+	at, err := time.Parse(time.RFC3339, expires)
+	drawn, _ := time.Parse(time.RFC3339, got["drawnAt"].(string))
+	if err != nil || !at.After(time.Now()) || at.Sub(drawn) != 30*time.Second {
+		t.Errorf("expiresAt %q, and drawnAt %v: %v", expires, drawn, err)
 	}
-	want := map[string]any{"distinct": 1.0, "tooSoon": 0.0, "reach": 0.98, "peers": []any{map[string]any{
+	want := map[string]any{"distinct": 1.0, "tooSoon": 0.0, "reach": 0.98, "drawnAt": got["drawnAt"], "peers": []any{map[string]any{
 		"id": "01" + strings.Repeat("00", 31), "address": "127.9.0.1:7946", "prefix": "127.9.0.0/16", "ageMs": 0.0,
 		"expiresAt": expires, "serviceAddress": "127.9.0.1:9651", "serviceKey": strings.Repeat("ab", 64),
 	}}}

@@ -25,7 +25,7 @@ func TestNeighboursThatExpireForABusyReaderAreRefusedThoughTheClockIsSetBack(t *
 	defer cancel()
 	for hood, err := range r.client.Neighbours(ctx, peersample.NeighboursRequest{Count: 1}) {
 		if err != nil || errors.Is(hood.Refusal, peersample.ErrCatchingUp) {
-			return // a report that is read only after the step is dropped
+			return
 		} else if len(hood.Peers) > 0 {
 			t.Fatalf("got %+v", hood)
 		}
@@ -37,8 +37,8 @@ func TestNeighboursThatExpireForABusyReaderAreRefusedThoughTheClockIsSetBack(t *
 	}
 }
 
-// Such a report may have lain in the socket for any time.
-func TestNeighboursThatAreReadAfterTheClockWasSetBackAreAskedForAgain(t *testing.T) {
+// Such a report may have lain in the socket of a frozen machine.
+func TestNeighboursThatAreReadAfterTheClockWasSetForwardAreAskedForAgain(t *testing.T) {
 	r := newRig(t)
 	peers := r.somePeers(t)
 	var step atomic.Int64
@@ -51,7 +51,7 @@ func TestNeighboursThatAreReadAfterTheClockWasSetBackAreAskedForAgain(t *testing
 			}
 			return
 		}
-		step.Store(int64(-time.Minute))
+		step.Store(int64(time.Minute))
 		r.fake.hoods <- peersample.Neighbourhood{Peers: peers}
 		go func() {
 			for ctx := t.Context(); ctx.Err() == nil; {
@@ -74,7 +74,12 @@ func TestAClientThatIsPausedYieldsNoOverdueSingleRound(t *testing.T) {
 		r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff})
 		time.Sleep(fresh.Grace + 100*time.Millisecond)
 	})
-	r.client.WallClock = func() time.Time { pause(); return time.Now() }
+	r.client.WallClock = func() time.Time {
+		if r.fake.drawn() > 0 {
+			pause()
+		}
+		return time.Now()
+	}
 	for event, err := range r.client.Rounds(t.Context(), twenty, time.Minute) {
 		if check(t, err); !errors.Is(event.Refusal, peersample.ErrCutOff) || event.DueAt.Sub(began) < fresh.Grace {
 			t.Errorf("a round came %v overdue, from a node that refuses", time.Since(event.DueAt))

@@ -2,6 +2,7 @@ package apiconv
 
 import (
 	"bytes"
+	"strconv"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -31,17 +32,23 @@ func (JSON) MarshalAppend(b []byte, message any) ([]byte, error) {
 		return appendQueriesJSON(b, m), nil
 	case *pb.StreamRoundsResponse:
 		if m.GetRound() != nil {
-			b = appendTime(appendUint64(b, `{"number":"`, m.GetNumber()), `,"dueAt":"`, m.GetDueAt())
+			b = appendTime(appendPlaceJSON(b, m.GetNumber(), m.GetElapsedMs()), `,"dueAt":"`, m.GetDueAt())
 			return append(appendRoundJSON(append(b, `,"round":`...), m.GetRound()), '}'), nil
 		}
 	case *pb.StreamPollsResponse:
 		if m.GetRefusal() == nil {
-			return appendEventJSON(append(appendUint64(b, `{"number":"`, m.GetNumber()), ','), nil, m.GetArrived(), m.GetResult()), nil
+			return appendEventJSON(append(appendPlaceJSON(b, m.GetNumber(), m.GetElapsedMs()), ','), nil, m.GetArrived(), m.GetResult()), nil
 		}
 	case *pb.StreamVotesResponse:
 		return appendEventJSON(append(b, '{'), m.GetAsked(), m.GetArrived(), m.GetResult()), nil
 	}
 	return protojson.MarshalOptions{EmitDefaultValues: true}.MarshalAppend(b, message.(proto.Message))
+}
+
+// appendPlaceJSON begins a message of a stream.
+func appendPlaceJSON(b []byte, number uint64, elapsedMs float64) []byte {
+	b = append(appendUint64(b, `{"number":"`, number), `,"elapsedMs":`...)
+	return strconv.AppendFloat(b, elapsedMs, 'f', -1, 64)
 }
 
 // appendEventJSON ends a message with the one of these that it has.

@@ -1,6 +1,7 @@
 package apiconv
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/tessellate/peersample"
@@ -11,15 +12,16 @@ import (
 func EncodeNeighbourhood(hood peersample.Neighbourhood) *pb.StreamNeighboursResponse {
 	refusal, _ := errors.AsType[*peersample.Refusal](hood.Refusal)
 	round := EncodeRound(peersample.Round{Peers: hood.Peers, Distinct: len(hood.Peers)})
-	return &pb.StreamNeighboursResponse{Peers: round.GetPeers(), Refusal: EncodeRefusal(refusal)}
+	return &pb.StreamNeighboursResponse{Peers: round.GetPeers(), Refusal: EncodeRefusal(refusal), ElapsedMs: new(Encoder).elapsed(hood.Elapsed)}
 }
 
 // DecodeNeighbourhood is the inverse of EncodeNeighbourhood, without Added and Removed.
 func DecodeNeighbourhood(m *pb.StreamNeighboursResponse) (peersample.Neighbourhood, error) {
 	round, err := DecodeRound(&pb.SampleResponse{Peers: m.GetPeers()})
-	hood := peersample.Neighbourhood{Peers: round.Peers}
+	elapsed, undated := decodeElapsed(m.ElapsedMs)
+	hood := peersample.Neighbourhood{Peers: round.Peers, Elapsed: elapsed}
 	if m.GetRefusal() != nil {
 		hood.Refusal = DecodeRefusal(m.GetRefusal())
 	}
-	return hood, err
+	return hood, cmp.Or(undated, err)
 }

@@ -61,7 +61,7 @@ func (e *Encoder) pollResult(result peersample.PollResult) *pb.PollResponse {
 	m := &p.result
 	*m = pb.PollResponse{
 		Query: result.Query, Votes: slices.Grow(m.Votes[:0], places)[:places],
-		Distinct: int32(result.Distinct), TooSoon: int32(result.TooSoon), Reach: result.Reach,
+		Distinct: int32(result.Distinct), TooSoon: int32(result.TooSoon), Reach: result.Reach, AskedAt: setTime(&e.drawnAt, result.AskedAt),
 	}
 	if result.Partial {
 		m.Partial = new(true)
@@ -94,7 +94,7 @@ func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
 	}
 	return peersample.PollResult{
 		Query: slices.Clip(m.GetQuery()), Votes: votes,
-		Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(),
+		Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(), AskedAt: decodeTime(m.GetAskedAt()),
 	}, nil
 }
 
@@ -120,7 +120,7 @@ func namedError(text string, known ...error) error {
 
 // PollEvent returns the message for an event of a node's schedule. It is good only until the next call.
 func (e *Encoder) PollEvent(event peersample.PollEvent) *pb.StreamPollsResponse {
-	m := &pb.StreamPollsResponse{Number: event.Number}
+	m := &pb.StreamPollsResponse{Number: event.Number, ElapsedMs: e.elapsed(event.Elapsed)}
 	refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal)
 	switch {
 	case refused:
@@ -138,7 +138,9 @@ func (e *Encoder) PollEvent(event peersample.PollEvent) *pb.StreamPollsResponse 
 // DecodePollEvent is the inverse of Encoder.PollEvent. An event without votes is a refusal.
 func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err error) {
 	event.Number = m.GetNumber()
+	event.Elapsed, err = decodeElapsed(m.ElapsedMs)
 	switch {
+	case err != nil:
 	case m.GetResult() != nil:
 		event.PollResult, err = DecodePollResult(m.GetResult())
 	case m.GetArrived() != nil:

@@ -18,7 +18,7 @@ func appendResultJSON(b []byte, m *pb.PollResponse) []byte {
 	if m.Agreed != nil {
 		b = appendBytes(b, `,"agreed":"`, m.GetAgreed())
 	}
-	return appendTotalsJSON(b, m)
+	return appendTotalsJSON(appendTime(b, `,"askedAt":"`, m.GetAskedAt()), m)
 }
 
 func appendVoteJSON(b []byte, m *pb.Vote) []byte {

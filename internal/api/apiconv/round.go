@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
@@ -23,12 +24,13 @@ func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder
 // Encoder makes the messages of a stream. Each overwrites the last, since
 // new memory is dear in a process that wakes with cold caches. The zero value is ready.
 type Encoder struct {
-	event  pb.StreamRoundsResponse
-	dueAt  timestamppb.Timestamp
-	result pb.StreamRoundsResponse_Round
-	reply  pb.SampleResponse
-	peers  []peerMessage
-	polls  pollMessages
+	event          pb.StreamRoundsResponse
+	dueAt, drawnAt timestamppb.Timestamp
+	elapsedMs      float64
+	result         pb.StreamRoundsResponse_Round
+	reply          pb.SampleResponse
+	peers          []peerMessage
+	polls          pollMessages
 	// text holds the strings of all the peers. It is only appended to until the next round.
 	text []byte
 }
@@ -47,7 +49,7 @@ func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
 	m := &e.reply
 	*m = pb.SampleResponse{
 		Peers:    e.allPeers(len(round.Peers), round.Distinct, !round.DueAt.IsZero(), func(i int) *peersample.Peer { return &round.Peers[i] }),
-		Distinct: int32(round.Distinct), TooSoon: int32(round.TooSoon), Reach: round.Reach,
+		Distinct: int32(round.Distinct), TooSoon: int32(round.TooSoon), Reach: round.Reach, DrawnAt: setTime(&e.drawnAt, round.DrawnAt),
 	}
 	if round.Partial {
 		m.Partial = new(true)
@@ -92,7 +94,8 @@ func (e *Encoder) peer(m *peerMessage, p *peersample.Peer, streamed bool) *pb.Pe
 	text := unsafe.String(unsafe.SliceData(e.text), len(e.text))
 
 	m.serviceAddress, m.serviceKey = text[prefix:service], text[service:]
-	m.Id, m.Address, m.Prefix, m.AgeMs = text[start:id], text[id:address], text[address:prefix], uint32(p.Age.Milliseconds())
+	m.Id, m.Address, m.Prefix = text[start:id], text[id:address], text[address:prefix]
+	m.AgeMs = uint32((p.Age + time.Millisecond - 1).Milliseconds())
 	m.ExpiresAt = setTime(&m.expiresAt, p.ExpiresAt)
 	if streamed {
 		m.KeepUntil = setTime(&m.keepUntil, p.KeepUntil)
@@ -111,7 +114,22 @@ func setTime(m *timestamppb.Timestamp, t time.Time) *timestamppb.Timestamp {
 	return m
 }
 
-// DecodeRound is the inverse of EncodeRound, with ages cut to milliseconds.
+func (e *Encoder) elapsed(d time.Duration) *float64 {
+	e.elapsedMs = float64(d.Microseconds()) / 1000
+	return &e.elapsedMs
+}
+
+// ErrUndated is the error for a stream's message without elapsed_ms, whose age nobody can tell.
+var ErrUndated = errors.New("it is older than this program, and does not say when it drew a round: upgrade and restart it")
+
+func decodeElapsed(ms *float64) (time.Duration, error) {
+	if ms == nil {
+		return 0, ErrUndated
+	}
+	return time.Duration(math.Round(*ms*1000)) * time.Microsecond, nil
+}
+
+// DecodeRound is the inverse of EncodeRound, with ages rounded up to milliseconds.
 func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
 	peers := make([]peersample.Peer, len(m.GetPeers()))
 	for i, peer := range m.GetPeers() {
@@ -119,7 +137,9 @@ func DecodeRound(m *pb.SampleResponse) (peersample.Round, error) {
 			return peersample.Round{}, fmt.Errorf("peer %d of the reply: %w", i+1, err)
 		}
 	}
-	return peersample.Round{Peers: peers, Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial()}, nil
+	return peersample.Round{
+		Peers: peers, Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(), DrawnAt: decodeTime(m.GetDrawnAt()),
+	}, nil
 }
 
 func decodePeer(p *peersample.Peer, m *pb.Peer) (err error) {
@@ -168,7 +188,7 @@ func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse { return new(E
 // Event is EncodeEvent, but its message is good only until the next call.
 func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	m := &e.event
-	*m = pb.StreamRoundsResponse{Number: event.Number, DueAt: setTime(&e.dueAt, event.DueAt)}
+	*m = pb.StreamRoundsResponse{Number: event.Number, ElapsedMs: e.elapsed(event.Elapsed), DueAt: setTime(&e.dueAt, event.DueAt)}
 	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
 		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
 	} else {
@@ -180,6 +200,9 @@ func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 
 // DecodeEvent is the inverse of EncodeEvent. An event without a round is a refusal.
 func DecodeEvent(m *pb.StreamRoundsResponse) (event peersample.Event, err error) {
+	if event.Elapsed, err = decodeElapsed(m.ElapsedMs); err != nil {
+		return event, err
+	}
 	if m.GetRound() != nil {
 		event.Round, err = DecodeRound(m.GetRound())
 	} else {

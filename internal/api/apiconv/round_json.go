@@ -15,7 +15,7 @@ import (
 func appendRoundJSON(b []byte, m *pb.SampleResponse) []byte {
 	b = append(b, `{"peers":[`...)
 	b = appendPeersJSON(b, m.GetPeers(), int(m.GetDistinct()))
-	return appendTotalsJSON(append(b, ']'), m)
+	return appendTotalsJSON(appendTime(b, `],"drawnAt":"`, m.GetDrawnAt()), m)
 }
 
 // totals are the fields that a round and a result share.

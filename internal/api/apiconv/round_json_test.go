@@ -19,6 +19,7 @@ func anyRound(t *rapid.T) peersample.Round {
 	round.Peers = slices.Repeat(round.Peers, 4)[:rapid.IntRange(0, 8).Draw(t, "count")]
 	round.Distinct = rapid.IntRange(0, 4).Draw(t, "distinct")
 	round.Reach = rapid.Float64Range(0, 1).Draw(t, "reach")
+	round.DrawnAt = time.UnixMicro(rapid.Int64Range(0, 2e15).Draw(t, "drawn"))
 	round.Partial = rapid.Bool().Draw(t, "partial")
 	if rapid.Bool().Draw(t, "streamed") {
 		round.DueAt = time.Unix(1_800_000_000, 0)
@@ -28,6 +29,10 @@ func anyRound(t *rapid.T) peersample.Round {
 		round.Peers[odd].ExpiresAt = time.Unix(1_800_000_000, unit*rapid.Int64Range(0, 9).Draw(t, "units"))
 	}
 	return round
+}
+
+func anyElapsed(t *rapid.T) time.Duration {
+	return time.Duration(rapid.Int64Min(0).Draw(t, "elapsed"))
 }
 
 func checkAgainstProtojson(t *rapid.T, m proto.Message) {
@@ -42,7 +47,7 @@ func checkAgainstProtojson(t *rapid.T, m proto.Message) {
 func TestRoundsAreWrittenAsProtojsonWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		checkAgainstProtojson(t, EncodeRound(anyRound(t)))
-		checkAgainstProtojson(t, EncodeEvent(peersample.Event{Number: rapid.Uint64().Draw(t, "number"), Round: anyRound(t)}))
+		checkAgainstProtojson(t, EncodeEvent(peersample.Event{Number: rapid.Uint64().Draw(t, "number"), Elapsed: anyElapsed(t), Round: anyRound(t)}))
 	})
 }
 
@@ -53,7 +58,7 @@ func TestPollsAreWrittenAsProtojsonWould(t *testing.T) {
 		round := anyRound(t)
 		result := peersample.PollResult{
 			Query: data.Draw(t, "query"), Quorum: rapid.IntRange(0, 2).Draw(t, "quorum"),
-			Distinct: round.Distinct, TooSoon: rapid.IntRange(0, 2).Draw(t, "too soon"), Reach: round.Reach, Partial: round.Partial,
+			Distinct: round.Distinct, TooSoon: rapid.IntRange(0, 2).Draw(t, "too soon"), Reach: round.Reach, Partial: round.Partial, AskedAt: round.DrawnAt,
 		}
 		var queries []peersample.Query
 		events := []peersample.PollEvent{{Refusal: peersample.ErrExpired}, {}}
@@ -67,7 +72,7 @@ func TestPollsAreWrittenAsProtojsonWould(t *testing.T) {
 		}
 		events[1].PollResult = result
 		for _, event := range events {
-			event.Number = rapid.Uint64().Draw(t, "number")
+			event.Number, event.Elapsed = rapid.Uint64().Draw(t, "number"), anyElapsed(t)
 			if kept := encoder.PollEvent(event); !proto.Equal(kept, new(Encoder).PollEvent(event)) {
 				t.Fatalf("a used encoder makes %v", kept)
 			}

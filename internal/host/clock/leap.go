@@ -5,13 +5,6 @@ import (
 	"time"
 )
 
-const (
-	// The clocks may drift apart by slack, which is well within the room that a peer's 30 s leave.
-	slack = 500 * time.Millisecond
-	// longestLeap outlasts every handshake. A longer leap counts for no more, since the wall clock may just be wrong.
-	longestLeap = time.Minute
-)
-
 // CountingLeaps returns a clock that runs as steady does, and also leaps when wall leaps ahead.
 //
 // A virtual machine's own clocks can stand still while it is frozen. The only sign of that is that its wall clock
@@ -28,7 +21,7 @@ func CountingLeaps(steady func() time.Duration, wall func() time.Time) func() ti
 		defer mu.Unlock()
 		if date.Add(-now).Sub(zero).Abs() > slack {
 			moved := dateOfZero(steady, wall)
-			added += min(max(moved.Sub(zero), 0), longestLeap)
+			added += min(max(moved.Sub(zero), 0), longestGain)
 			zero, now = moved, steady()
 		}
 		return now + added

@@ -17,7 +17,7 @@ func TestTimeThatEitherClockShowsCountsAndNeverRunsBack(t *testing.T) {
 		step := []time.Duration{0, time.Second, 45 * time.Second, 9000 * time.Hour, -time.Second, -9000 * time.Hour}[random.IntN(6)]
 		before := now()
 		steady, wall = steady+ran, wall.Add(ran+step)
-		if got, want := now()-before, ran+min(max(step, 0), longestLeap); got != want {
+		if got, want := now()-before, ran+min(max(step, 0), longestGain); got != want {
 			t.Fatalf("%v and a step of %v count as %v, want %v", ran, step, got, want)
 		}
 	}

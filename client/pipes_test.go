@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/pipe"
+)
+
+// clientOf serves a stand-in for a daemon. Its pipes pass each call on over HTTP, and keep no pace.
+func clientOf(t *testing.T, daemon api.SamplerServiceHandler) *Client {
+	_, handler := api.NewSamplerServiceHandler(daemon)
+	behind := httptest.NewServer(handler)
+	t.Cleanup(behind.Close)
+	calls, mux := api.NewSamplerServiceClient(behind.Client(), behind.URL), http.NewServeMux()
+	mux.Handle("/", handler)
+	mux.Handle("GET "+api.SamplerServiceSampleProcedure, pipeTo(oneReply(calls.Sample)))
+	mux.Handle("GET "+api.SamplerServicePollProcedure, pipeTo(oneReply(calls.Poll)))
+	mux.Handle("GET "+api.SamplerServiceStreamRoundsProcedure, pipeTo(manyReplies(calls.StreamRounds)))
+	mux.Handle("GET "+api.SamplerServiceStreamPollsProcedure, pipeTo(manyReplies(calls.StreamPolls)))
+	front := httptest.NewServer(mux)
+	t.Cleanup(front.Close)
+	return newClient(t, "tcp:"+front.Listener.Addr().String())
+}
+
+type method[Request any] func(ctx context.Context, request *Request, send func(reply any)) error
+
+func oneReply[Request, Reply any](call func(context.Context, *Request) (*Reply, error)) method[Request] {
+	return func(ctx context.Context, request *Request, send func(any)) error {
+		reply, err := call(ctx, request)
+		if err == nil {
+			send(reply)
+		}
+		return err
+	}
+}
+
+func manyReplies[Request, Reply any](call func(context.Context, *Request) (*connect.ServerStreamForClient[Reply], error)) method[Request] {
+	return func(ctx context.Context, request *Request, send func(any)) error {
+		stream, err := call(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			send(stream.Msg())
+		}
+		return stream.Err()
+	}
+}
+
+// pipeTo serves one call on each pipe. It ignores failures of the socket, which the client sees.
+func pipeTo[Request any](serve method[Request]) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		socket, in, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		defer socket.Close()
+		_, _ = io.WriteString(socket, "HTTP/1.1 101 Switching Protocols\r\n\r\n")
+		request := new(Request)
+		if data, _, err := pipe.Read(in, nil, maxReplyBytes); err != nil || (apiconv.Proto{}).Unmarshal(data, request) != nil {
+			return
+		}
+		ctx, hangUp := context.WithCancel(r.Context())
+		go func() { _, _ = io.Copy(io.Discard, socket); hangUp() }()
+		send := func(message any) {
+			_, failed := message.(*pb.Failure)
+			frame, _ := pipe.Append(nil, apiconv.Proto{}, message, failed)
+			_, _ = socket.Write(frame)
+		}
+		if failure, ok := errors.AsType[*connect.Error](serve(ctx, request, send)); ok {
+			send(apiconv.EncodeFailure(failure))
+		}
+	}
+}
+
+func TestADaemonWithoutPipesIsToBeUpgraded(t *testing.T) {
+	_, handler := api.NewSamplerServiceHandler(new(lateDaemon))
+	server := httptest.NewServer(handler)
+	defer server.Close()
+	if _, err := newClient(t, "tcp:"+server.Listener.Addr().String()).Sample(2); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestADaemonThatDoesNotDateItsStreamsIsToBeUpgraded(t *testing.T) {
+	old := dueIn(time.Second, 1, nil)
+	old.ElapsedMs = nil
+	if _, err := first(scripted(t, old).Rounds(t.Context(), peersample.Request{Count: 2}, 0)); err == nil || !strings.Contains(err.Error(), "upgrade") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -34,7 +34,7 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix"}},
+	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap"}},
 	stepTopic:    {"step", nil},
 	unmovedTopic: {"unmoved", nil},
 	mapTopic:     {"map", []string{"asmap", "asmap-sha256"}},
@@ -117,6 +117,7 @@ func (f *File) readOrigins(body []byte) {
 	unmoved := topics[unmovedTopic].name
 	kept[unmoved] = cmp.Or(kept[unmoved], kept[topics[stepTopic].name])
 	f.follows = PublicKey(kept[followsName])
+	f.readDraft(kept)
 	for t := range topics {
 		o := &f.origins[t]
 		_, err := fmt.Sscanf(kept[topics[t].name], originFormat, &o.rotation, &o.serial, &o.digest)

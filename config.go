@@ -13,6 +13,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/enforce"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -84,6 +85,8 @@ type Config struct {
 	// If NetworkFile gives one, that replaces it, even with Merged.
 	// Unless the network is private, this or ASMap is required.
 	ASMapSHA256 string
+	// NextASMap is the path of the map that NetworkFile announces for a later date. The default is the file's next-asmap.
+	NextASMap string
 	// CensusASMap is such a file too, but only names the holders in Node.Census and
 	// Status.Signals. It changes no sample. The default is ASMap.
 	CensusASMap string
@@ -163,6 +166,7 @@ func (c *Config) mergeFile() (*netfile.File, error) {
 	if !c.Merged {
 		c.MinPrefixes = cmp.Or(c.MinPrefixes, f.MinPrefixes)
 		c.ASMap = cmp.Or(c.ASMap, f.ASMap)
+		c.NextASMap = cmp.Or(c.NextASMap, f.NextASMap)
 		c.ASCap = cmp.Or(c.ASCap, f.ASCap)
 		c.Private = c.Private || f.Private
 		c.Votes = c.Votes || f.Votes
@@ -187,8 +191,12 @@ func (c *Config) local() (policy.Local, error) {
 	floor, floorErr := c.floor()
 	family, familyErr := prefix.ParseFamily(c.Family)
 	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits, Cap: c.ASCap}
-	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Rules: rules}
+	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Counting: policy.Counting{Rules: rules, Named: c.ASMapSHA256}}
 	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr, netfile.CheckCap(c.ASCap), netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
+}
+
+func (c *Config) maps() enforce.Maps {
+	return enforce.Maps{Current: c.ASMap, Next: c.NextASMap, Census: c.CensusASMap}
 }
 
 func (c *Config) addresses() (listen netip.AddrPort, advertise names.Target, _ error) {

@@ -1,12 +1,11 @@
 package peersample
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
-	"strings"
 
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/enforce"
@@ -100,26 +99,30 @@ func (n *Node) PublishContext(ctx context.Context, signed []byte, options Publis
 
 // SetNetworkFile replaces Config.NetworkFile, and the floor of Config that takes the place
 // of an unsigned file's. If the node holds a newer signed file for which the new one's publishers
-// vouch, that stays in force. What a prefix is does not change. After an error nothing has changed.
+// vouch, that stays in force. It takes a change of family or AS map that the file announces for a date, and reads
+// that map. It refuses a file whose floor counts anything else than the node does: see PrepareReload. After an error nothing has changed.
 func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
-	return n.install(text, floors, func(*policy.Local) {})
+	config := Config{Network: n.config.Network, NetworkFile: text, Private: n.rules.Private, Merged: n.config.Merged, MinPrefixes: floors.All, NextASMap: n.given.NextASMap}
+	var given policy.Local
+	var err error
+	if given.File, err = config.mergeFile(); err != nil {
+		return invalid(err)
+	}
+	given.Floor, err = completeFloor(config.MinPrefixes, n.rules.Private)
+	if err = cmp.Or(err, enforce.LoadNextMap(&given, config.NextASMap)); err != nil {
+		return invalid(err)
+	}
+	return invalid(n.policy.Install(func(l *policy.Local) error {
+		former := l.File
+		l.File, l.Floor, l.NextMap = given.File, given.Floor, given.NextMap
+		return l.CheckCounts(former)
+	}))
 }
 
-// install is SetNetworkFile with an edit of the other local settings, which is made in the same step or not at all.
-func (n *Node) install(text []byte, floors Floors, edit func(*policy.Local)) error {
-	config := Config{Network: n.config.Network, NetworkFile: text, Private: n.rules.Private, Merged: n.config.Merged, MinPrefixes: floors.All}
-	file, err := config.mergeFile()
-	if err == nil && file.ASMapSHA256 != "" && !strings.EqualFold(file.ASMapSHA256, n.config.ASMapSHA256) {
-		err = errors.New("asmap-sha256 has changed, which needs a restart")
-	}
+// invalid marks an error as one of the caller's, unless it is nil.
+func invalid(err error) error {
 	if err == nil {
-		floors.All, err = completeFloor(config.MinPrefixes, n.rules.Private)
+		return nil
 	}
-	if err == nil {
-		err = n.policy.Install(file, floors.All, edit)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
-	}
-	return nil
+	return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
 }

@@ -33,9 +33,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/enforce"
-	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -50,13 +48,13 @@ const reviewEvery = 5 * time.Second
 
 // Node is a running member of a network. Its methods are safe for concurrent use.
 type Node struct {
-	// config has its defaults filled in, and does not change after Start. Nor do rules,
-	// which are those without an AS map.
-	config  Config
-	rules   prefix.Rules
-	id      ID
-	log     *slog.Logger
-	started core.Instant
+	// config has its defaults filled in, and does not change after Start. Nor do given, which is as
+	// the caller had it, and rules, which are good only for Private and the prefix lengths.
+	config, given Config
+	rules         prefix.Rules
+	id            ID
+	log           *slog.Logger
+	started       core.Instant
 
 	driver *driver.Driver
 	disk   *store.Saver
@@ -89,9 +87,13 @@ var (
 // ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Node, error) {
 	config.ServiceKey = slices.Clone(config.ServiceKey)
+	if config.WallClock == nil {
+		config.WallClock = time.Now
+	}
+	given := config
 	local, err := config.local()
 	listen, advertise, addressErr := config.addresses()
-	n := &Node{config: config, rules: local.Rules, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
+	n := &Node{config: config, given: given, rules: local.Rules, log: cmp.Or(config.Logger, slog.Default()), changed: clock.NewSignal()}
 	n.own = n.NewClient()
 	var saved store.State
 	if err = cmp.Or(ctx.Err(), errors.Join(err, addressErr)); err == nil {
@@ -113,14 +115,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 // openFiles reads the AS maps, opens the state directory, and returns what that holds.
 func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
-	local.ASMap, err = asmap.LoadIfSet(n.config.ASMap)
-	if err == nil {
-		err = netfile.CheckMap(n.config.ASMapSHA256, local.ASMap)
-	}
-	if err == nil {
-		local.CensusMap, err = asmap.LoadIfSet(n.config.CensusASMap)
-	}
-	if err == nil {
+	if err = n.config.maps().Load(local, n.config.WallClock()); err == nil {
 		n.disk, err = store.NewSaver(n.config.StateDir, n.log, n.state)
 	}
 	if err != nil {
@@ -142,16 +137,13 @@ func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
 func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memory, kept [][]byte) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
-	if c.WallClock == nil {
-		c.WallClock = time.Now
-	}
 	d.Now = clock.CountingLeaps(d.Now, c.WallClock)
 	signer := sign.Ed25519{}.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	p := enforce.New(local, kept)
+	p := enforce.New(local, kept, c.WallClock)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())
 	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
@@ -171,7 +163,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Downtime: max(0, c.WallClock().Sub(saved.SavedAt)),
 	})
 	d.Do(func(machine *core.Core, now core.Instant) {
-		machine.SetFloors(now, p.Floors)
+		p.Apply(machine, now, &p.InForce)
 		machine.SetStandby(c.Standby, 0)
 		machine.SetNetworkVotes(c.Votes)
 		if c.NotServing {
@@ -188,7 +180,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		d.Go(func(ctx context.Context) { n.address.FollowRoutes(ctx, families) })
 	}
 	if advertise.Name != "" {
-		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, advertise, &n.rules) })
+		d.Go(func(ctx context.Context) { n.address.FollowName(ctx, c.Resolver, advertise) })
 	}
 	if c.PortMapping {
 		// A few bytes of the key are enough to tell the nodes of one home apart.

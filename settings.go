@@ -1,10 +1,10 @@
 package peersample
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/store"
@@ -40,87 +40,73 @@ func completeFloor(floor int, private bool) (int, error) {
 // After an error nothing has changed.
 func (n *Node) SetMinPrefixes(floors Floors) error {
 	floor, err := completeFloor(floors.All, n.rules.Private)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
-	}
-	n.policy.Change(func(l *policy.Local, inForce *netfile.File) {
-		l.Override = policy.Override{Floor: floor, Under: inForce.Version()}
-	})
-	return nil
+	return invalid(n.policy.Change(func(l *policy.Local, inForce *policy.InForce) error {
+		l.Override = policy.Override{Floor: floor, Under: inForce.File.Version(), Tag: inForce.Rules.Unit}
+		return err
+	}))
 }
 
 // SetSeeds replaces Config.Seeds; those of the network's file stay. After an error nothing has changed.
 func (n *Node) SetSeeds(seeds []string) error {
 	targets, err := parseSeeds(seeds)
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidRequest, err)
-	}
-	n.policy.Change(func(l *policy.Local, _ *netfile.File) { l.Seeds = targets })
-	return nil
+	return invalid(n.policy.Change(func(l *policy.Local, _ *policy.InForce) error {
+		l.Seeds = targets
+		return err
+	}))
 }
 
-// SetASMap reads an AS map, as Config.ASMap does. The usual size stays, so if the map lowers the count
-// by a fifth, call ResetReach too. An empty path removes a private network's map. It refuses what
-// Config.ASMapSHA256 does not allow. After an error nothing has changed.
+// SetASMap reads an AS map, as Config.ASMap does. An empty path removes a private network's map. It refuses what
+// Config.ASMapSHA256 does not allow. A node that gets or loses a map counts anew, and forgets its usual size. After an error nothing has changed.
 func (n *Node) SetASMap(path string) error {
-	if err := n.checkChosen(path); err != nil {
-		return err
-	}
-	return n.setMap(path, n.config.ASMapSHA256, func(l *policy.Local) **asmap.Map { return &l.ASMap })
+	m, err := asmap.LoadIfSet(path)
+	return n.policy.Change(func(l *policy.Local, inForce *policy.InForce) error {
+		named := inForce.Counting.Named
+		if named == l.Named { // or else it has the map that its file announces
+			l.ASMap = m
+		}
+		return cmp.Or(err, netfile.CheckChosen(n.rules.Private, path, named), netfile.CheckMap(named, m))
+	})
 }
 
 // SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
 // map. After an error nothing has changed.
 func (n *Node) SetCensusASMap(path string) error {
-	return n.setMap(path, "", func(l *policy.Local) **asmap.Map { return &l.CensusMap })
-}
-
-func (n *Node) setMap(path, sha256 string, field func(*policy.Local) **asmap.Map) error {
-	m, err := loadMap(path, sha256)
-	if err == nil {
-		n.policy.Change(func(l *policy.Local, _ *netfile.File) { replaceMap(field(l), m) })
-	}
-	return err
-}
-
-func (n *Node) checkChosen(path string) error {
-	return netfile.CheckChosen(n.config.Private, path, n.config.ASMapSHA256)
-}
-
-func loadMap(path, sha256 string) (*asmap.Map, error) {
 	m, err := asmap.LoadIfSet(path)
+	return n.policy.Change(func(l *policy.Local, _ *policy.InForce) error {
+		l.CensusMap = m
+		return err
+	})
+}
+
+// PrepareReload reads the AS maps that config names, and changes nothing. Apply then puts them in force as a restart would,
+// together with config's NetworkFile, MinPrefixes, Family, ASCap, Seeds and Votes. It reads no file, and after an error nothing has changed.
+func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
+	c := n.given
+	c.NetworkFile, c.MinPrefixes, c.Seeds, c.Network, c.Private = config.NetworkFile, config.MinPrefixes, config.Seeds, n.config.Network, n.rules.Private
+	c.ASMap, c.NextASMap, c.CensusASMap = config.ASMap, config.NextASMap, config.CensusASMap
+	if c.Merged {
+		c.Family, c.ASMapSHA256, c.ASCap = "", "", 0
+	}
+	c.Family, c.ASMapSHA256, c.ASCap = cmp.Or(config.Family, c.Family), cmp.Or(config.ASMapSHA256, c.ASMapSHA256), cmp.Or(config.ASCap, c.ASCap)
+	next, err := c.local()
+	if err == nil {
+		err = c.maps().Load(&next, n.config.WallClock())
+	}
 	if err != nil {
 		return nil, err
 	}
-	return m, netfile.CheckMap(sha256, m)
-}
-
-// replaceMap keeps a map that is read again unchanged, since a new one starts the census afresh.
-func replaceMap(held **asmap.Map, m *asmap.Map) {
-	if !reflect.DeepEqual(*held, m) {
-		*held = m
-	}
-}
-
-// PrepareReload reads the AS maps that config names, and changes nothing. Apply then puts them in force together
-// with config's NetworkFile, MinPrefixes, Seeds and Votes. It reads no file, and after an error nothing has changed.
-func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
-	seeds, seedsErr := parseSeeds(config.Seeds)
-	capping, cappingErr := loadMap(config.ASMap, n.config.ASMapSHA256)
-	naming, namingErr := loadMap(config.CensusASMap, "")
-	if err := errors.Join(seedsErr, cappingErr, namingErr, n.checkChosen(config.ASMap)); err != nil {
-		return nil, err
-	}
 	return func() error {
-		err := n.install(config.NetworkFile, Floors{All: config.MinPrefixes}, func(l *policy.Local) {
-			l.Seeds = seeds
-			replaceMap(&l.ASMap, capping)
-			replaceMap(&l.CensusMap, naming)
+		err := n.policy.Install(func(l *policy.Local) error {
+			if was, is := l.Unit(), next.Unit(); is.Private != was.Private || is.Bits4 != was.Bits4 || is.Bits6 != was.Bits6 {
+				return errors.New("private or a prefix length has changed, which needs a restart")
+			}
+			*l, l.LastTag = next, cmp.Or(next.LastTag, l.LastTag)
+			return l.CheckCounts(l.File)
 		})
 		if err == nil {
 			n.SetVotes(config.Votes)
 		}
-		return err
+		return invalid(err)
 	}, nil
 }
 

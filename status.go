@@ -246,12 +246,12 @@ func (n *Node) facts(c *core.Core, now core.Instant, holderEvery time.Duration) 
 	polling, bottleneck := n.driver.PollStatus()
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
-		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
+		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: new(n.policy.Rules),
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live, holderEvery),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
 		TransportErrors: n.driver.TransportErrors.Load(),
-		Lapsed:          c.Lapsed() && n.policy.Published() > 0 && !n.config.IgnorePublishers,
-		FileFamily:      n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
+		Lapsed:          c.Lapsed() && n.policy.Published > 0 && !n.config.IgnorePublishers,
+		Lacks:           n.policy.Lacks, BehindNAT: c.BehindNAT(),
 	}
 }
 

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
+	"github.com/tessellate/peersample/internal/policy/enforce"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
@@ -33,7 +35,7 @@ func newCheck() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := config.settings.checkMaps(); err != nil {
+		if err := checkMaps(&config.daemon.Node); err != nil {
 			return err
 		}
 		for _, name := range strayVariables() {
@@ -58,13 +60,20 @@ func newCheck() *cobra.Command {
 	return cmd
 }
 
+// checkMaps reads the files that loading the settings does not open.
+func checkMaps(node *peersample.Config) error {
+	f, _ := netfile.Parse(node.NetworkFile) // as Config.Validate has done
+	local := policy.Local{File: f, Counting: policy.Counting{Named: node.ASMapSHA256}}
+	return enforce.Maps{Current: node.ASMap, Next: node.NextASMap, Census: node.CensusASMap}.Load(&local, time.Now())
+}
+
 // noteKept says if the node would go by a newer file than its local one.
 func noteKept(cmd *cobra.Command, node *peersample.Config) {
 	f, _ := netfile.Parse(node.NetworkFile) // as checkSignatures has done
 	local := policy.Local{File: f, IgnorePublishers: node.IgnorePublishers}
 	local.Rules.Private = node.Private
 	if kept := local.Chain(store.KeptFiles(node.StateDir)).InForce(); kept.Version() != f.Version() {
-		cmd.PrintErrf("peersample: the state directory has serial %d, with min-prefixes %d, and the node would go by that file\n", kept.Serial, kept.MinPrefixes)
+		cmd.PrintErrf("peersample: the state directory has serial %d, with min-prefixes %d, and the node would go by that file\n", kept.Serial, kept.At(time.Now()).Floor())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +44,11 @@ func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
 	case status.GetNetworkFile().GetText() == "":
 		return nil, errors.New("the node runs an earlier release, which does not hand out its network file")
 	}
-	return netfile.Parse([]byte(status.GetNetworkFile().GetText()))
+	f, err := netfile.Parse([]byte(status.GetNetworkFile().GetText()))
+	if err != nil {
+		return nil, err
+	}
+	return f.At(time.Now()), nil
 }
 
 // publication is how the commands that make a file's next version end.

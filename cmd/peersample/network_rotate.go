@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +58,7 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 		if base, err = readNetworkFile(r.from); err != nil {
 			return nil, err
 		}
+		base = base.At(time.Now())
 		if doubt := base.DoubtStandIn(inForce, values); doubt != nil && !force {
 			return nil, suggestForce(fmt.Errorf("%w: %s: %w", peersample.ErrFileDoubtful, r.from, doubt))
 		}

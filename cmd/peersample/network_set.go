@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -26,9 +27,11 @@ func newNetworkSet() *cobra.Command {
 		Use:   "set --key KEYFILE... [KEY=VALUE]...",
 		Short: "Publish the next version of the network's file",
 		Long: "Take the file in force at a node, set some keys, raise its serial, sign it and publish it.\n" +
-			"If more keys must sign, print it for sign and publish instead.\n" + valuesHelp,
-		Example: "  peersample network set --key alice.key --key bob.key min-prefixes=800",
-		Args:    cobra.ArbitraryArgs,
+			"If more keys must sign, print it for sign and publish instead.\n" +
+			"To change the family or the AS map, announce that with next-date, next-min-prefixes, and next-family or next-asmap.\n" + valuesHelp,
+		Example: "  peersample network set --key alice.key --key bob.key min-prefixes=800\n" +
+			"  peersample network set --key alice.key --key bob.key next-date=2027-03-01T12:00:00Z next-family=ipv4 next-min-prefixes=720",
+		Args: cobra.ArbitraryArgs,
 	}
 	return newPublication(cmd).command(cmd, (*netfile.File).Next)
 }
@@ -63,21 +66,21 @@ func readValues(args []string) (map[string]any, error) {
 	if _, given := values["confirmed"]; !given && values["min-prefixes"] != nil {
 		values["confirmed"] = netfile.DateOf(time.Now())
 	}
-	return values, nameMap(values)
+	return values, errors.Join(nameMap(values, "asmap"), nameMap(values, "next-asmap"))
 }
 
 // nameMap turns asmap=FILE into the map's name and hash, and asmap=none into that choice.
-func nameMap(values map[string]any) error {
-	switch path, _ := values["asmap"].(string); path {
+func nameMap(values map[string]any, key string) error {
+	switch path, _ := values[key].(string); path {
 	case "":
 	case netfile.NoMap:
-		values["asmap"], values["asmap-sha256"] = nil, netfile.NoMap
+		values[key], values[key+"-sha256"] = nil, netfile.NoMap
 	default:
 		m, err := asmap.Load(path)
 		if err != nil {
 			return err
 		}
-		values["asmap"], values["asmap-sha256"] = filepath.Base(path), m.SHA256()
+		values[key], values[key+"-sha256"] = filepath.Base(path), m.SHA256()
 	}
 	return nil
 }

@@ -49,13 +49,10 @@ func newNetworkUpdate() *cobra.Command {
 			next = inForce.Step
 		}
 		publish := func(counted *census.Report, values map[string]any) error {
-			rules, mapped := census.CountedBy(counted)
-			rules.Private = inForce.Private
-			unit := netfile.UnitOf(&rules, mapped)
-			if err := inForce.CheckCounted(unit); err != nil {
+			if err := checkCounted(inForce, counted); err != nil {
 				return err
 			}
-			draft, err := next(inForce.AsCountedIn(unit, values))
+			draft, err := next(values)
 			if err != nil {
 				return err
 			}
@@ -71,6 +68,15 @@ func newNetworkUpdate() *cobra.Command {
 		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
 		return publish(counted, map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
 	})
+}
+
+// checkCounted refuses a census that counts in another unit than the file in force. It does not say which map it has.
+func checkCounted(inForce *netfile.File, counted *census.Report) error {
+	rules, mapped := census.CountedBy(counted)
+	if unit := inForce.Unit(); rules.Family != unit.Family || mapped != unit.Mapped() {
+		return fmt.Errorf("nothing is published, since the network counts %v, and the census %s: install the newest file at its node", unit, counted.Grouping)
+	}
+	return nil
 }
 
 // laterIfAway turns the error of a daemon that is down or restarting into "try later". Nothing must have been published yet.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -20,7 +19,7 @@ type layer struct {
 // numbered reports whether the settings are part of a series of network files.
 func (s *settings) numbered() bool {
 	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0 || s.Confirmed != "" || s.ShrunkAt != 0 || s.PublishersAt != 0 ||
-		s.Rotation != 0 || len(s.Timers) > 0 || s.Proposal != ""
+		s.Rotation != 0 || len(s.Timers) > 0 || s.Proposal != "" || s.Announces()
 }
 
 // readLayer sets the keys that a file gives, which must be among those allowed. The file may be signed.
@@ -57,11 +56,8 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	f, err := netfile.Parse(shipped.text)
 	if err == nil && s.agreesWith(f) {
-		if f.Signed != nil || f.IsMerger() {
-			// The node goes by this, so it is what "check" must print.
-			counted, _ := prefix.ParseFamily(s.Family) // Config.Validate reports a bad one
-			rules := prefix.Rules{Family: counted, Private: s.Private, Bits4: s.IPv4Prefix, Bits6: s.IPv6Prefix}
-			s.MinPrefixes = policy.FloorUnder(f, netfile.UnitOf(&rules, s.ASMap != ""), s.MinPrefixes, s.IgnorePublishers)
+		if (f.Signed != nil || f.IsMerger()) && !s.IgnorePublishers {
+			s.MinPrefixes = f.Floor() // the node goes by this, so it is what "check" must print
 		}
 		return shipped.text, nil
 	}
@@ -76,6 +72,7 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	if _, made.ASMap = filepath.Split(cmp.Or(given.ASMap, made.ASMap)); made.ASMapSHA256 == "" { // any node may then have a map of its choice
 		made.ASMap = ""
 	}
+	_, made.NextASMap = filepath.Split(made.NextASMap)
 	if made.IPv4Prefix == prefix.DefaultBits4 && made.IPv6Prefix == prefix.DefaultBits6 {
 		made.IPv4Prefix, made.IPv6Prefix = 0, 0
 	}
@@ -85,5 +82,5 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 func (s *settings) agreesWith(f *netfile.File) bool {
 	return f.Network == s.Network && f.Serial == s.Serial && f.Confirmed == s.Confirmed && f.ShrunkAt == s.ShrunkAt && f.PublishersAt == s.PublishersAt &&
 		f.MinSignatures == s.MinSignatures && slices.Equal(f.Publishers, s.Publishers) &&
-		f.Rotation == s.Rotation && slices.Equal(f.Timers, s.Timers) && f.Proposal == s.Proposal
+		f.Rotation == s.Rotation && slices.Equal(f.Timers, s.Timers) && f.Proposal == s.Proposal && f.NextDate == s.NextDate
 }

@@ -104,7 +104,7 @@ func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, forc
 	if err := rehearse(ctx, c, []byte(draft.Text), force); err != nil {
 		return err
 	}
-	if err := inForce.Approve(draft); err != nil || status.GetServing() || haltedByFloor(status, draft.MinPrefixes) || force {
+	if err := inForce.Approve(draft); err != nil || status.GetServing() || haltedByFloor(status, draft.Floor()) || force {
 		return err
 	}
 	return fmt.Errorf("%w: this node does not serve, so it may have missed another change of keys", peersample.ErrFileDoubtful)

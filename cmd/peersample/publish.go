@@ -50,11 +50,11 @@ func newSign() *cobra.Command {
 			return suggestForce(fmt.Errorf("%w: %w", peersample.ErrFileDoubtful, doubts))
 		}
 		cmd.PrintErrf("peersample: signed serial %d of %q, with min-prefixes %d; %d of the %d publishers that it names have signed, and %d must sign the next\n",
-			f.Serial, f.Network, f.MinPrefixes, f.Signatures(), len(f.Publishers), f.Needed())
-		if f.MovedMinPrefixes != 0 {
-			cmd.PrintErrf("peersample: nodes that count %v get moved-min-prefixes %d instead\n", f.Unit(), f.MovedMinPrefixes)
+			f.Serial, f.Network, f.Floor(), f.Signatures(), len(f.Publishers), f.Needed())
+		if next := f.Turned(); f.Announces() {
+			cmd.PrintErrf("peersample: from %s nodes count %v, with min-prefixes %d\n", f.NextDate, next.Unit(), next.Floor())
 		}
-		cmd.PrintErrln("peersample: with that floor", policy.Needs(cmp.Or(f.MovedMinPrefixes, f.MinPrefixes)))
+		cmd.PrintErrln("peersample: with that floor", policy.Needs(f.Floor()))
 		_, err = cmd.OutOrStdout().Write(signed)
 		return err
 	}

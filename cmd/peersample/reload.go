@@ -104,9 +104,6 @@ func (r *reloader) read(next *reading) (err error) {
 		}
 		next.needRestart = append(next.needRestart, k.key)
 	}
-	if err := next.settings.checkMaps(); err != nil {
-		return err
-	}
 	next.apply, err = r.node.PrepareReload(next.daemon.Node)
 	return err
 }

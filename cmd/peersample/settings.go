@@ -15,7 +15,6 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/daemon"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -74,14 +73,17 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Network, "network", "", "`NAME` of the network to join (required)")
 	f.StringArrayVar(&s.Seeds, "seed", nil, "`HOST:PORT` of a first contact (repeatable, or with commas; a founder needs none)")
 	f.IntVar(&s.MinPrefixes, "min-prefixes", 0, "refuse, or draw more, unless `N` prefixes answer: four fifths of the network's (required; 8 with --private)")
-	f.IntVar(&s.MovedMinPrefixes, "moved-min-prefixes", 0, "in a signed file: the floor `N` of nodes that have moved to its family or AS map")
 	retire(f, "min-prefixes-ipv4", &s.MinPrefixesIPv4)
 	retire(f, "min-prefixes-ipv6", &s.MinPrefixesIPv6)
+	f.IntVar(&s.MovedMinPrefixes, "moved-min-prefixes", 0, "")
+	f.StringVar((*string)(&s.UnmovedConfirmed), "unmoved-confirmed", "", "")
+	f.StringVar(&s.UnmovedUnit, "unmoved-unit", "", "")
+	for _, name := range []string{"moved-min-prefixes", "unmoved-confirmed", "unmoved-unit"} {
+		_ = f.MarkHidden(name) // the flag exists
+	}
 	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "")
 	_ = f.MarkDeprecated("publishers-at", "network rotate changes keys") // the flag exists
 	f.StringVar((*string)(&s.Confirmed), "confirmed", "", "the `TIME` at which the floor was found right; for two days it alone counts")
-	f.StringVar((*string)(&s.UnmovedConfirmed), "unmoved-confirmed", "", "in a signed file: that `TIME` for the floor of nodes that have not moved")
-	f.StringVar(&s.UnmovedUnit, "unmoved-unit", "", "in a signed file: the `UNIT` in which the nodes that have not moved count")
 	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a loss")
 	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
@@ -94,6 +96,12 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.ASMapSHA256, "asmap-sha256", "", "start only with the AS map that has this `HASH`, or with none if it is \"none\"")
 	f.Float64Var(&s.ASCap, "as-cap", 0, "with an AS map: the `N` prefixes that one autonomous system counts for at most (default: 2.5% of the floor)")
 	f.StringVar(&s.Family, "family", "", "sample and count only this address `FAMILY`: ipv4, ipv6 or both (default both)")
+	f.StringVar((*string)(&s.NextDate), "next-date", "", "the `TIME` at which the next- settings replace those without that word")
+	f.IntVar(&s.NextMinPrefixes, "next-min-prefixes", 0, "the floor `N` from next-date on")
+	f.StringVar(&s.NextFamily, "next-family", "", "the `FAMILY` that counts from next-date on")
+	f.StringVar(&s.NextASMap, "next-asmap", "", "the asmap `FILE` from next-date on")
+	f.StringVar(&s.NextASMapSHA256, "next-asmap-sha256", "", "that map's `HASH`, or \"none\"")
+	f.Float64Var(&s.NextASCap, "next-as-cap", 0, "the cap `N` from next-date on")
 	f.BoolVar(&s.Private, "private", false, "admit loopback and private addresses")
 	f.IntVar(&s.IPv4Prefix, "ipv4-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv4 prefix, 32 for a LAN (default %d)", prefix.DefaultBits4))
 	f.IntVar(&s.IPv6Prefix, "ipv6-prefix", 0, fmt.Sprintf("with --private: `BITS` in an IPv6 prefix, 128 for a LAN (default %d)", prefix.DefaultBits6))
@@ -177,6 +185,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		Family:           s.Family,
 		ASMap:            s.ASMap,
 		ASMapSHA256:      s.ASMapSHA256,
+		NextASMap:        s.NextASMap,
 		ASCap:            s.ASCap,
 		CensusASMap:      s.CensusASMap,
 		Advertise:        s.Advertise,
@@ -206,14 +215,4 @@ func (s *settings) fillDefaults() {
 	if s.Private && !s.numbered() {
 		s.MinPrefixes = cmp.Or(s.MinPrefixes, peersample.MinPeers)
 	}
-}
-
-// checkMaps reads the files that check does not open.
-func (s settings) checkMaps() error {
-	m, err := asmap.LoadIfSet(s.ASMap)
-	if err != nil {
-		return err
-	}
-	_, err = asmap.LoadIfSet(s.CensusASMap)
-	return errors.Join(err, netfile.CheckMap(s.ASMapSHA256, m))
 }

@@ -60,8 +60,10 @@ func (from *sources) load() (configuration, error) {
 		if err != nil {
 			return configuration{}, fmt.Errorf("%s %s: %w", file.flag, file.path, err)
 		}
-		if m := l.given.ASMap; file.flag == "network-file" && m != "" && !filepath.IsAbs(m) {
-			s.ASMap = filepath.Join(filepath.Dir(file.path), m)
+		for path, given := range map[*string]string{&s.ASMap: l.given.ASMap, &s.NextASMap: l.given.NextASMap} {
+			if file.flag == "network-file" && given != "" && !filepath.IsAbs(given) {
+				*path = filepath.Join(filepath.Dir(file.path), given)
+			}
 		}
 		if l.given.numbered() {
 			ownSeeds, shipped = append(ownSeeds, shipped.given.Seeds...), l

@@ -22,7 +22,7 @@ type Counting struct {
 }
 
 // Unit spells that out.
-func (c *Counting) Unit() netfile.Unit {
+func (c Counting) Unit() netfile.Unit {
 	u := netfile.Unit{Family: c.Rules.Family, Private: c.Rules.Private, Bits4: c.Rules.Bits4, Bits6: c.Rules.Bits6, Cap: c.Rules.Cap}
 	if c.ASMap != nil {
 		u.Map = c.ASMap.SHA256()
@@ -32,7 +32,7 @@ func (c *Counting) Unit() netfile.Unit {
 
 // Tag is the Unit of the node's rules. The sizes that it has seen are void under another.
 // So an operator who replaces a map of her own choice keeps the tag, as does a new cap.
-func (c *Counting) Tag() uint32 {
+func (c Counting) Tag() uint32 {
 	u := c.Unit()
 	if u.Mapped() && c.Named == "" {
 		u.Map = ""
@@ -41,7 +41,7 @@ func (c *Counting) Tag() uint32 {
 }
 
 // rules completes Rules, for a floor whose file gives a cap or zero.
-func (c *Counting) rules(floor int, published float64) prefix.Rules {
+func (c Counting) rules(floor int, published float64) prefix.Rules {
 	r := c.Rules
 	r.Unit, r.Cap = c.Tag(), quota.Effective(cmp.Or(r.Cap, published, netfile.UsualCap(floor)))
 	if c.ASMap != nil {
@@ -51,7 +51,7 @@ func (c *Counting) rules(floor int, published float64) prefix.Rules {
 }
 
 // differences returns the keys by which a file's floor counts something else. Local is the node's local file.
-func (c *Counting) differences(f, local *netfile.File) []string {
+func (c Counting) differences(f, local *netfile.File) []string {
 	node := c.Unit()
 	// Local files of earlier releases lack the cap, so their nodes take the publishers'. But no signed file may lift it far.
 	if most := netfile.UsualCap(2 * f.Floor()); node.Cap == 0 && f.ASCap > most {
@@ -85,12 +85,13 @@ func (l *Local) ownsFloor(newest *netfile.File) bool {
 	return l.Floor != l.File.MinPrefixes && (l.IgnorePublishers || newest.Signed == nil && !newest.IsMerger())
 }
 
-// CheckCounts refuses a local file whose floor counts something else than the node does. Former is the file that it replaces.
+// CheckCounts refuses a local file whose floor counts something else than the node does, before its date and after. Former is the file that it replaces.
 func (l *Local) CheckCounts(former *netfile.File) error {
-	if keys := l.differences(l.File, former); keys != nil && !l.ownsFloor(l.File) {
-		return fmt.Errorf("the file's floor counts %v, and the node %v: a change of %s needs a restart", l.File.Unit(), l.Unit(), strings.Join(keys, " and "))
+	keys := l.differences(l.File, former)
+	if keys == nil || l.ownsFloor(l.File) || l.File.Announces() && l.Next().differences(l.File.Turned(), former) == nil {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("the file's floor counts %v, and the node %v: that needs a restart, with no other setting for %s", l.File.Unit(), l.Unit(), strings.Join(keys, " and "))
 }
 
 // toInstall returns the sentence for Lacks, or nothing. File is the network's as it stands for the node.

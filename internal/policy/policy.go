@@ -69,7 +69,7 @@ type InForce struct {
 	Published int
 	// Lacks says what the operator must install to end the bar, or to avoid one on the announced date.
 	Lacks string
-	Seeds   []names.Target
+	Seeds []names.Target
 	// Holders is the map by which the census names holders, or nil.
 	Holders *asmap.Map
 }
@@ -126,7 +126,7 @@ func inTurns(local, signed []names.Target) (all []names.Target) {
 
 // CountsLike reports whether both count prefixes in the same way.
 func (f *InForce) CountsLike(other *InForce) bool {
-	return f.Counting.ASMap == other.Counting.ASMap && f.Rules.Unit == other.Rules.Unit && f.Rules.Cap == other.Rules.Cap
+	return f.Counting.ASMap.Equal(other.Counting.ASMap) && f.Rules.Unit == other.Rules.Unit && f.Rules.Cap == other.Rules.Cap
 }
 
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.

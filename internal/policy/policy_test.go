@@ -30,7 +30,7 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 	}
 	for _, lists := range [][2]string{{full("dead"), "good.test:1"}, {"good.test:1", full("mistyped")}} {
 		local := &Local{File: parsed(t, fmt.Sprintf("serial = 1\nseeds = [%q]\n", lists[0]))}
-		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1]))).Seeds[:core.MaxSeeds]
+		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
 		if !slices.ContainsFunc(tried, func(seed names.Target) bool { return seed.Text == "good.test:1" }) {
 			t.Errorf("it tries %v", tried)
 		}
@@ -78,10 +78,6 @@ func TestDoubts(t *testing.T) {
 		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "floor alone"},
 		{600, confirmed, Sight{Floor: 590, Live: 1000, Now: now, Confirmed: today}, ""},
 		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},
-		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
-		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
-		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},
-		{800, "ipv6-prefix = 64\n", Sight{Floor: 700, Live: 1000}, "changes ipv6-prefix"},
 	} {
 		err := Doubts(parsed(t, fmt.Sprintf("min-prefixes = %d\n%s", c.floor, c.more)), c.sight)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {

@@ -17,8 +17,8 @@ type ByFamily map[prefix.Family]int
 // doubtIPv4 finds a new floor that halts every host which has only IPv4.
 func doubtIPv4(f *netfile.File, s Sight) error {
 	next, ipv4 := f.Floor(), s.ByFamily[prefix.IPv4]
-	// It does them no harm if the floor in force does so already.
-	if s.ByFamily[prefix.IPv6] == 0 || !floor.ShutsOutIPv4(next, ipv4) || floor.ShutsOutIPv4(s.Floor, ipv4) {
+	// It does them no harm if they have halted already.
+	if s.ByFamily[prefix.IPv6] == 0 || !floor.ShutsOutIPv4(next, ipv4) || floor.ShutsOutIPv4(s.Floor, ipv4) || s.UnderUsual {
 		return nil
 	}
 	return fmt.Errorf("a floor of %d halts hosts that have only IPv4, which reach %d prefixes: peersample census says how to count only one family", next, ipv4)
@@ -32,14 +32,16 @@ func DoubtUnit(f, inForce *netfile.File, s Sight) error {
 	changes := was.Differences(is, netfile.Unit{Family: is.Family, Map: is.Map})
 	// A map or a family of the node's own makes it count too few prefixes to judge the floor of others.
 	unlike := f.Unit().Differences(s.Unit, netfile.Unit{Family: s.Unit.Family, Map: s.Unit.Map})
+	// A file that replaces a key may be taking back a thief's unit.
+	replaced := func(key string) bool { return !slices.Contains(f.Publishers, key) && !slices.Contains(f.Timers, key) }
 	switch {
 	case f.ASCap == 0 && slices.Equal(changes, []string{"as-cap"}):
 		return fmt.Errorf("it would move the cap on an AS, which follows the floor in a file that gives none: add as-cap = %v", was.Cap)
-	case changes != nil && f.Proposal == "": // a change of keys may take back a thief's unit
+	case changes != nil && !slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced):
 		return fmt.Errorf("it changes %s at once, which stops every node whose local file lacks that: announce the change for a later next-date, with next-min-prefixes", strings.Join(changes, " and "))
 	case unlike != nil && (changes != nil || f.Floor() != inForce.Floor() || f.Confirmed != inForce.Confirmed || f.ShrunkAt != inForce.ShrunkAt):
 		return fmt.Errorf("its floor counts %v, and this node %v: publish it at a node that counts as the network does", f.Unit(), s.Unit)
-	case !f.Announces(), f.Turned().WholeUnit() == inForce.Turned().WholeUnit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
+	case !f.Announces(), f.Turned().Unit() == inForce.Turned().Unit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
 		return nil
 	}
 	if err := doubtNextFloor(is, f.Turned().WholeUnit(), f.NextMinPrefixes, s); err != nil {

@@ -35,7 +35,7 @@ func startDual(m *harness.Network, config peersample.Config) *harness.Node {
 	return m.Start(wildcard, config)
 }
 
-func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
+func TestANetworkChangesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
 	if testing.Short() {
 		t.Skip("needs many nodes")
 	}
@@ -49,26 +49,23 @@ func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
 		for i := 1; i <= 10; i++ {
 			m.Start(testAddress6(i), peersample.Config{NetworkFile: first, Seeds: []string{testAddress6(0).String()}})
 		}
-		const move = "family = \"ipv4\"\nmoved-min-prefixes = 16\n"
-		harness.Await(t, 5*time.Minute, "the census advises the move", func() bool {
-			return strings.Contains(nodes[0].Census().Advice, `family = "ipv4", min-prefixes = 16 and moved-min-prefixes = 16`)
+		harness.Await(t, 5*time.Minute, "the census advises the change", func() bool {
+			return strings.Contains(nodes[0].Census().Advice, "next-family=ipv4 next-min-prefixes=16")
 		})
 		if err := nodes[0].Publish(p.Sign(t, p.File(2, 24, 0)), peersample.PublishOptions{}); !errors.Is(err, peersample.ErrFileDoubtful) || !strings.Contains(err.Error(), "only IPv4") {
 			t.Fatalf("four fifths of both families: %v", err)
 		}
-		second := p.Sign(t, append(p.File(2, 16, 0), move...))
+		date := time.Now().Add(time.Minute)
+		second := p.Sign(t, fmt.Appendf(p.File(2, 8, 0), "next-date = %q\nnext-family = 'ipv4'\nnext-min-prefixes = 16\n", netfile.DateOf(date)))
 		harness.WantNoError(t, nodes[0].Publish(second, peersample.PublishOptions{}))
-		harness.AwaitAll(t, nodes, "all serve, and are told to move", func(s peersample.Status) bool { return s.Serving && strings.Contains(s.Advice, "has moved") })
+		for _, n := range nodes {
+			harness.WantNoError(t, n.SetNetworkFile(second, peersample.Floors{}))
+		}
+		time.Sleep(time.Until(date) - time.Second)
 		if live := nodes[0].Status().LivePrefixes; live != 30 {
-			t.Errorf("under the published file it counts %d prefixes", live)
+			t.Errorf("before the date it counts %d prefixes", live)
 		}
-
-		harness.CloseNode(t, nodes[0].Node)
-		nodes[0] = startDual(m, peersample.Config{NetworkFile: second})
-		for i := 1; i < len(nodes); i++ {
-			harness.CloseNode(t, nodes[i].Node)
-			nodes[i] = m.Start(harness.Address(i), peersample.Config{NetworkFile: second})
-		}
+		time.Sleep(2 * time.Second)
 		harness.AwaitAll(t, nodes, "all count only IPv4", func(s peersample.Status) bool { return s.Serving && s.LivePrefixes == 20 })
 
 		for _, n := range nodes[13:] {
@@ -77,14 +74,8 @@ func TestANetworkMovesToIPv4AndThenEndsAHaltUnforced(t *testing.T) {
 		nodes = nodes[:13]
 		harness.Await(t, 5*time.Minute, "the census suggests a lower floor", func() bool { return nodes[0].Census().SuggestedMinPrefixes == 10 })
 		harness.AwaitAll(t, nodes, "all halt", func(s peersample.Status) bool { return !s.Serving })
-		cure := func(unmovedFloor int) error {
-			text := fmt.Appendf(p.File(3, unmovedFloor, 0), "family = \"ipv4\"\nmoved-min-prefixes = 10\nconfirmed = %q\n", netfile.DateOf(time.Now()))
-			return nodes[0].Publish(p.Sign(t, text), peersample.PublishOptions{})
-		}
-		if err := cure(10); !errors.Is(err, peersample.ErrFileDoubtful) {
-			t.Fatalf("a cure that gives the floor of IPv4 to nodes which count both families: %v", err)
-		}
-		harness.WantNoError(t, cure(16))
+		cure := fmt.Appendf(p.File(3, 10, 0), "family = 'ipv4'\nshrunk-at = 3\nconfirmed = %q\n", netfile.DateOf(time.Now()))
+		harness.WantNoError(t, nodes[0].Publish(p.Sign(t, cure), peersample.PublishOptions{}))
 		harness.AwaitAll(t, nodes, "all serve again", func(s peersample.Status) bool { return s.Serving })
 	})
 }
@@ -96,12 +87,18 @@ func TestAnAdvertisedAddressMustBeOfTheFamilyThatCounts(t *testing.T) {
 	}
 }
 
-func TestARunningNodeTakesNoLocalFileWithTheFloorOfAnotherFamily(t *testing.T) {
+func TestARunningNodeTakesNoLocalFileWithTheFloorOfAnotherUnit(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		n := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte("min-prefixes = 160\n"), ASMapSHA256: "none"})
-		err := n.SetNetworkFile([]byte("family = \"ipv4\"\nmin-prefixes = 112\n"), peersample.Floors{})
-		if floor := n.Status().Floor; floor != 160 || !errors.Is(err, peersample.ErrInvalidRequest) || !strings.Contains(err.Error(), "restart") {
-			t.Errorf("its floor is %d: %v", floor, err)
+		const lan = "private = true\nipv4-prefix = 32\n"
+		n := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte(lan + "min-prefixes = 160\n")})
+		for _, unit := range []string{lan + "family = 'ipv4'\n", "private = true\nipv4-prefix = 16\n", "private = true\n", lan + "ipv6-prefix = 64\n", lan + "asmap = 'a.map'\n"} {
+			err := n.SetNetworkFile([]byte(unit+"min-prefixes = 9\n"), peersample.Floors{})
+			if floor := n.Status().Floor; floor != 160 || !errors.Is(err, peersample.ErrInvalidRequest) || !strings.Contains(err.Error(), "restart") {
+				t.Errorf("after %q its floor is %d: %v", unit, floor, err)
+			}
 		}
+		apply, err := n.PrepareReload(peersample.Config{NetworkFile: []byte("private = true\nmin-prefixes = 9\n")})
+		harness.WantNoError(t, err)
+		harness.WantText(t, apply(), "needs a restart")
 	})
 }

@@ -218,7 +218,7 @@ func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\n", upperLoopback)
+			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\nas-cap = 1.5\n", upperLoopback)
 		}
 		nodes := m.Following(mapped(1, 59), 72)
 		time.Sleep(30 * time.Second)

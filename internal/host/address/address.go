@@ -36,16 +36,17 @@ type Proposer struct {
 
 // FollowName keeps up with a name that follows a home line's changing address.
 // After a failed look-up the last address stays.
-func (p *Proposer) FollowName(ctx context.Context, resolver names.Resolver, name names.Target, rules *prefix.Rules) {
+func (p *Proposer) FollowName(ctx context.Context, resolver names.Resolver, name names.Target) {
 	always := func() bool { return true }
 	var ipv4, ipv6 prefix.Host
 	names.Follow(ctx, resolver, name, always, func(hosts []prefix.Host, err error) {
-		hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !rules.Admits(h) || !rules.Counts(h) })
-		if err == nil && len(hosts) == 0 {
-			err = errors.New("it gives only private or reserved addresses, or those of a family that the network does not count")
-		}
 		var lastErr error
 		p.Driver.Do(func(c *core.Core, now core.Instant) {
+			rules := c.Rules()
+			hosts = slices.DeleteFunc(hosts, func(h prefix.Host) bool { return !rules.Admits(h) || !rules.Counts(h) })
+			if err == nil && len(hosts) == 0 {
+				err = errors.New("it gives only private or reserved addresses, or those of a family that the network does not count")
+			}
 			lastErr, p.NameErr = p.NameErr, err
 			if len(hosts) == 0 {
 				return

@@ -77,6 +77,11 @@ func Parse(data []byte) (*Map, error) {
 // SHA256 returns the hash of the map's file, as sha256sum prints it.
 func (m *Map) SHA256() string { return hex.EncodeToString(m.sum[:]) }
 
+// Equal reports whether two maps were read from the same bytes, or are both nil.
+func (m *Map) Equal(other *Map) bool {
+	return m == other || m != nil && other != nil && m.sum == other.sum
+}
+
 // Lookup returns the AS number of addr, or 0 if the map does not know it.
 func (m *Map) Lookup(addr netip.Addr) uint32 {
 	if !addr.IsValid() {

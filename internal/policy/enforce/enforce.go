@@ -4,7 +4,6 @@ package enforce
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -41,7 +40,7 @@ type Enforcer struct {
 	// follows is that of local.
 	follows bool
 	// behind wakes Run.
-	behind clock.Signal
+	behind    clock.Signal
 	wallClock func() time.Time
 
 	// mu guards what follows, and orders changes, which take too long for the driver's Do.
@@ -164,7 +163,7 @@ func (e *Enforcer) update(source string) {
 		e.InForce, e.Source = next, e.sourceOf(newest, e.Source)
 		next.Apply(c, now, &before)
 		e.Seeder.Set(c, now, next.Seeds)
-		if !next.CountsLike(&before) || next.Holders != before.Holders {
+		if !next.CountsLike(&before) || !next.Holders.Equal(before.Holders) {
 			e.Regrouped()
 		}
 	})
@@ -187,7 +186,7 @@ func (e *Enforcer) logChanges(before *policy.InForce) {
 	if e.Floors != before.Floors {
 		e.Log.Info("floors changed", "min_prefixes", e.Floors.All, "confirmed", e.File.Confirmed)
 	}
-	if e.Counting.ASMap != before.Counting.ASMap {
+	if !e.Counting.ASMap.Equal(before.Counting.ASMap) {
 		e.Log.Info("AS map changed")
 	}
 	if e.Rules.Unit != before.Rules.Unit {

@@ -53,13 +53,11 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	if err != nil || force || inForce {
 		return err
 	}
-	sight := e.sight(f)
+	now := e.wallClock()
+	f, former := f.At(now), e.File.At(now)
+	sight := e.sight(f, former)
 	sight.Final = final
-	var move error
-	if !f.DisownsMove(e.File, sight.Unit()) {
-		move = errors.Join(f.DoubtMove(e.File), policy.DoubtOthers(f, e.File, sight))
-	}
-	if doubts := errors.Join(list, policy.DoubtDrop(f, e.File), move, policy.Doubts(f, sight)); doubts != nil {
+	if doubts := errors.Join(list, policy.DoubtUnit(f, former, sight), policy.Doubts(f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}
 	return nil
@@ -122,12 +120,8 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 }
 
 // sight returns what the node knows. The caller holds mu.
-func (e *Enforcer) sight(f *netfile.File) policy.Sight {
-	s := policy.Sight{
-		Floor: cmp.Or(e.Published(), e.local.Floor), ShrunkAt: e.File.ShrunkAt,
-		Rules: e.local.Rules, HasASMap: e.ASMap != nil,
-	}
-	_, s.Confirmed, _ = e.File.FloorFor(s.Unit())
+func (e *Enforcer) sight(f, inForce *netfile.File) policy.Sight {
+	s := policy.Sight{Floor: cmp.Or(inForce.Floor(), e.local.Floor), Confirmed: inForce.Confirmed, ShrunkAt: inForce.ShrunkAt, Unit: e.Counting.Unit()}
 	s.ByFamily, s.Quiet = e.Count()
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0

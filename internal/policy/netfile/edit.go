@@ -48,6 +48,9 @@ func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if next, _ := Parse(body); !next.mapsLike(f) { // Edit has parsed it too
+		set = append(set, floorTopic, stepTopic)
+	}
 	return f.keeping(body, set), nil
 }
 

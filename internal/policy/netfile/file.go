@@ -42,14 +42,8 @@ type Settings struct {
 	MinSignatures int      `toml:"min-signatures" reload:"yes"`
 	Seeds         []string `toml:"seeds" reload:"yes"`
 	MinPrefixes   int      `toml:"min-prefixes" reload:"yes"`
-	// MovedMinPrefixes, if given, replaces MinPrefixes at nodes that count in this file's Unit.
-	MovedMinPrefixes int `toml:"moved-min-prefixes" reload:"yes"`
 	// Confirmed is when the publishers last found MinPrefixes right.
 	Confirmed Date `toml:"confirmed" reload:"yes"`
-	// UnmovedConfirmed takes its place at the other nodes, if there is a MovedMinPrefixes.
-	UnmovedConfirmed Date `toml:"unmoved-confirmed" reload:"yes"`
-	// UnmovedUnit says which nodes those are, since after a second move there are several kinds.
-	UnmovedUnit string `toml:"unmoved-unit" reload:"yes"`
 	// ShrunkAt is the serial at which they last accepted a loss.
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.
@@ -62,8 +56,12 @@ type Settings struct {
 	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
 
 	// These have no effect. Signed files that hold them can't be edited, and must still open.
-	MinPrefixesIPv4 int `toml:"min-prefixes-ipv4" reload:"yes"`
-	MinPrefixesIPv6 int `toml:"min-prefixes-ipv6" reload:"yes"`
+	MinPrefixesIPv4  int    `toml:"min-prefixes-ipv4" reload:"yes"`
+	MinPrefixesIPv6  int    `toml:"min-prefixes-ipv6" reload:"yes"`
+	UnmovedConfirmed Date   `toml:"unmoved-confirmed" reload:"yes"`
+	UnmovedUnit      string `toml:"unmoved-unit" reload:"yes"`
+	// Nor has MinPrefixes any beside this key of release 0.8: see [File.Floor].
+	MovedMinPrefixes int `toml:"moved-min-prefixes" reload:"yes"`
 
 	// These say what a prefix is. A node takes them only from its local file.
 	ASMap string `toml:"asmap" reload:"yes"`
@@ -73,12 +71,14 @@ type Settings struct {
 	IPv4Prefix int     `toml:"ipv4-prefix"`
 	IPv6Prefix int     `toml:"ipv6-prefix"`
 	// Family is the address family that counts: ipv4, ipv6 or both, which is the default.
-	Family string `toml:"family"`
+	Family string `toml:"family" reload:"yes"`
 
 	// Votes says that the network votes by polls. A node takes it only from its local file.
 	Votes bool `toml:"votes" reload:"yes"`
 	// ASMapSHA256 is the hash of the only AS map that a node may have, or NoMap. If it is empty, any will do.
-	ASMapSHA256 string `toml:"asmap-sha256"`
+	ASMapSHA256 string `toml:"asmap-sha256" reload:"yes"`
+
+	Announcement
 }
 
 // File is a network's file that has been found well formed. It never changes.
@@ -105,6 +105,8 @@ type File struct {
 	amends, merger bool
 	// follows is the Proposal of the last change of keys before this file, if it tells that.
 	follows string
+	// unturned is the file that Turned has made this one of, or nil.
+	unturned *File
 	// proof holds the signatures of its rank.
 	proof []byte
 	// sealed says that the text starts with its own checksum, as all do that Sign makes. Those of earlier releases lack it.
@@ -141,7 +143,7 @@ func parse(body, signed []byte) (*File, error) {
 		return nil, explain(err)
 	}
 	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
-	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"))
+	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.Announcement.check())
 	_, f.ambiguous = KeysIn(body)
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {
@@ -198,6 +200,11 @@ func (f *File) readSeeds() error {
 	return nil
 }
 
+func (f *File) readFamily() (err error) {
+	f.Counted, err = prefix.ParseFamily(f.Family)
+	return err
+}
+
 func (f *File) checkNumbers() error {
 	if f.Serial < 0 || f.Serial > MaxSerial {
 		return fmt.Errorf("serial %d: must be from 1 to %d", f.Serial, uint32(MaxSerial))
@@ -208,7 +215,7 @@ func (f *File) checkNumbers() error {
 	if f.PublishersAt < 0 || f.PublishersAt > f.Serial {
 		return fmt.Errorf("publishers-at %d: must be the serial of this file (%d) or of an earlier one", f.PublishersAt, f.Serial)
 	}
-	return cmp.Or(CheckFloor(f.MinPrefixes), CheckCap(f.ASCap))
+	return cmp.Or(CheckFloor(f.MinPrefixes), CheckFloor(f.MovedMinPrefixes), CheckCap(f.ASCap))
 }
 
 // CheckFloor refuses a number that can't be a floor.

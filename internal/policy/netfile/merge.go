@@ -86,6 +86,9 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 	m.version = wire.Edition{Serial: f.Edition.Serial, Digest: digestOf(digests)}
 	for t, from := range best {
 		m.origins[t] = from.origins[t]
+		if topic(t) == mapTopic && !from.mapsLike(best[floorTopic]) {
+			from = best[floorTopic]
+		}
 		m.take(&from.Settings, topics[t].keys)
 	}
 	if m.ShrunkAt > m.Serial { // the serials have started afresh

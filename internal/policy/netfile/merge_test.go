@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // made signs what Next, Step or changeTo makes of some values.
@@ -268,33 +266,4 @@ func TestChoosingNoMapTakesBackNoFloor(t *testing.T) {
 			t.Errorf("nodes go by\n%s", got.Text)
 		}
 	}
-}
-
-func TestTimersOnBothSidesOfAMoveBothCount(t *testing.T) {
-	const own, other = Date("2027-01-04T04:00:00Z"), Date("2027-01-04T04:00:01Z")
-	first := parsed(t, trio.file(t, 1, 100))
-	move := made(t, first.Next, map[string]any{"family": "ipv4", "min-prefixes": 60}, alice, bob)
-	step := func(unit Unit, floor int, date Date) func(int64) *File {
-		return withSerial(t, move.Step, move.AsCountedIn(unit, map[string]any{"min-prefixes": floor, "confirmed": date}), trio.timer)
-	}
-	for _, got := range race(t, move.Text, step(move.Unit(), 61, own), step(first.Unit(), 102, other)) {
-		if got.MovedMinPrefixes != 61 || got.Confirmed != own || got.MinPrefixes != 102 || got.UnmovedConfirmed != other {
-			t.Errorf("nodes go by\n%s", got.Text)
-		}
-	}
-	cure := withSerial(t, move.Next, map[string]any{"min-prefixes": 70, "moved-min-prefixes": 40}, alice, bob)
-	for _, got := range race(t, move.Text, cure, step(first.Unit(), 102, other)) {
-		if got.MovedMinPrefixes != 40 || got.MinPrefixes != 70 || got.UnmovedConfirmed == other {
-			t.Errorf("a timer has overruled a person:\n%s", got.Text)
-		}
-	}
-}
-
-// That release knows every topic but one, and keeps an outranked file only for a later origin.
-func TestRelease080KeepsAnOutrankedStepOfTheUnmovedFloor(t *testing.T) {
-	first := parsed(t, trio.file(t, 1, 100))
-	move := made(t, first.Next, map[string]any{"family": "ipv4", "min-prefixes": 60}, alice, bob)
-	known := made(t, move.Step, move.AsCountedIn(first.Unit(), floorOf(102)), trio.timer).origins
-	known[unmovedTopic] = move.origins[unmovedTopic]
-	knownbug.Shows(t, "old-nodes-miss-unmoved-step", known == move.origins, "to that release the step sets nothing")
 }

@@ -23,9 +23,7 @@ const (
 	floorTopic topic = iota
 	// stepTopic is the timer's last word on the floor that a person has set.
 	stepTopic
-	// unmovedTopic takes its place for the floor of nodes that have not moved, which another timer confirms.
-	unmovedTopic
-	// mapTopic is which AS map the network has. Whether it has one goes with the floor.
+	// mapTopic is how the file names its AS map. Which map that is goes with the floor.
 	mapTopic
 )
 
@@ -34,10 +32,13 @@ var topics = [...]struct {
 	name string
 	keys []string
 }{
-	floorTopic:   {"floor", []string{"min-prefixes", "moved-min-prefixes", "confirmed", "unmoved-confirmed", "unmoved-unit", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap"}},
-	stepTopic:    {"step", nil},
-	unmovedTopic: {"unmoved", nil},
-	mapTopic:     {"map", []string{"asmap", "asmap-sha256"}},
+	floorTopic: {"floor", []string{
+		"min-prefixes", "confirmed", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap",
+		"next-date", "next-min-prefixes", "next-family", "next-asmap", "next-asmap-sha256", "next-as-cap",
+		"moved-min-prefixes", "unmoved-confirmed", "unmoved-unit",
+	}},
+	stepTopic: {"step", nil},
+	mapTopic:  {"map", []string{"asmap", "asmap-sha256"}},
 	{"seeds", []string{"seeds"}},
 	{"votes", []string{"votes"}},
 }
@@ -69,30 +70,18 @@ func (f *File) compareOn(t topic, other *File) int {
 	if t >= mapTopic {
 		return f.origins[t].compare(other.origins[t])
 	}
-	t = max(t, stepTopic)
-	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[t].compare(other.origins[t]))
+	return cmp.Or(f.origins[floorTopic].compare(other.origins[floorTopic]), f.origins[stepTopic].compare(other.origins[stepTopic]))
 }
 
 // onlyStepsFrom reports whether no person's publication lies between two files.
 func (f *File) onlyStepsFrom(other *File) bool {
 	origins := f.origins
-	origins[stepTopic], origins[unmovedTopic] = other.origins[stepTopic], other.origins[unmovedTopic]
+	origins[stepTopic] = other.origins[stepTopic]
 	return origins == other.origins
 }
 
-// mapsLike reports whether both files name some map, or neither does.
-func (f *File) mapsLike(other *File) bool { return f.Unit().Mapped == other.Unit().Mapped }
-
-// stepsFrom returns the topics that the timer has set in making f of another file.
-func (f *File) stepsFrom(other *File) (set []topic) {
-	if f.MovedMinPrefixes == 0 || f.MovedMinPrefixes != other.MovedMinPrefixes || f.Confirmed != other.Confirmed {
-		set = append(set, stepTopic)
-	}
-	if f.MovedMinPrefixes == 0 || f.MinPrefixes != other.MinPrefixes || f.UnmovedConfirmed != other.UnmovedConfirmed {
-		set = append(set, unmovedTopic)
-	}
-	return set
-}
+// mapsLike reports whether both files name the same map, or neither names any.
+func (f *File) mapsLike(other *File) bool { return f.WholeUnit().Map == other.WholeUnit().Map }
 
 // keptLine lists the topics that a file does not set. It starts with a checksum of the lines below it,
 // since an editor or an earlier release copies it along. A file without a line that fits sets everything.
@@ -114,8 +103,6 @@ func (f *File) readOrigins(body []byte) {
 			kept[name] = rank
 		}
 	}
-	unmoved := topics[unmovedTopic].name
-	kept[unmoved] = cmp.Or(kept[unmoved], kept[topics[stepTopic].name])
 	f.follows = PublicKey(kept[followsName])
 	f.readDraft(kept)
 	for t := range topics {
@@ -134,17 +121,9 @@ func (f *File) readOrigins(body []byte) {
 // keeping heads some TOML with the line which says that all but the topics in set are from f.
 func (f *File) keeping(body []byte, set []topic) []byte {
 	line := []byte("# kept " + keptSum(body))
-	var spelt [len(topics)]string
 	for t, o := range f.origins {
-		if spelt[t] = "own"; !slices.Contains(set, topic(t)) {
-			spelt[t] = fmt.Sprintf(originFormat, o.rotation, o.serial, o.digest)
-		}
-		unsaid := "own"
-		if topic(t) == unmovedTopic {
-			unsaid = spelt[stepTopic]
-		}
-		if spelt[t] != unsaid {
-			line = fmt.Appendf(line, " %s:%s", topics[t].name, spelt[t])
+		if !slices.Contains(set, topic(t)) {
+			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
 		}
 	}
 	if change := f.keysCameBy(); change != "" {
@@ -162,7 +141,7 @@ func topicsOf(values map[string]any) (set []topic) {
 			}
 		}
 		if slices.Contains(topics[floorTopic].keys, key) {
-			set = append(set, stepTopic, unmovedTopic)
+			set = append(set, stepTopic)
 		}
 	}
 	return set

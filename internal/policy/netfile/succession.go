@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 )
 
 // Which file may follow which. The rule for keys is that of The Update Framework's root:
@@ -109,46 +107,12 @@ func (c *Chain) DoubtList(f *File) error {
 func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
 	var doubts []error
 	own, theirs := f.values(), inForce.values()
-	for _, key := range []string{"asmap", "asmap-sha256", "family", "private", "ipv4-prefix", "ipv6-prefix"} {
+	for _, key := range []string{"asmap", "asmap-sha256", "as-cap", "family", "private", "ipv4-prefix", "ipv6-prefix", "next-date"} {
 		if _, given := values[key]; !given && !sameValue(own[key], theirs[key]) {
 			doubts = append(doubts, fmt.Errorf("it has %s, and the file in force %s: give the right one", spell(key, own[key]), spell(key, theirs[key])))
 		}
 	}
-	if doubts != nil {
-		return errors.Join(doubts...)
-	}
-	return f.doubtUnmoved(inForce, values)
-}
-
-// doubtUnmoved asks likewise for the floor of nodes that have not moved, which a floor that is given alone does not set.
-func (f *File) doubtUnmoved(inForce *File, values map[string]any) error {
-	all := map[string]any{"serial": int64(MaxSerial)} // which any shrunk-at fits
-	maps.Copy(all, values)
-	text, err := Edit([]byte(f.Text), all)
-	if err != nil {
-		return err
-	}
-	next, _ := Parse(text) // as Edit has done
-	_, both := values["moved-min-prefixes"]
-	_, named := values["unmoved-unit"]
-	switch moving := next.MovedMinPrefixes != 0; {
-	case !moving && len(inForce.Differences(next.Unit())) > 0: // the publishers have said that the move was not theirs
-	case !both && (moving != (inForce.MovedMinPrefixes != 0) || moving && next.MinPrefixes != inForce.MinPrefixes):
-		return fmt.Errorf("nodes that have not moved would get the floor %d, and the file in force has min-prefixes=%d %s: give the right value of both",
-			next.MinPrefixes, inForce.MinPrefixes, spell("moved-min-prefixes", given(inForce.MovedMinPrefixes)))
-	case moving && !named && inForce.UnmovedUnit != "" && next.UnmovedUnit != inForce.UnmovedUnit:
-		return fmt.Errorf("it would give unmoved-unit=%s, and the file in force has unmoved-unit=%s: give the right one", next.UnmovedUnit, inForce.UnmovedUnit)
-	}
-	return nil
-}
-
-// DisownsMove reports whether f replaces a key and takes back a move that a node has not made, as after a thief's.
-// Nobody has moved then, so the thief's floor need not stay for them.
-func (f *File) DisownsMove(inForce *File, node Unit) bool {
-	replaced := func(key string) bool { return !slices.Contains(f.Publishers, key) && !slices.Contains(f.Timers, key) }
-	_, _, meant := f.FloorFor(node)
-	leaves := len(inForce.Differences(f.Unit())) > 0 && !f.hasUnmoved(inForce.Unit())
-	return slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced) && meant && leaves && len(inForce.Differences(node)) > 0
+	return errors.Join(doubts...)
 }
 
 // CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,

@@ -194,19 +194,3 @@ func TestKeysThatASignatureCannotTellApartAreRefused(t *testing.T) {
 	_, err := Sign([]byte(plain(2, 100, 1, twins[0], alice, twins[1])), alice.secret)
 	wantError(t, err, "entry 3 has the name and hash of an earlier key")
 }
-
-func TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn(t *testing.T) {
-	first := parsed(t, trio.text(1, 100))
-	own := made(t, first.Next, map[string]any{"asmap": "a.map", "min-prefixes": 60})
-	theft := made(t, own.Next, map[string]any{"family": "ipv6", "min-prefixes": 8})
-	for inForce, want := range map[*File]bool{theft: true, own: false} {
-		change := made(t, func(values map[string]any) ([]byte, error) {
-			return inForce.ChangeFrom(own, inForce.Rotate(Keys{own.Publishers, []string{dave.public}, 2}, proposer.public), values)
-		}, nil)
-		for _, node := range []Unit{first.Unit(), own.Unit()} {
-			if change.DisownsMove(inForce, node) != want {
-				t.Errorf("at %+v, serial %d is disowned: %t", node, inForce.Serial, !want)
-			}
-		}
-	}
-}

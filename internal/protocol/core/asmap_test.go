@@ -176,7 +176,7 @@ func TestANewMapActsWithinATenureAndStopsNoSamples(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 300, 1)
 	s.settle(Config{})
-	s.victim.SetMap(s.now, oneCloud(s.isHostile))
+	s.setMap(oneCloud(s.isHostile))
 	s.take(20, MaxAge, s.isHostile)
 	got := s.take(20, 2*time.Minute, s.isHostile)
 	got.wantAtMost(t, 4)
@@ -196,4 +196,11 @@ func TestTheLimitOnARoundGivesScatteredAttackersNothing(t *testing.T) {
 		got := s.take(size, 5*time.Minute, s.isHostile)
 		got.wantAtMost(t, 12)
 	}
+}
+
+// setMap gives the victim a map as its operator replaces one of her own, with no change of unit.
+func (s *siege) setMap(lookup func(netip.Addr) uint32) {
+	rules := s.victim.Rules()
+	rules.AS = lookup
+	s.victim.SetRules(s.now, rules)
 }

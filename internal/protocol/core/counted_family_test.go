@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -61,58 +60,5 @@ func TestHostWithBothFamiliesHasOneShareWhereOnlyOneCounts(t *testing.T) {
 	}
 	if live := nodes[1].status().Live; live != hosts-1 {
 		t.Errorf("it counts %d prefixes, and IPv4 has %d", live, hosts-1)
-	}
-}
-
-func TestNetworkMovesToOneFamilyNodeByNode(t *testing.T) {
-	t.Parallel()
-	const hosts, dual = 24, 16
-	w := newWorld(t)
-	nodes := w.foundDual(hosts, dual, func(i int) Config {
-		if i >= dual {
-			return Config{MinPrefixes: RightFloor(hosts - 1)}
-		}
-		return Config{MinPrefixes: RightFloor(hosts + dual - 2)}
-	})
-	w.run(time.Minute, nil)
-	last := nodes[1]
-	for _, n := range nodes {
-		if n != last {
-			n.cfg.Saved = Snapshot{Hosts: n.Snapshot().Hosts}
-			n.cfg.MinPrefixes, n.cfg.Rules.Family = RightFloor(hosts-1), prefix.IPv4
-			n.Core = New(n.cfg, w.now)
-			w.await("a node that has moved serves", time.Minute, func() bool { return allServe(nodes) })
-		}
-	}
-	w.run(3*time.Minute, func() {
-		if !allServe(nodes) {
-			t.Fatalf("a node refuses; the last to move: %v", last.status().Refusal)
-		}
-	})
-}
-
-// A host that counts one family answers in the other, but nobody hears of its address there.
-func TestALoneNodeThatCountsBothFamiliesFindsThemOrServesOnceAllCountAlike(t *testing.T) {
-	t.Parallel()
-	const hosts = 20
-	floors := map[prefix.Family]int{0: RightFloor(2*hosts - 2), prefix.IPv4: RightFloor(hosts - 1)}
-	for _, goal := range []prefix.Family{prefix.IPv4, 0} {
-		w := newWorld(t)
-		nodes := w.foundDual(hosts, hosts, func(int) Config {
-			return Config{MinPrefixes: floors[prefix.IPv4], Rules: prefix.Rules{Family: prefix.IPv4}}
-		})
-		restart := func(n *node, family prefix.Family) {
-			n.cfg.MinPrefixes, n.cfg.Rules.Family = floors[family], family
-			n.Core = New(n.cfg, w.now)
-		}
-		restart(nodes[1], 0)
-		w.run(2*time.Minute, nil)
-		knownbug.Shows(t, "family-move-hides-addresses", !allServe(nodes[1:2]), "it counts %d prefixes of %d", nodes[1].status().Live, 2*hosts-2)
-		for _, n := range nodes {
-			if n.cfg.Rules.Family != goal {
-				restart(n, goal)
-			}
-		}
-		w.await("all serve once they count alike", time.Minute, func() bool { return allServe(nodes) })
 	}
 }

@@ -177,7 +177,7 @@ func TestNeighboursObeyTheCapOfAnAS(t *testing.T) {
 	if got := s.watchNeighbours(time.Minute); got.percent() < 50 {
 		t.Fatalf("without a map the cloud has only %.0f%%", got.percent())
 	}
-	s.victim.SetMap(s.now, oneCloud(s.isHostile))
+	s.setMap(oneCloud(s.isHostile))
 	s.passWhile(true, 2*time.Minute)
 	s.watchNeighbours(2*time.Hour).wantAtMost(t, 6) // its 2%, and three standard errors
 }
@@ -270,7 +270,7 @@ func TestACloudThatShowsItsPrefixesInTurnHasAtMostFourNeighbours(t *testing.T) {
 		return silentIf((i < first || i >= first+shown) && !slices.Contains(hood, fake))
 	}
 	s.keepNeighbours(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)}, slots)
-	s.victim.SetMap(s.now, oneCloud(s.isHostile))
+	s.setMap(oneCloud(s.isHostile))
 	most, sum := 0, 0
 	for range turns {
 		first += shown

@@ -52,6 +52,12 @@ func (c *Core) shedDead(now Instant) {
 		return
 	}
 	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
+	c.relearn(now)
+	c.learn.SetDiskAside()
+}
+
+// relearn starts with an empty memory, and with the last one as a disk.
+func (c *Core) relearn(now Instant) {
 	c.past.rejoined = now + longestJoin
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
@@ -59,7 +65,6 @@ func (c *Core) shedDead(now Instant) {
 	}
 	known, _ := c.known()
 	c.startLearning(slices.Collect(known), seeds)
-	c.learn.SetDiskAside()
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
 	for nth := range c.winners.Len() {

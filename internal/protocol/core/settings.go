@@ -37,6 +37,7 @@ func (c *Core) SetMapped(now Instant, host prefix.Host) {
 // SetFamilies changes the address families that the node can send to, as when
 // an interface comes up after the start. Zero means both. The node calls nobody in a family that does not count.
 func (c *Core) SetFamilies(families prefix.Family) {
+	c.routes = families
 	c.x.Routed = cmp.Or(families, bothFamilies) & cmp.Or(c.x.Rules.Family, bothFamilies)
 }
 

@@ -25,6 +25,8 @@ func (s *Facts) Advice() string {
 	switch {
 	case s.Closed:
 		return "The node is closed: start a new one."
+	case s.Refusal != nil && s.Refusal.HasNoFloor():
+		return strings.Join(s.threats(), " ")
 	case s.Refusal != nil:
 		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused()+s.fullRouter())}, s.threats()...), " ")
 	}
@@ -134,8 +136,8 @@ func (s *Facts) threats() (advice []string) {
 	if s.FileApart {
 		advice = append(advice, fileApartAdvice)
 	}
-	if s.FileFamily != "" {
-		advice = append(advice, fmt.Sprintf("The network has moved to family = %q, which this node takes only from its local file: install the newest file, and restart.", s.FileFamily))
+	if s.Lacks != "" {
+		advice = append(advice, s.Lacks)
 	}
 	if s.Signals.Flood {
 		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))

@@ -30,9 +30,9 @@ type Facts struct {
 	FileApart bool
 	// Lapsed says that the node follows publishers who have not confirmed their floor for two days.
 	Lapsed bool
-	// FileFamily is the family that the signed file in force counts, if the node counts another.
-	FileFamily string
-	BehindNAT  bool
+	// Lacks says what to install, if the network counts in another unit than the node, or will.
+	Lacks     string
+	BehindNAT bool
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string
 	// Polling counts the node's polls, as Counters does the rest.

@@ -15,7 +15,7 @@ func (s *Facts) JudgeFloor() floor.Verdict {
 	switch {
 	case s.Refusal == nil:
 		return s.Signals.JudgeFloor(s.Floor, s.Live)
-	case errors.Is(s.Refusal, core.ErrCutOff):
+	case errors.Is(s.Refusal, core.ErrCutOff) && !s.Refusal.HasNoFloor():
 		return s.Signals.JudgeFloor(s.Floor, s.Refusal.Have)
 	}
 	return floor.Verdict{}

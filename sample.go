@@ -54,6 +54,10 @@ type Request struct {
 	// MinDistinct refuses, with ErrTooFewPeers, a round that would have fewer
 	// distinct prefixes. Set it to Count to forbid repeats, though one ID may hold two prefixes.
 	MinDistinct int
+	// Pace is how many samples a second the caller takes, rounded up. Zero stands for 80. A slower caller should state it: under
+	// its floor a node then refuses, with ErrCutOff, if so few samples could pass 15% by chance. The pace of a
+	// stream or a schedule is its Count in each Interval, unless this is less.
+	Pace int
 	// Missed is how many rounds of the same method the caller has dropped unused, since it last said so.
 	// Its later rounds are independent only if the node knows. A stream or a schedule counts it once, as it
 	// starts. Leave out polls that a context has ended, and whatever a schedule, [WhenDue] or a daemon's client drops.
@@ -67,6 +71,9 @@ func (r Request) Validate() error {
 	}
 	if r.MinDistinct < 0 || r.MinDistinct > r.Count {
 		return fmt.Errorf("%w: minDistinct is %d, and must be from 0 to the count, %d", ErrInvalidRequest, r.MinDistinct, r.Count)
+	}
+	if r.Pace < 0 {
+		return fmt.Errorf("%w: pace is %d, and must not be negative", ErrInvalidRequest, r.Pace)
 	}
 	if r.Missed < 0 {
 		return fmt.Errorf("%w: missed is %d, and must not be negative", ErrInvalidRequest, r.Missed)
@@ -155,7 +162,7 @@ func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead tim
 
 func (r Request) by(user *driver.User) driver.Request {
 	return driver.Request{
-		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct},
+		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct, Pace: r.Pace},
 		User:    user, Missed: r.Missed,
 	}
 }

@@ -60,7 +60,7 @@ func outageTrial() *trial {
 }
 
 func (c *client) sampleSeldom(ctx context.Context) {
-	c.recordCall(ctx, record.Event{Kind: record.Seldom}, "Sample", sampleRequest)
+	c.recordCall(ctx, record.Event{Kind: record.Seldom}, "Sample", `{"count":20,"pace":20}`)
 }
 
 func noteForms(_ context.Context, d *daemon) error {

@@ -24,13 +24,13 @@ func (r *run) servesThroughLoss() *Verdict {
 	return v
 }
 
-// refusesSlowCallers leaves a node 15 s to notice a loss, and a caller of one round a second a minute to fall 30 s behind.
+// refusesSlowCallers leaves a node the 30 s in which it is to notice a loss. The caller states its pace of one round a second.
 func (r *run) refusesSlowCallers() *Verdict {
-	const behindAfter = 75
+	const noticedAfter = 30
 	v := newVerdict("refuses a slow caller in a loss")
 	r.each(record.Seldom, func(n *node, e *record.Event) {
 		loss, lost := find(n.conditions[record.Outage], e.T)
-		if !lost || e.T < loss.from+behindAfter {
+		if !lost || e.T < loss.from+noticedAfter {
 			return
 		}
 		if v.Checked++; !strings.Contains(e.Call.Answer.Message, "too slow") {

@@ -99,6 +99,11 @@ func addCountFlag(cmd *cobra.Command, count *int) {
 	cmd.Flags().IntVarP(count, "count", "n", usualRound, fmt.Sprintf("`N` peers, from 1 to %d", peersample.MaxCount))
 }
 
+// addPaceFlag adds --pace.
+func addPaceFlag(cmd *cobra.Command, pace *int) {
+	cmd.Flags().IntVar(pace, "pace", 0, "the caller takes `N` samples a second, and wants none in an outage in which so few are unfair (default 80)")
+}
+
 // addClientFlag adds --client. Without it a call has no name: a random one would never come again.
 func addClientFlag(cmd *cobra.Command) *string {
 	return cmd.Flags().String("client", "", "a `NAME` for a script that calls again and again, which saves the node three draws in four")
@@ -119,6 +124,7 @@ func newSample() *cobra.Command {
 	addCountFlag(cmd, &request.Count)
 	cmd.Flags().IntVar(&request.MinDistinct, "min-distinct", 0, "refuse a round with fewer than `N` different prefixes")
 	cmd.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "accept samples from a node that is cut off")
+	addPaceFlag(cmd, &request.Pace)
 	name := addClientFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, _ []string) error {

@@ -66,10 +66,9 @@ func TestCutOffSurvivesARestartUntilReset(t *testing.T) {
 		for _, gone := range nodes[11:] {
 			harness.CloseNode(t, gone.Node)
 		}
-		// A slow caller can be refused while the node still serves.
 		cutOff := func() bool {
 			_, err := n.Sample(20)
-			return errors.Is(err, peersample.ErrCutOff) && !n.Status().Serving
+			return errors.Is(err, peersample.ErrCutOff)
 		}
 		harness.Await(t, 30*time.Second, "it refuses with cut_off", cutOff)
 		harness.WantText(t, n.Status().Advice, "fetch its newest file")

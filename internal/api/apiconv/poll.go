@@ -15,7 +15,7 @@ import (
 // EncodePollRequest needs a valid request, whose numbers fit the message.
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
-		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r.Request),
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Pace: capped(r.Pace), Missed: capped(r.Missed),
 		Query: r.Query, Timeout: durationpb.New(r.Timeout), Quorum: int32(r.Quorum),
 	}
 }
@@ -23,7 +23,7 @@ func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 // DecodePollRequest is the inverse of EncodePollRequest. It does not validate.
 func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
 	return peersample.PollRequest{
-		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())},
+		Request: DecodeRequest(m),
 		Query:   m.GetQuery(),
 		Timeout: m.GetTimeout().AsDuration(),
 		Quorum:  int(m.GetQuorum()),

@@ -12,14 +12,28 @@ import (
 
 // EncodeRequest needs a valid request, whose numbers fit the message. Its reply needs RestoreRepeats.
 func EncodeRequest(r peersample.Request) *pb.SampleRequest {
-	return &pb.SampleRequest{Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r), OmitRepeats: true}
+	return &pb.SampleRequest{
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Pace: capped(r.Pace), Missed: capped(r.Missed), OmitRepeats: true,
+	}
 }
 
-func encodeMissed(r peersample.Request) int32 { return int32(min(r.Missed, math.MaxInt32)) }
+// capped fits a number that has no limit of its own into a message.
+func capped(n int) int32 { return int32(min(n, math.MaxInt32)) }
+
+// roundRequest is what a SampleRequest and a PollRequest have in common.
+type roundRequest interface {
+	GetCount() int32
+	GetAllowPartial() bool
+	GetMinDistinct() int32
+	GetPace() int32
+	GetMissed() int32
+}
 
 // DecodeRequest is the inverse of EncodeRequest. It does not validate.
-func DecodeRequest(m *pb.SampleRequest) peersample.Request {
-	return peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())}
+func DecodeRequest(m roundRequest) peersample.Request {
+	return peersample.Request{
+		Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Pace: int(m.GetPace()), Missed: int(m.GetMissed()),
+	}
 }
 
 // EncodeStreamRequest needs a valid request.

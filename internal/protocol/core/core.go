@@ -155,12 +155,11 @@ func (c *Core) appeared(host prefix.Host) {
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
-	pace, keepsUp := c.view.KeepsUp(now, req.Client, req.Count)
-	tooSlow := !keepsUp && c.proven(now)
+	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
 	partial := req.AllowPartial && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {
 		c.x.Counters.Refusals++
-		return Round{}, c.tooSlow(pace)
+		return Round{}, c.tooSlow(req.Count)
 	}
 	if !c.proven(now) && !partial {
 		c.view.NoteAsked(now, req.Count)
@@ -177,7 +176,6 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	need := max(MinPeers, req.MinDistinct)
 	dealt := c.view.Deal(now, req.Client, req.Count, need, buf)
 	if dealt.Peers == nil {
-		c.view.NoteUnused(req.Client, req.Count)
 		c.x.Counters.Refusals++
 		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}

@@ -15,8 +15,8 @@ type Refusal struct {
 	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
 	// whose peers warn it of a cut can have all that it needs.
 	Have, Need int
-	// Pace is zero unless the node serves under its floor, and refuses only this caller, with ErrCutOff. It is then the samples
-	// a second that keep a caller's share fair. One that asks for so many is served after a few seconds. Refused requests count.
+	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
+	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
 	Pace int
 }
 
@@ -25,7 +25,7 @@ func (r *Refusal) Error() string {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
-		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at %d a second; keep asking at that pace", r.Reason, r.Have, r.Pace)
+		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Have, r.Pace)
 	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
 		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
 	case errors.Is(r.Reason, ErrCutOff):
@@ -52,9 +52,17 @@ func (c *Core) cutOff() bool {
 	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
+// leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
+func (c *Core) leastPace(count int) int {
+	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it leaves nothing to luck.
+	const usualRound = 20
+	counted := min(float64(count), max(c.gate.Size.Required(), usualRound))
+	return int(math.Ceil(c.gate.Pace() * (float64(count) / counted)))
+}
+
 // tooSlow explains why a pressed node refuses one caller.
-func (c *Core) tooSlow(pace int) *Refusal {
-	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: pace}
+func (c *Core) tooSlow(count int) *Refusal {
+	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: c.leastPace(count)}
 }
 
 // refusal explains why a node is not serving.

@@ -56,9 +56,10 @@ const (
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
 
 	// A caller is never held to over mostPace, which leaves one of four rounds a second room for an uneven clock.
-	// To be admitted it needs admitOver times what keeps it served, so that the noise of the count makes no short spells.
-	mostPace  = 0.95 * mostSamples
-	admitOver = 1.1
+	mostPace = 0.95 * mostSamples
+	// The pace that a node requires may stay at paceSlack times what it wants. Or the noise
+	// of its count would serve a caller at that pace in short spells, which are less fair.
+	paceSlack = 1.25
 )
 
 // luck is the variance of a draw at a reach, over the square of what is left under the promise. So z² = 300n/luck.
@@ -81,6 +82,8 @@ func reachFor(samples float64) float64 {
 type need struct {
 	// drawn is as in SetDrawn, and wanted as in Wanted.
 	drawn, wanted float64
+	// pace follows wanted up at once, and down within paceSlack.
+	pace float64
 	// reach is what it provides for.
 	reach float64
 	// short is set while a pressed node's own count is why it is pressed.
@@ -102,15 +105,12 @@ func (g *Gate) WantedSparing(share float64) float64 {
 	return samplesFor(max(g.need.reach*(1-share), FloorShare) - aimUnder)
 }
 
-// Pace returns the samples a second that a caller must take to be admitted by a pressed node, or to stay so.
-func (g *Gate) Pace(admitted bool) float64 {
-	pace := max(g.need.wanted, samplesFor(FloorShare))
-	if !g.Open() {
-		pace = mostPace // nobody knows yet at what reach it will start
-	} else if !admitted {
-		pace *= admitOver
+// Pace returns the samples a second that a caller must take, or zero if the node is not pressed.
+func (g *Gate) Pace() float64 {
+	if !g.Pressed() {
+		return 0
 	}
-	return min(pace, mostPace)
+	return min(max(g.need.pace, samplesFor(FloorShare)), mostPace)
 }
 
 // Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
@@ -247,4 +247,5 @@ func (g *Gate) aim() {
 	case !n.short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
+	n.pace = min(max(n.pace, n.wanted), paceSlack*n.wanted)
 }

@@ -27,6 +27,7 @@ func newPoll() *cobra.Command {
 	addCountFlag(cmd, &request.Count)
 	cmd.Flags().DurationVar(&request.Timeout, "timeout", peersample.DefaultPollTimeout, fmt.Sprintf("wait for replies for this `DURATION`, up to %v", peersample.MaxPollTimeout))
 	cmd.Flags().IntVar(&request.Quorum, "quorum", 0, "end the poll once `N` replies are equal, or no longer can be; N is over half of the count")
+	addPaceFlag(cmd, &request.Pace)
 	name := addClientFlag(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print the API's reply")
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {

@@ -74,7 +74,7 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 // ask requests a round once a period. It has no timeout, so a request waits
 // through a pause of its node, and the reply is judged when it comes.
 func (h *host) ask(ctx context.Context, c *client.Client, s *subject, period, phase time.Duration) {
-	request := peersample.Request{Count: scenario.RoundSize}
+	request := peersample.Request{Count: scenario.RoundSize, Pace: int(scenario.RoundSize * time.Second / period)}
 	next := h.clock().Truncate(period) + period + phase
 	watch := newStopwatch(h.clock, s.queue.States)
 	// A call that is late only for the one before it is timed from the end of that.

@@ -88,7 +88,10 @@ type SampleRequest struct {
 	OmitRepeats bool `protobuf:"varint,4,opt,name=omit_repeats,json=omitRepeats,proto3" json:"omit_repeats,omitempty"`
 	// How many rounds of the same method this name has dropped unused, since it last said so.
 	// Its later rounds are independent only if the node knows. A stream counts it once.
-	Missed        int32 `protobuf:"varint,5,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed int32 `protobuf:"varint,5,opt,name=missed,proto3" json:"missed,omitempty"`
+	// The samples a second that the caller takes, or zero for 80. Under its floor a node refuses a pace that is too slow.
+	// That of a stream is its count in each interval, unless this is less.
+	Pace          int32 `protobuf:"varint,6,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +157,13 @@ func (x *SampleRequest) GetOmitRepeats() bool {
 func (x *SampleRequest) GetMissed() int32 {
 	if x != nil {
 		return x.Missed
+	}
+	return 0
+}
+
+func (x *SampleRequest) GetPace() int32 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -371,9 +381,8 @@ type Refusal struct {
 	// live ones when cut off. A node that is catching up gives those it knows.
 	Have int32 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
 	Need int32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
-	// Zero unless the node serves under its floor, and refuses only this caller, as
-	// cut off. It is then the samples a second that keep a caller's share fair.
-	// A caller that asks for so many is served after a few seconds.
+	// Zero unless the node serves under its floor, and refuses only this request, as cut off, since
+	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
 	Pace          int32 `protobuf:"varint,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -754,7 +763,9 @@ type PollRequest struct {
 	Missed int32 `protobuf:"varint,6,opt,name=missed,proto3" json:"missed,omitempty"`
 	// Unless zero, end the poll as soon as this many votes have equal replies, or no longer
 	// can. It must be over half of count. A repeated peer counts in each of its places.
-	Quorum        int32 `protobuf:"varint,7,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	Quorum int32 `protobuf:"varint,7,opt,name=quorum,proto3" json:"quorum,omitempty"`
+	// As in SampleRequest.
+	Pace          int32 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -834,6 +845,13 @@ func (x *PollRequest) GetMissed() int32 {
 func (x *PollRequest) GetQuorum() int32 {
 	if x != nil {
 		return x.Quorum
+	}
+	return 0
+}
+
+func (x *PollRequest) GetPace() int32 {
+	if x != nil {
+		return x.Pace
 	}
 	return 0
 }
@@ -4202,13 +4220,14 @@ var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xa8\x01\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
 	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
-	"\x06missed\x18\x05 \x01(\x05R\x06missed\"\xea\x01\n" +
+	"\x06missed\x18\x05 \x01(\x05R\x06missed\x12\x12\n" +
+	"\x04pace\x18\x06 \x01(\x05R\x04pace\"\xea\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
@@ -4259,7 +4278,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x12\"\n" +
 	"\n" +
 	"elapsed_ms\x18\x03 \x01(\x01H\x00R\telapsedMs\x88\x01\x01B\r\n" +
-	"\v_elapsed_ms\"\xe6\x01\n" +
+	"\v_elapsed_ms\"\xfa\x01\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
@@ -4267,7 +4286,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05query\x18\x04 \x01(\fR\x05query\x123\n" +
 	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
 	"\x06missed\x18\x06 \x01(\x05R\x06missed\x12\x16\n" +
-	"\x06quorum\x18\a \x01(\x05R\x06quorum\"\xa6\x02\n" +
+	"\x06quorum\x18\a \x01(\x05R\x06quorum\x12\x12\n" +
+	"\x04pace\x18\b \x01(\x05R\x04pace\"\xa6\x02\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x19\n" +

@@ -48,6 +48,8 @@ type outage struct {
 	// silent attackers answer nothing, and ask is what the clients do at each step.
 	silent bool
 	ask    func()
+	// pace is what its rounds state.
+	pace int
 	// chances has that of a hostile winner at each step, and steps what was served in it.
 	chances map[Instant]float64
 	steps   []odds
@@ -113,7 +115,7 @@ func (o *outage) crowd() {
 
 // round asks for one as a user, or as nil.
 func (o *outage) round(user *Client) {
-	round, _ := o.victim.Sample(o.now, Request{Count: 20, Client: user}, nil)
+	round, _ := o.victim.Sample(o.now, Request{Count: 20, Pace: o.pace, Client: user}, nil)
 	got := &o.steps[len(o.steps)-1]
 	got.asked += 20
 	for _, peer := range round.Peers {

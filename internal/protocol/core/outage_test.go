@@ -73,7 +73,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		{[]int{8}, 24.5, 6 * time.Minute},
 		{[]int{0, 40}, 24.5, 6 * time.Minute},
 		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
-		// The slow ones are refused once they are 30 s behind.
+		// The slow ones say so, and are refused.
 		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.5, 6 * time.Minute},
 		{[]int{2, 4, 4, 8}, 24.5, 6 * time.Minute},
 		// These need more draws than the cap.
@@ -92,7 +92,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 					for range (len(o.steps)+1)*pace/8 - len(o.steps)*pace/8 {
 						if pace >= 8 {
 							o.round(users[i])
-						} else if _, err := o.victim.Sample(o.now, Request{Count: 20, Client: users[i]}, nil); err == nil {
+						} else if _, err := o.victim.Sample(o.now, Request{Count: 20, Pace: 10 * pace, Client: users[i]}, nil); err == nil {
 							slowServed = o.now
 						}
 					}
@@ -102,7 +102,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 			o.lose(c.loss)
 			o.during(c.span).wantServed(t, 100, 100)
 			o.wantMargin()
-			if late := slowServed - (o.now - c.span); late > 3*time.Minute {
+			if late := slowServed - (o.now - c.span); late > time.Minute {
 				t.Errorf("a slow user is served %v into the loss", late)
 			}
 		})
@@ -134,37 +134,13 @@ func TestUsualUserKeepsItsOwnMarginBesideOthers(t *testing.T) {
 
 func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 	t.Parallel()
-	everyNth := func(o *outage, n int) {
-		o.ask = func() {
-			if len(o.steps)%n == 0 {
-				o.round(&o.victim.client)
-			}
-		}
-	}
 	for name, c := range map[string]struct {
 		limit         func(*outage)
 		config        Config
 		bears, halted float64
 	}{
-		"one round a second":  {limit: func(o *outage) { everyNth(o, 4) }, bears: 16, halted: 24},
-		"two rounds a second": {limit: func(o *outage) { everyNth(o, 2) }, bears: 22, halted: 26},
-		"three in four missed": {limit: func(o *outage) {
-			o.ask = func() {
-				if o.round(&o.victim.client); len(o.steps)%4 != 0 {
-					o.victim.Discount(&o.victim.client, 20)
-				}
-			}
-		}, bears: 16, halted: 24},
-		"one round a second, beside requests that can't be met": {limit: func(o *outage) {
-			o.ask = func() {
-				if o.serving() {
-					_, _ = o.victim.Sample(o.now, Request{Count: 4000, MinDistinct: 4000}, nil)
-				}
-				if len(o.steps)%4 == 0 {
-					o.round(&o.victim.client)
-				}
-			}
-		}, bears: 16, halted: 24},
+		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
+		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 22, halted: 26},
 		"a thin link":        {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
 		"a higher min-reach": {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
 	} {
@@ -220,10 +196,7 @@ func TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked(t *testing.T) {
 		if o.during(time.Minute); o.victim.status().DrawsPerSecond > 100 {
 			t.Errorf("it draws %d a second", o.victim.status().DrawsPerSecond)
 		}
-		// A caller must first show its pace.
-		o.ask = ask
-		o.during(5 * time.Second)
-		o.steps = nil
+		o.ask, o.steps = ask, nil
 		o.during(6*time.Minute).wantServed(t, 100, 100)
 		o.wantMargin()
 	}

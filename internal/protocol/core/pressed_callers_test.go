@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // take asks for rounds whose samples are not judged.
@@ -58,14 +56,27 @@ func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
 	}
 }
 
+// askAt has the caller take so many samples a second, and say so.
+func (o *outage) askAt(pace int) {
+	o.pace = pace
+	o.ask = func() {
+		for range (len(o.steps)+1)*pace/80 - len(o.steps)*pace/80 {
+			o.round(&o.victim.client)
+		}
+	}
+}
+
 // The node starts in the loss. Each caller is alone, or beside one of four rounds a second.
 func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 	t.Parallel()
-	for name, rounds := range map[string]func(o *outage) int{
-		"one round a second":  func(o *outage) int { return oneIf(o.now%time.Second == 0) },
-		"two rounds a second": func(o *outage) int { return oneIf(o.now%(2*Step) == 0) },
-		"waits until ready":   func(o *outage) int { return oneIf(o.now%time.Second == 0 && o.serving()) },
-		"bursts":              func(o *outage) int { return 3000 * oneIf(o.now%(45*time.Second) == 0) },
+	for name, c := range map[string]struct {
+		pace   int
+		rounds func(o *outage) int
+	}{
+		"one round a second":  {20, func(o *outage) int { return oneIf(o.now%time.Second == 0) }},
+		"two rounds a second": {40, func(o *outage) int { return oneIf(o.now%(2*Step) == 0) }},
+		"waits until ready":   {20, func(o *outage) int { return oneIf(o.now%time.Second == 0 && o.serving()) }},
+		"retries at once":     {20, func(o *outage) int { return 20 + o.random.IntN(40) }},
 	} {
 		for others := range 2 {
 			t.Run(fmt.Sprint(name, others), func(t *testing.T) {
@@ -73,11 +84,11 @@ func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 				o, other := newOutage(t, 3000, *sweepSeed), new(Client)
 				o.ask = func() {
 					o.take(other, others, 20)
-					for range rounds(o) {
+					for range c.rounds(o) {
 						o.round(&o.victim.client)
 					}
 				}
-				o.prefixes = 2280
+				o.prefixes, o.pace = 2280, c.pace
 				o.join(Config{})
 				o.during(time.Minute).wantServed(t, 0, 0)
 				for range 8 {
@@ -85,15 +96,69 @@ func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 						t.Fatal("the node has stopped")
 					}
 				}
-				_, err := o.victim.Sample(o.now, Request{Count: 20, Client: &o.victim.client}, nil)
-				if refusal, _ := errors.AsType[*Refusal](err); !errors.Is(err, ErrCutOff) || refusal.Pace <= 20 || refusal.Pace > 80 {
+				request := Request{Count: 20, Pace: c.pace, Client: &o.victim.client}
+				_, err := o.victim.Sample(o.now, request, nil)
+				if refusal, _ := errors.AsType[*Refusal](err); !errors.Is(err, ErrCutOff) || refusal.Pace <= c.pace || refusal.Pace > 80 {
 					t.Errorf("it is told %v", err)
 				}
-				if round, err := o.victim.Sample(o.now, Request{Count: 20, Client: &o.victim.client, AllowPartial: true}, nil); !round.Partial {
+				request.AllowPartial = true
+				if round, err := o.victim.Sample(o.now, request, nil); !round.Partial {
 					t.Errorf("it gets no partial round: %v", err)
 				}
 			})
 		}
+	}
+}
+
+// One user asks in fits and starts, reports misses, and states another pace each time.
+func TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		o := newOutage(t, 500, *sweepSeed+seed)
+		o.ask = func() {}
+		o.settle(Config{})
+		o.lose(24)
+		o.during(time.Minute)
+		for range 60 {
+			o.during(Step * time.Duration(o.random.IntN(1<<o.random.IntN(9))))
+			for range 1 << o.random.IntN(7) {
+				pace := []int{0, 1, 20, 25, 76, 80, 400}[o.random.IntN(7)]
+				o.victim.Discount(&o.victim.client, 20*o.random.IntN(3))
+				_, err := o.victim.Sample(o.now, Request{Count: 20, Pace: pace, Client: &o.victim.client}, nil)
+				if (err == nil) != (pace == 0 || pace >= 76) {
+					t.Fatalf("seed %d, at a pace of %d: %v", seed, pace, err)
+				}
+			}
+		}
+	}
+}
+
+// The depths are those at which the node's need is near each pace. Short spells would leave a window few samples.
+func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
+	t.Parallel()
+	spells, runs := 0, 0
+	for pace, depths := range map[int][]float64{20: {10, 17, 20}, 30: {20, 21, 21.5}, 40: {22, 22.5, 23}, 60: {24, 24.5, 25}} {
+		for _, depth := range depths {
+			o := newOutage(t, 3000, *sweepSeed+uint64(10*depth))
+			o.askAt(pace)
+			o.settle(Config{})
+			o.lose(depth)
+			o.during(time.Minute)
+			served := true
+			for range 10 * time.Minute / time.Second {
+				was := served
+				served = o.during(time.Second).all > 0
+				spells += oneIf(served && !was)
+			}
+			runs++
+			{p,m:=o.worstWindows(0.95);_,h:=o.worstWindows(0.5);t.Log("DBG",pace,depth,p,m,h)}
+			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < leastMargin {
+				t.Errorf("at %d a second and %v%% lost, a full window is %.1f%% hostile, and the least margin is %.2f", pace, depth, percent, margin)
+			}
+		}
+	}
+	if t.Logf("%d new spells in %d losses", spells, runs); spells > runs/2 {
+		t.Fail()
 	}
 }
 
@@ -102,44 +167,6 @@ func oneIf(condition bool) int {
 		return 1
 	}
 	return 0
-}
-
-func TestUsualCallerIsServedThroughItsOwnPauseAndSoonAfterALongOne(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 3000, *sweepSeed)
-	o.settle(Config{})
-	o.lose(24)
-	o.during(time.Minute)
-	pause := func(lasts time.Duration) {
-		ask := o.ask
-		o.ask = func() {}
-		o.passWhile(true, lasts)
-		o.ask = ask
-	}
-	pause(25 * time.Second)
-	o.during(time.Minute).wantServed(t, 100, 100)
-	pause(3 * time.Minute)
-	o.during(5 * time.Second)
-	o.during(time.Minute).wantServed(t, 100, 100)
-}
-
-func TestUsualCallerIsBackWithinAMinuteHoweverOftenItPauses(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 500, *sweepSeed)
-	usual := o.ask
-	o.settle(Config{})
-	o.lose(24)
-	for range 8 {
-		o.ask = func() {}
-		o.during(time.Duration(5+o.random.IntN(60)) * time.Second)
-		o.ask = usual
-		for back := o.now; o.during(Step).all == 0; {
-			if o.now-back > time.Minute {
-				t.Fatal("it is still refused")
-			}
-		}
-		o.during(time.Duration(5+o.random.IntN(20))*time.Second).wantServed(t, 100, 100)
-	}
 }
 
 func TestUsualPaceWillDoInBunches(t *testing.T) {
@@ -156,7 +183,6 @@ func TestUsualPaceWillDoInBunches(t *testing.T) {
 	o.lose(25)
 	o.during(time.Minute).wantServed(t, 100, 100)
 	users = make([]Client, len(users))
-	o.during(45 * time.Second)
 	o.during(6*time.Minute).wantServed(t, 100, 100)
 }
 
@@ -170,8 +196,7 @@ func TestUsualPaceWillDoInANetworkThatIsSmallerThanARound(t *testing.T) {
 			t.Fatalf("it is not pressed: %s", o.describe())
 		}
 		user := new(Client)
-		o.ask = func() { o.round(user) }
-		o.during(5 * time.Second)
+		o.ask, o.pace = func() { o.round(user) }, 80
 		o.during(3*time.Minute).wantServed(t, 100, 100)
 	}
 }
@@ -183,136 +208,12 @@ func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
 	o.settle(Config{})
 	o.blocked = 7
 	o.during(time.Minute)
-	_, err := o.victim.Sample(o.now, Request{Count: count, Client: user}, nil)
+	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 80, Client: user}, nil)
 	refusal, refused := errors.AsType[*Refusal](err)
 	if !refused {
-		t.Fatal("it is served at once")
+		t.Fatal("its repeats count as samples")
 	}
-	for step := range 240 {
-		o.step()
-		if (step+1)*refusal.Pace/(4*count) > step*refusal.Pace/(4*count) {
-			if _, err = o.victim.Sample(o.now, Request{Count: count, Client: user}, nil); err != nil && step > 40 {
-				t.Fatalf("at the stated %d a second: %v", refusal.Pace, err)
-			}
-		}
+	if _, err = o.victim.Sample(o.now, Request{Count: count, Pace: refusal.Pace, Client: user}, nil); err != nil {
+		t.Fatalf("at the %d a second that it was told: %v", refusal.Pace, err)
 	}
-}
-
-func TestSamplesThatAreNotUsedCostAUserOnlyWhatTheyHadPaid(t *testing.T) {
-	t.Parallel()
-	for name, ask := range map[string]func(*outage){
-		"nameless requests that can't be met": func(o *outage) {
-			_, _ = o.victim.Sample(o.now, Request{Count: 250, MinDistinct: 250}, nil)
-			o.round(nil)
-		},
-		"a fast user that misses half": func(o *outage) {
-			for range 5 {
-				o.round(&o.victim.client)
-			}
-			if o.now%(30*time.Second) == 0 {
-				o.victim.Discount(&o.victim.client, 300*20)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			o := newOutage(t, 300, *sweepSeed)
-			o.ask = func() { ask(o) }
-			o.settle(Config{})
-			o.lose(23)
-			o.during(3*time.Minute).wantServed(t, 100, 100)
-		})
-	}
-}
-
-// So does sample.py, which repeats the growing count until a call succeeds.
-func TestCallerThatReportsRefusalsAsMissedIsBackWithItsNode(t *testing.T) {
-	t.Parallel()
-	o, missed := newOutage(t, 1000, *sweepSeed), 0
-	o.ask = func() {
-		o.victim.Discount(&o.victim.client, 20*missed)
-		missed++
-		if o.round(&o.victim.client); o.steps[len(o.steps)-1].all > 0 {
-			missed = 0
-		}
-	}
-	o.settle(Config{})
-	o.loseLink()
-	o.passUntil(true, time.Minute)
-	o.during(time.Minute).wantServed(t, 100, 100)
-}
-
-// retrySlowly has the caller work for a time after each round, and retry a refusal at the next step.
-func (o *outage) retrySlowly(work time.Duration) {
-	var next Instant
-	o.ask = func() {
-		if o.now < next {
-			return
-		}
-		if o.round(&o.victim.client); o.steps[len(o.steps)-1].all > 0 {
-			next = o.now + work
-		}
-	}
-}
-
-func TestSlowCallerThatRetriesFastGetsAWholeFirstWindowAndThenNothing(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(6) {
-		o := newOutage(t, 1000, *sweepSeed+seed)
-		work, loss := Step*time.Duration(3+o.random.IntN(2)), 23+2*o.random.Float64()
-		if o.retrySlowly(work); seed%2 == 0 {
-			o.settle(Config{})
-			o.lose(loss)
-		} else {
-			o.lose(loss)
-			o.join(Config{})
-			o.passUntil(true, time.Minute)
-			got := o.during(295 * time.Second)
-			if got.wantServed(t, 99, 100); got.hostile > 0.15*got.all {
-				t.Errorf("%.0f of %.0f samples are hostile", got.hostile, got.all)
-			}
-		}
-		o.during(3 * time.Minute)
-		o.during(5*time.Minute).wantServed(t, 0, 0)
-	}
-}
-
-func TestCallerThatOnlyPassesTrialsSoonGetsNothingUntilItKeepsUp(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(8) {
-		o := newOutage(t, 500, *sweepSeed+seed)
-		usual, burst := o.ask, time.Duration(5+o.random.IntN(30))*time.Second
-		o.ask = func() {
-			if o.now%(100*time.Second) < burst {
-				usual()
-			}
-		}
-		if seed%4 < 2 {
-			o.retrySlowly(Step * time.Duration(6+o.random.IntN(30)))
-		}
-		if seed%2 == 0 {
-			o.settle(Config{})
-		} else {
-			o.join(Config{})
-		}
-		o.lose(24)
-		o.during(5 * time.Minute)
-		o.during(6*time.Minute).wantServed(t, 0, 0)
-		o.ask = func() {}
-		o.during(20 * time.Second)
-		o.ask = usual
-		o.during(time.Minute)
-		o.during(time.Minute).wantServed(t, 100, 100)
-	}
-}
-
-func TestSlowCallerThatRetriesFastHasLessMarginUnderTheFloor(t *testing.T) {
-	t.Parallel()
-	o := newOutage(t, 2000, 1)
-	o.retrySlowly(time.Second)
-	o.lose(24)
-	o.join(Config{})
-	o.passUntil(true, time.Minute)
-	got := o.during(5 * time.Minute)
-	knownbug.Shows(t, "retrying-slow-caller-unfair", got.all > 0 && got.margin() < leastMargin, "%.0f samples have a margin of %.1f", got.all, got.margin())
 }

@@ -54,12 +54,6 @@ const (
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
 	// And however many its tries, they must lie pressedDoubt over that need, which is 2.5 standard errors.
 	pressedMiss, pressedDoubt = 31.0 / 32, 2.5 * 2.5 / 2
-
-	// A caller is never held to over mostPace, which leaves one of four rounds a second room for an uneven clock.
-	mostPace = 0.95 * mostSamples
-	// The pace that a node requires may stay at paceSlack times what it wants. Or the noise
-	// of its count would serve a caller at that pace in short spells, which are less fair.
-	paceSlack = 1.25
 )
 
 // luck is the variance of a draw at a reach, over the square of what is left under the promise. So z² = 300n/luck.
@@ -82,8 +76,7 @@ func reachFor(samples float64) float64 {
 type need struct {
 	// drawn is as in SetDrawn, and wanted as in Wanted.
 	drawn, wanted float64
-	// pace follows wanted up at once, and down within paceSlack.
-	pace float64
+	pace          requiredPace
 	// reach is what it provides for.
 	reach float64
 	// short is set while a pressed node's own count is why it is pressed.
@@ -103,14 +96,6 @@ func (g *Gate) Wanted() float64 { return g.need.wanted }
 // WantedSparing is Wanted for a node over its floor that seats no peer of a share of its reach. Those raise the attackers' share as a loss does.
 func (g *Gate) WantedSparing(share float64) float64 {
 	return samplesFor(max(g.need.reach*(1-share), FloorShare) - aimUnder)
-}
-
-// Pace returns the samples a second that a caller must take, or zero if the node is not pressed.
-func (g *Gate) Pace() float64 {
-	if !g.Pressed() {
-		return 0
-	}
-	return min(max(g.need.pace, samplesFor(FloorShare)), mostPace)
 }
 
 // Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
@@ -226,6 +211,7 @@ func (g *Gate) press(found finding) {
 func (g *Gate) aim() {
 	m, n := &g.Meter, &g.need
 	if n.wanted = 0; !g.Open() {
+		n.pace = requiredPace{}
 		return
 	}
 	live, since, run := m.population, m.first(), tally{}
@@ -238,14 +224,15 @@ func (g *Gate) aim() {
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
 	n.reach = min(live/g.Size.known(), 1)
 	n.wanted = min(samplesFor(max(n.reach-aimUnder, reachFor(mostSamples))), mostSamples)
+	pace := samplesFor(max(n.reach, reachFor(mostSamples)))
 	switch n.short = live < g.fair()*(1+aimUnder/FloorShare); {
 	case g.hearsOfLoss():
 		// Its own size may be stale, so it knows only that its peers can bear the loss.
-		m.verdict, n.wanted = pressed, mostSamples
+		m.verdict, n.wanted, pace = pressed, mostSamples, mostSamples
 	case !g.Pressed():
 		n.wanted = min(n.wanted, samplesFor(FloorShare-aimUnder))
 	case !n.short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
-	n.pace = min(max(n.pace, n.wanted), paceSlack*n.wanted)
+	n.pace.follow(g.advanced, pace)
 }

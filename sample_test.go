@@ -42,7 +42,7 @@ func TestRoundsCarrySignedDetails(t *testing.T) {
 		if _, err := nodes[0].SampleRound(peersample.Request{Count: 10, MinDistinct: 10}); !errors.Is(err, peersample.ErrTooFewPeers) {
 			t.Errorf("10 distinct peers of 9 gave %v", err)
 		}
-		for _, bad := range []peersample.Request{{}, {Count: -1}, {Count: 5_000_000}, {Count: 5, MinDistinct: 6}, {Count: 5, MinDistinct: -1}} {
+		for _, bad := range []peersample.Request{{}, {Count: -1}, {Count: 5_000_000}, {Count: 5, MinDistinct: 6}, {Count: 5, MinDistinct: -1}, {Count: 5, Pace: -1}} {
 			if _, err := nodes[0].SampleRound(bad); !errors.Is(err, peersample.ErrInvalidRequest) {
 				t.Errorf("%+v gave %v", bad, err)
 			}

@@ -1,6 +1,6 @@
 # Under the floor, a slow caller that retries fast has less margin
 
-Open in part. Its endless short spells are fixed, and so is the bar that first ended them. A tester of [the new gate](../gate-by-draws.md) wrote the case, which is what is left of [an older bug](slow-client-unfair.md).
+Ended in 0.9.0, in which [a request states its pace](../stated-pace.md) and no caller is judged. What follows is of 0.8, and its tests have gone with its rule. A tester of [the new gate](../gate-by-draws.md) wrote the case, which is what is left of [an older bug](slow-client-unfair.md).
 
 ## How it showed
 

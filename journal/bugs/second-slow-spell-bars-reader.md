@@ -1,6 +1,6 @@
 # In a loss, two slow spells in a row bar a usual reader
 
-Open. Found by a tester of the core.
+Ended in 0.9.0, in which [a request states its pace](../stated-pace.md) and nothing is remembered of a caller. `TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed` replaces the test below. Found by a tester of the core.
 
 ## How it showed
 

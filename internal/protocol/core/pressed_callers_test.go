@@ -151,7 +151,6 @@ func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 				spells += oneIf(served && !was)
 			}
 			runs++
-			{p,m:=o.worstWindows(0.95);_,h:=o.worstWindows(0.5);t.Log("DBG",pace,depth,p,m,h)}
 			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < leastMargin {
 				t.Errorf("at %d a second and %v%% lost, a full window is %.1f%% hostile, and the least margin is %.2f", pace, depth, percent, margin)
 			}
@@ -208,7 +207,7 @@ func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
 	o.settle(Config{})
 	o.blocked = 7
 	o.during(time.Minute)
-	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 80, Client: user}, nil)
+	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 60, Client: user}, nil)
 	refusal, refused := errors.AsType[*Refusal](err)
 	if !refused {
 		t.Fatal("its repeats count as samples")

@@ -234,5 +234,5 @@ func (g *Gate) aim() {
 	case !n.short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
-	n.pace.follow(g.advanced, pace)
+	n.pace.follow(g.advanced, pace, n.wanted)
 }

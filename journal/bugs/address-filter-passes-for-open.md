@@ -31,3 +31,7 @@ A router that opens *all* of a host's ports to whomever one of them has called l
 ## Tests
 
 `TestANATThatFiltersByAddressIsNotTakenForOpen`, and two cases of `TestRouters` on daemons: a router that filters by address, and one that forwards every port.
+
+## Since
+
+The probe has gone with [the verdict that it served](../status-says-what-it-saw.md).

@@ -1,6 +1,6 @@
 # A contact that does not say so passes for a stranger after a restart
 
-Open for announcements, and fixed for `status`. It is what remains of [restart-opens-closed-nat](restart-opens-closed-nat.md).
+Open for announcements. `status` [gives no verdict](../status-says-what-it-saw.md) now, and the fix below serves only peers of 0.8. It is what remains of [restart-opens-closed-nat](restart-opens-closed-nat.md).
 
 ## How it showed
 
@@ -26,4 +26,4 @@ Among peers that are not sure, the two homes get the same packets until the hole
 
 ## Tests
 
-`TestAForgetfulContactMisleadsNoNodeWhoseDiskWasEmptied`, `TestOnlyANodeThatHasNotedEveryCallerIsSureOfAStranger` and `TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce`. `TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself` shows what is left.
+`TestARestartedClosedHomeFailsItsTrialWithinFiveMinutes`, `TestOnlyANodeThatHasNotedEveryCallerIsSureOfAStranger` and `TestAnOpenHomeThatRestartsAnnouncesItselfAtOnce`. `TestAContactOfAnEarlierReleaseDoesNotMakeANodeAnnounceItself` shows what is left.

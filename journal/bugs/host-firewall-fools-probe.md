@@ -23,3 +23,7 @@ Behind a usual router, "reachable" comes about 3 s later, and a probe takes abou
 ## Tests
 
 Two cases of `TestRouters` have such a firewall. That of the closed router fails without the fix, and a router that forwards every port must still be found open.
+
+## Since
+
+The probe has gone with [the verdict that it served](../status-says-what-it-saw.md).

@@ -23,3 +23,7 @@ Each repeat takes about 3 to 6 s and up to the packets of a stage, so "reachable
 ## Tests
 
 `TestPeersThatHaveLeftDoNotSpoilAProbe`, for every set of leavers, and `TestTheFirstProbeWaitsForAsManyPeersAsThereAre`. Both fail without the fix.
+
+## Since
+
+The probe has gone with [the verdict that it served](../status-says-what-it-saw.md).

@@ -1,6 +1,6 @@
 # Under packet loss, a closed home can be called reachable
 
-Open, with one of its causes mended. Found by a tester of homes. It is what remains of [a firewall's fooling the probe](host-firewall-fools-probe.md).
+Fixed: the probe has gone, and [`status` gives no verdict](../status-says-what-it-saw.md). The rest of this file is of 0.8.2. Found by a tester of homes. It is what remains of [a firewall's fooling the probe](host-firewall-fools-probe.md).
 
 ## How it showed
 
@@ -31,6 +31,4 @@ Up to three more pings for each that has no reply within 750 ms. No wait is long
 
 ## Tests
 
-`TestOneLostPingMakesNoPeerAbsent` fails without the change.
-
-`TestLostPacketsDoNotPassForAStrictRouter` is expected to fail. It shows, without a clock, that a stage ends after one silent try of each pair. The wrong `status` itself comes only by chance, so no test demands it.
+Those of the probe went with it. `TestTheAddressLineGivesNoVerdict` and two cases of `TestRouters` check what is said now.

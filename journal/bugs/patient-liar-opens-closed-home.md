@@ -1,6 +1,6 @@
 # A patient liar passes for a stranger at a closed home
 
-Open for announcements and in small networks, and fixed for `status` of an IPv4 address in a large one. Found by a tester of the proofs of an address.
+Open for announcements. `status` [gives no verdict](../status-says-what-it-saw.md) now, so it says nothing false. Found by a tester of the proofs of an address.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A peer that a closed home has called keeps its hole open with packets that get n
 
 The node has forgotten the contact, and its router has not. Noting every packet that arrives would not help, since a liar can send packets that expire in the router. Nor would wanting many strangers, since liars can hold many holes.
 
-## Fix
+## The summons, which 0.8.2 had
 
 The node picks its own witnesses. From a passing port, which opens no hole at its address, it asks 32 hosts of random prefixes to ping that address. An address that strangers open after the node's first five minutes is called reachable only once over two thirds of those that replied have come. Any address loses that word when under half come. Peers need no upgrade, and announcements are as before.
 
@@ -20,16 +20,16 @@ Among 12,000 played peers, 20 of 20 readings said reachable, and now none does. 
 |---|---|---|---|---|---|---|
 | Share of the time | 100% | 91% | 19% | 2% | 0 | 0 |
 
-## Cost
+## What that cost
 
 From 4,096 prefixes on, about 160 small packets and 64 flows in the router every five minutes, or every 30 s while an address is in doubt. A port that is forwarded late is called reachable 3 s later. If a firewall lets no other port out, such a port stays "not known" until a restart.
 
 ## What is left
 
-- A home has lately called much of a small network, so summoned peers get in anyway, and under 4,096 prefixes none is summoned. A router that keeps flows for over two minutes raises those sizes. Counting drawn peers' knocks might do there, but was not built.
-- An IPv6 address gets no summons, nor does a node with one port. If a firewall lets no other port out, liars can hide that an open port has closed.
-- The closed home is still announced, and its advice may be that there is nothing to do. Holding announcements back for more proof [made open homes wait](forgetful-contact-passes-for-stranger.md).
+The closed home is announced, which costs its peers some draws. Every peer that returns it has reached it. Holding announcements back for more proof [made open homes wait](forgetful-contact-passes-for-stranger.md).
+
+Its operator is told to open the port from its second minute, until a liar has been forgotten, which takes five at least. After that `status` says only that the port must be kept open.
 
 ## Tests
 
-`TestPatientLiarsMakeNoClosedHomeReachable`, `TestPatientLiarsDoNotHideThatAPortHasClosed`, `TestAnOpenHomeStaysReachableAndSeldomSummons` and `TestOnlyAPeerThatSeesTheNodesIPAddressIsSummoned`. `TestAPatientLiarMisleadsNoHomeOfASmallNetwork` shows what is left, and `TestAContactThatHoldsItsHoleOpenUnseenStaysAContact` does for a node with one port.
+`TestAPatientLiarHasNoClosedHomeAnnounced` is expected to fail.

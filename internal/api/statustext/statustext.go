@@ -52,7 +52,7 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	for _, seed := range s.GetSeeds() {
 		line("Seed:", "%s", describeSeed(seed))
 	}
-	line("Address:", "%s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), s.GetListen())
+	line("Address:", "%s (listening on UDP %s; keep that port open)", cmp.Or(s.GetAddress(), "not known yet"), s.GetListen())
 	if seen := s.GetObservedAddress(); seen != "" && seen != s.GetAddress() {
 		line("Seen as:", "%s by the latest peers", seen)
 	}

@@ -31,7 +31,7 @@ func TestStatusShowsEachWarning(t *testing.T) {
 func TestTheAddressLineGivesNoVerdict(t *testing.T) {
 	for _, s := range []*pb.StatusResponse{{}, {Unconfirmed: true}, {PortRewritten: true}, {LastStrangerAge: durationpb.New(0)}} {
 		s.Address, s.Listen = "192.0.2.1:7946", "0.0.0.0:7946"
-		if text := Text(s); !strings.Contains(text, "Address:   192.0.2.1:7946 (listening on UDP 0.0.0.0:7946)\n") {
+		if text := Text(s); !strings.Contains(text, "Address:   192.0.2.1:7946 (listening on UDP 0.0.0.0:7946; keep that port open)\n") {
 			t.Error(text)
 		}
 	}

@@ -25,7 +25,7 @@ type address struct {
 	// fairSince is the time from which draws have been fair enough for a vote.
 	fairSince, nextVote time.Duration
 
-	visits [families]visits
+	visits visits
 	// leaving is until when the node still signs for the voted port.
 	leaving time.Duration
 }
@@ -77,7 +77,7 @@ func (a *address) candidate() prefix.Host {
 		return a.advertised[ipv4]
 	case a.voted.IsZero():
 		return a.mapped
-	case a.visits[ipv4].passed && !a.guess().IsZero():
+	case a.visits.passed && !a.guess().IsZero():
 		return a.guess()
 	}
 	return prefix.Host{Hi: a.voted.Hi, Lo: a.voted.Lo, Port: cmp.Or(a.mapped.Port, a.voted.Port)}
@@ -123,18 +123,20 @@ func (p *Presence) isVouched(h prefix.Host) bool {
 
 // SetAdvertised replaces the operator's proposals, of which there is at most one in each family.
 func (p *Presence) SetAdvertised(hosts ...prefix.Host) {
-	for family, h := range byFamily(hosts...) {
-		if h != p.advertised[family] {
-			p.advertised[family], p.visits[family] = h, visits{}
-			p.Renew()
-		}
+	advertised := byFamily(hosts...)
+	if advertised[ipv4] != p.advertised[ipv4] {
+		p.visits = visits{}
+	}
+	if advertised != p.advertised {
+		p.advertised = advertised
+		p.Renew()
 	}
 }
 
 // SetMapped replaces the router's proposal. Its IP address may be private, or all zeros.
 func (p *Presence) SetMapped(h prefix.Host) {
 	if cmp.Or(h.Port, p.port) != cmp.Or(p.mapped.Port, p.port) && !p.isTold() {
-		p.visits[ipv4] = visits{}
+		p.visits = visits{}
 	}
 	if h != p.mapped {
 		p.mapped = h
@@ -151,7 +153,7 @@ func (p *Presence) Owns(h, local prefix.Host) bool {
 // or at the guess from the node's last run.
 func (p *Presence) VotesAt(h, local prefix.Host) bool {
 	lastRun := h == p.guess() && p.x.Now() < p.started+leaveTime
-	return p.Owns(h, local) || !h.IsZero() && (lastRun || p.visits[ipv4].passed && h == p.voted)
+	return p.Owns(h, local) || !h.IsZero() && (lastRun || p.visits.passed && h == p.voted)
 }
 
 // Is reports whether a host in a list is the node itself. A guess does not
@@ -192,7 +194,9 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 }
 
 func (p *Presence) noteReply(peer exchange.Contact) {
-	p.visits[familyOf(peer.Host)].latest = peer
+	if peer.Host.Is4() {
+		p.visits.latest = peer
+	}
 	if absent := &p.detour.absent; peer.Host == absent.Host {
 		absent.Contact, absent.heard = peer, p.x.Now()
 	}

@@ -48,7 +48,7 @@ func (p *Presence) ownPortAside() prefix.Host {
 
 // unconfirmed returns that port, unless most peers come to it. A few prove nothing: the router has no old flow for a newcomer.
 func (p *Presence) unconfirmed() prefix.Host {
-	if p.visits[ipv4].passed {
+	if p.visits.passed {
 		return prefix.Host{}
 	}
 	return p.ownPortAside()
@@ -62,7 +62,7 @@ func (p *Presence) onlyKnocksCome() bool {
 
 // visitFlags returns those that ask a peer to visit an address of the node.
 func (p *Presence) visitFlags(h prefix.Host) wire.Flags {
-	if (h == p.unconfirmed() && p.remembered < smallNetwork || p.visits[ipv4].passed && p.needsKnocks(h)) && p.x.Now() >= p.door(h).knocked+restTime/2 {
+	if (h == p.unconfirmed() && p.remembered < smallNetwork || p.visits.passed && p.needsKnocks(h)) && p.x.Now() >= p.door(h).knocked+restTime/2 {
 		return wire.Introduce | wire.Knocks
 	}
 	return wire.Introduce
@@ -88,7 +88,7 @@ func (p *Presence) followAbsentee() {
 		p.invite(d.absent.Contact, own)
 	}
 	// Everyone stays away from a port that has been closed.
-	if p.visits[ipv4].passed && now-d.absent.since >= shutOutAfter {
+	if p.visits.passed && now-d.absent.since >= shutOutAfter {
 		d.by.at = now
 	}
 }

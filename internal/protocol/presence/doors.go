@@ -116,9 +116,6 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 	if target == local && p.x.Rules.Admits(local) && p.x.Rules.Counts(local) {
 		p.noteLocal(local)
 	}
-	if target == local && p.isCandidate(target) {
-		p.arrived[familyOf(target)] = sighting{target, p.x.Now()}
-	}
 	stranger, otherPort := p.classify(from)
 	knock := otherPort && packet.Kind == wire.Ping && packet.Nonce == wire.Nonce{}
 	// Only the caller knows whether the node's last run has left a hole open for it.

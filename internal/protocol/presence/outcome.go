@@ -58,10 +58,10 @@ func (p *Presence) outcomeIn(family int) (prefix.Host, Outcome) {
 	case !p.leavesElsewhere(family):
 		return candidate, p.outcomeAt(candidate)
 	case !p.stands(p.visited[family].of(candidate)):
-	case p.visitsProve(family) || p.stands(p.arrived[family].of(candidate)):
-		return candidate, Confirmed
-	default:
+	case p.isInDoubt(candidate):
 		return p.advertised[family], Pending
+	default:
+		return candidate, Confirmed
 	}
 	// Neither a router's word nor a guessed port is shown as the node's address.
 	return p.advertised[family], p.outcomeOfSilence()

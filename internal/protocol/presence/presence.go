@@ -119,9 +119,7 @@ func (p *Presence) Advance(remembered int, fair bool) {
 		p.couldVote = p.x.Now()
 	}
 	p.vote(fair)
-	for family := range families {
-		p.askForVisit(family)
-	}
+	p.askForVisit()
 	p.followDetour()
 	p.testKnocks()
 }

@@ -58,16 +58,15 @@ func TestPeersThatCalledFirstDoNotKeepAnOpenPortUnconfirmed(t *testing.T) {
 	}
 }
 
-func TestALiarMakesNoClosedAddressConfirmed(t *testing.T) {
+func TestALiarConfirmsNoClosedPortOfTheRouter(t *testing.T) {
 	for name, c := range map[string]struct {
 		advertised, mapped prefix.Host
 		scattering         bool
 	}{
-		"advertised":              {advertised: home},
-		"advertised, scattering":  {advertised: home, scattering: true},
-		"advertised, other port":  {advertised: withPort(home, 4000)},
-		"advertised, other place": {advertised: other},
-		"mapped":                  {mapped: withPort(home, 4000)},
+		"advertised":             {advertised: home},
+		"advertised, scattering": {advertised: home, scattering: true},
+		"advertised, other port": {advertised: withPort(home, 4000)},
+		"mapped":                 {mapped: withPort(home, 4000)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			for _, peers := range sizes {
@@ -78,6 +77,7 @@ func TestALiarMakesNoClosedAddressConfirmed(t *testing.T) {
 				l.meddle = func(peer, subject prefix.Host) prefix.Host {
 					return map[bool]prefix.Host{true: l.seenBy(peer), false: subject}[peer.Lo>>16%10 == 0]
 				}
+				l.run(5 * time.Second) // until the vote has found the router
 				l.wantNeverConfirmed(func() {
 					l.arrive(peerAt(0), l.candidate(), none)
 					l.NoteChallenge(l.candidate())

@@ -52,8 +52,8 @@ type trial struct {
 	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
 	forgot time.Duration
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
-	// visited the last challenge to name it, and arrived the last packet to show that it is the host's own.
-	echoed, visited, arrived [families]sighting
+	// and visited the last challenge to name it.
+	echoed, visited [families]sighting
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration

@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -20,12 +18,9 @@ const (
 	// A peer has comeTime to come. While the lead is none or full, one is asked in each visitPeriod.
 	comeTime    = 2 * time.Second
 	visitPeriod = 5 * time.Second
-	// Peers grant few pings to another IP address than they see. So for that one is asked in each restTime, and none
-	// that has named it within namedTime. A node notes few enough of those that namedBytes stay nine tenths empty.
-	namedTime, namedBytes = restTime + trialTime, 4 << 10
 )
 
-// visits is that test, in one family.
+// visits is that test.
 type visits struct {
 	lead   int
 	passed bool
@@ -34,22 +29,16 @@ type visits struct {
 	askedAt time.Duration
 	// fairTests counts the peers that were fair draws.
 	fairTests int
-	// latest is the last peer to reply, until it is asked.
+	// latest is the last IPv4 peer to reply, until it is asked.
 	latest exchange.Contact
-	// named is nil until an address with another IP is tested.
-	named  *limit.Recent
-	naming limit.Bucket
 }
 
-// tested returns the address that a family's visits are for, or zero.
-func (p *Presence) tested(family int) prefix.Host {
-	candidate := p.candidateIn(family)
-	switch {
-	case family == ipv4 && !p.guess().IsZero():
+// tested returns the port of the node's router that the visits are for, or zero.
+func (p *Presence) tested() prefix.Host {
+	switch candidate := p.candidate(); {
+	case !p.guess().IsZero():
 		return p.guess()
-	case family == ipv4 && !p.ownPortAside().IsZero():
-		return candidate
-	case p.leavesElsewhere(family) && p.stands(p.visited[family].of(candidate)) && !p.stands(p.arrived[family].of(candidate)):
+	case !p.ownPortAside().IsZero(), p.Rewritten() && sameIP(candidate, p.voted) && p.stands(p.visited[ipv4].of(candidate)):
 		return candidate
 	}
 	return prefix.Host{}
@@ -61,15 +50,14 @@ func (p *Presence) needsKnocks(h prefix.Host) bool {
 	return p.remembered < smallNetwork && p.peersKnock() && p.Rewritten() && sameIP(h, p.voted)
 }
 
-// visitsProve reports whether the test confirms a family's candidate.
-func (p *Presence) visitsProve(family int) bool {
-	h := p.candidateIn(family)
-	return p.visits[family].passed && (!p.needsKnocks(h) || p.stands(p.door(h).entered))
+// isInDoubt reports whether the visits are for an address, and have not confirmed it.
+func (p *Presence) isInDoubt(h prefix.Host) bool {
+	return h == p.tested() && (!p.visits.passed || p.needsKnocks(h) && !p.stands(p.door(h).entered))
 }
 
 // askForVisit asks the next peer, when that is due.
-func (p *Presence) askForVisit(family int) {
-	now, v, target := p.x.Now(), &p.visits[family], p.tested(family)
+func (p *Presence) askForVisit() {
+	now, v, target := p.x.Now(), &p.visits, p.tested()
 	if target.IsZero() {
 		// The lead stays: peers that have come by the forwarded port can win it the vote for a while.
 		v.awaited = exchange.Contact{}
@@ -77,7 +65,7 @@ func (p *Presence) askForVisit(family int) {
 	}
 	if !v.awaited.Host.IsZero() && now-v.askedAt >= comeTime {
 		p.noteAbsence(v.awaited)
-		p.scoreVisit(family, -1)
+		p.scoreVisit(-1)
 	}
 	decided := v.lead == 0 || v.lead == sureLead
 	if !v.awaited.Host.IsZero() || decided && now-v.askedAt < visitPeriod || !p.Offered() && target == p.guess() {
@@ -91,22 +79,13 @@ func (p *Presence) askForVisit(family int) {
 	} else if v.fairTests == sureLead && (v.passed || p.door(p.voted).entered != longAgo) {
 		return
 	}
-	// Only the operator may tell peers an IP address that they don't see: a VPN may be hiding it.
-	hidden := !sameIP(peer.Observed, target)
-	if peer.Host.IsZero() || hidden && (target != p.advertised[family] || familyOf(peer.Host) != family) {
-		return
-	}
-	hasCome := hidden && p.hasNamed(v, peer.Host)
-	if hidden && !hasCome && decided && v.fairTests == sureLead && now-v.askedAt < restTime {
+	// A peer is told no IP address that it does not see: a VPN may be hiding it.
+	if peer.Host.IsZero() || !sameIP(peer.Observed, target) {
 		return
 	}
 	v.awaited, v.askedAt, v.latest = peer, now, exchange.Contact{}
 	if p.fair {
 		v.fairTests = min(v.fairTests+1, sureLead)
-	}
-	if hasCome {
-		p.scoreVisit(family, 1)
-		return
 	}
 	if p.scattered.IsZero() {
 		p.invite(peer, target)
@@ -136,23 +115,10 @@ func (p *Presence) invite(peer exchange.Contact, target prefix.Host) {
 	p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: p.visitFlags(target), Cookie: peer.Cookie, Host: target})
 }
 
-func (p *Presence) hasNamed(v *visits, peer prefix.Host) bool {
-	now := p.x.Now()
-	if v.named == nil {
-		v.named, v.naming = new(limit.NewRecent(now, namedBytes, namedTime, keyed.New(p.x.Random))), limit.NewBucket(now, notedStrangers, notedStrangers)
-	}
-	return v.named.Has(now, peer.Hi, peer.Lo)
-}
-
 // noteVisit notes a ping or a challenge.
 func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
-	now, family := p.x.Now(), familyOf(from)
-	v := &p.visits[family]
-	if v.named != nil && packet.Host == p.advertised[family] && v.naming.Take(now) {
-		v.named.Add(now, from.Hi, from.Lo)
-	}
-	if p.isVisitOf(v.awaited, from, packet) {
-		p.scoreVisit(family, 1)
+	if p.isVisitOf(p.visits.awaited, from, packet) {
+		p.scoreVisit(1)
 	}
 	if packet.Host != p.voted && p.isVisitOf(p.detour.absent.Contact, from, packet) {
 		p.detour.absent = absentee{}
@@ -166,15 +132,15 @@ func (p *Presence) isVisitOf(peer exchange.Contact, from prefix.Host, packet *wi
 	return asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(peer.Cookie))
 }
 
-func (p *Presence) scoreVisit(family, points int) {
-	v := &p.visits[family]
+func (p *Presence) scoreVisit(points int) {
+	v := &p.visits
 	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
 	was := v.passed
 	v.passed = v.lead == sureLead || was && v.lead > 0
-	if was && !v.passed && family == ipv4 && p.needsKnocks(p.tested(ipv4)) {
-		p.door(p.tested(ipv4)).knocked = longAgo // only one that comes from now on speaks for a detour
+	if was && !v.passed && p.needsKnocks(p.tested()) {
+		p.door(p.tested()).knocked = longAgo // only one that comes from now on speaks for a detour
 	}
-	if v.passed != was && family == ipv4 && !p.guess().IsZero() {
+	if v.passed != was && !p.guess().IsZero() {
 		// Claims so far may have been for the other port.
 		p.claimed = p.x.Now()
 		p.leaving = p.x.Now() + leaveTime

@@ -62,13 +62,13 @@ func (s *Facts) whyUnconfirmed() string {
 	case !s.Proposals.Advertised.IsZero():
 		return fmt.Sprintf("Peers have not lately confirmed this node's advertised address %v%s: correct advertise, or forward that port to UDP port %d here.", s.Proposals.Advertised, s.seenAt(), port) + s.neighbour()
 	case !mapped.IsZero() && mapped.Addr() != s.Observed.Addr():
-		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router forwards its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
+		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router has agreed to forward its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
 	case !mapped.IsZero():
-		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router forwards its port: open UDP port %d in this host's firewall.", port)
+		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router has agreed to forward its port: open UDP port %d in this host's firewall.", port)
 	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
 		return "Peers have not lately confirmed this node's address, and a NAT rewrites its port: " + forwardTo(port) + s.neighbour()
 	}
-	return fmt.Sprintf("Peers have not lately confirmed this node's address, so few may sample it, or none: open or forward UDP port %d, or turn on port-mapping.", port)
+	return fmt.Sprintf("Peers have not lately confirmed this node's address, so perhaps only those that it has called can sample it: open or forward UDP port %d, or turn on port-mapping.", port)
 }
 
 // neighbour is a sentence for a node whose packets leave by another port. A router gives

@@ -22,7 +22,9 @@ func TestAdvice(t *testing.T) {
 	for want, change := range map[string]func(*ideal){
 		"There is nothing to publish":         func(*ideal) {},
 		"Publish min-prefixes = 160, since":   func(w *ideal) { w.status.Floor = 139 },
-		"Publish min-prefixes = 160 if nodes": func(w *ideal) { w.status.Floor = 181 },
+		"Publish min-prefixes = 160 if nodes": func(w *ideal) { w.status.Floor = 181; w.run(evidence, nil) },
+		"Publish no floor under 181 yet":      func(w *ideal) { w.status.Floor = 181 },
+		"does not count as the network does":  func(w *ideal) { w.status.Refusal = &core.Refusal{Reason: core.ErrCutOff} },
 		"min-prefixes = 96 only if":           func(w *ideal) { lose(w, 80, 2*time.Minute) },
 		"again in a minute":                   func(w *ideal) { lose(w, 80, 30*time.Second) },
 		"no floor helps":                      func(w *ideal) { lose(w, 195, Window) },
@@ -98,7 +100,7 @@ func TestHistoryCountsWhatAnswersInAHalt(t *testing.T) {
 // No floor lowers the usual size, so a lower floor alone gives a network no margin back.
 func TestAdviceAfterASmallLossNamesTheCureUntilTheMarginIsBack(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
-	w.run(Window, nil)
+	w.run(evidence+Window, nil)
 	for _, c := range []struct {
 		floor, required int
 		named           bool
@@ -109,7 +111,7 @@ func TestAdviceAfterASmallLossNamesTheCureUntilTheMarginIsBack(t *testing.T) {
 		}
 	}
 	all := scattered(0, 100)
-	got, err := Compare([]Named{seenBy(1, all, 0, 86, Window), seenBy(2, all, 0, 86, Window)})
+	got, err := Compare([]Named{seenBy(1, all, 0, 86, evidence+Window), seenBy(2, all, 0, 86, evidence+Window)})
 	if err != nil || got.Verdict != Agree || !strings.Contains(got.Advice, "network update") {
 		t.Errorf("%+v, %v", got, err)
 	}

@@ -22,8 +22,6 @@ type ideal struct {
 	live, dead []prefix.Host
 	status     core.Status
 	unasked    uint64
-	// unseen has the prefixes that it also remembers in each AS, and that no draw shows.
-	unseen func(as uint32) float64
 }
 
 func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
@@ -87,11 +85,6 @@ func (w *ideal) report() Report {
 	for _, host := range slices.Concat(w.live, w.dead) {
 		node.Prefixes = append(node.Prefixes, w.rules.Of(host))
 		node.Providers[w.rules.ASOf(host)]++
-	}
-	if w.unseen != nil {
-		for as := range node.Providers {
-			node.Providers[as] += w.unseen(as)
-		}
 	}
 	return w.Snapshot(w.now, node).Report()
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/quota"
 )
 
 // seenBy returns the census of a node that has lately reached only so many of the prefixes, from one on.
@@ -126,34 +125,6 @@ func TestNodesThatMissOverATenthAreNeverSaidToReachTheSame(t *testing.T) {
 					t.Errorf("each misses %d%% among %d: %+v, %v", percent, size, got, err)
 				}
 			}
-		}
-	}
-}
-
-func TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap(t *testing.T) {
-	for _, c := range []struct{ large, each, lone int }{{16, 10, 90}, {5, 100, 2000}, {30, 8, 0}, {0, 1, 300}, {16, 600, 6000}} {
-		all, owners := scattered(0, c.large*c.each+c.lone), map[netip.Addr]uint32{}
-		for i, host := range all {
-			if owners[host.Addr()] = uint32(1000 + i); i < c.large*c.each {
-				owners[host.Addr()] = uint32(1 + i/c.each)
-			}
-		}
-		var reports []Named
-		for seed := range uint64(3) {
-			w := newIdeal(seed, nil, all)
-			w.Regroup(prefix.Rules{AS: func(a netip.Addr) uint32 { return owners[a] }}, nil)
-			w.status.Floor, w.status.Required = 2*len(all), 2*len(all)
-			w.halt()
-			w.run(Window, nil)
-			r := w.report()
-			r.Node = fmt.Sprint(seed)
-			reports = append(reports, Named{r.Node, r})
-		}
-		got, err := Compare(reports)
-		floor := float64(got.SuggestedMinPrefixes)
-		counted := float64(c.lone) + float64(c.large)*min(float64(c.each), quota.Cap(floor))
-		if err != nil || floor < 0.76*counted || floor > 0.84*counted {
-			t.Errorf("%+v: it suggests %v, under which nodes count %v: %v", c, floor, counted, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package census
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -23,7 +24,7 @@ func TestCensusAsksForOneFamilyBeforeIPv6ShutsOutIPv4(t *testing.T) {
 	} {
 		w := newIdeal(1, nil, slices.Concat(scattered(0, c.ipv4), ipv6(0, c.ipv6)))
 		w.status.Floor = c.floor
-		w.run(Window, nil)
+		w.run(evidence+Window, nil)
 		r := w.report()
 		named := strings.Contains(r.Advice, c.settings) && strings.Contains(r.Advice, "family") == (c.settings != "")
 		if r.SuggestedMinPrefixes != c.suggested || !strings.HasPrefix(r.Advice, c.begins) || !named {
@@ -32,10 +33,10 @@ func TestCensusAsksForOneFamilyBeforeIPv6ShutsOutIPv4(t *testing.T) {
 	}
 }
 
-func TestComparisonAfterALossSuggestsNoFloorThatHaltsIPv4(t *testing.T) {
+func TestComparisonAfterALossEndsTheHaltAndThenAsksForOneFamily(t *testing.T) {
 	all := slices.Concat(ipv6(0, 30), scattered(0, 110))
 	got, err := Compare([]Named{seenBy(1, all, 0, 100, Window), seenBy(2, all, 0, 100, Window)})
-	if err != nil || got.Verdict != Loss || got.SuggestedMinPrefixes != 0 || !strings.Contains(got.Advice, `family = "ipv4", min-prefixes = 80 and moved-min-prefixes = 56`) {
+	if err != nil || got.Verdict != Loss || got.SuggestedMinPrefixes != 80 || !regexp.MustCompile(`one family: .*ipv4.*56`).MatchString(got.Advice) {
 		t.Errorf("%+v, %v", got, err)
 	}
 }

@@ -26,6 +26,8 @@ const (
 
 	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
 	ampleDraws, sureDraws = 8, 14
+	// A count is exact once the chance that it has overlooked a prefix is this small.
+	overlooked = 0.001
 	// mostCounted prefixes get ampleDraws each in 2 minutes. Over a longer time churn would spoil a count.
 	mostCounted = int(2*time.Minute/time.Second) * core.DefaultDraws / ampleDraws
 )
@@ -127,7 +129,12 @@ func presentIn(draws []draw, now core.Instant) present {
 		p.winners = slices.DeleteFunc(p.winners, func(d draw) bool { return !live[d.prefix] && (!d.capped || !liveAS[d.as]) })
 		if !slices.ContainsFunc(p.winners, func(d draw) bool { return d.capped }) {
 			p.live, p.liveError, p.counted = len(live), 0, true
+			if answers := float64(len(p.winners)); float64(p.live)*math.Exp(-answers/float64(p.live)) > overlooked {
+				p.liveError = 1
+			}
 		}
+	} else if p.live > 0 {
+		p.liveError = max(p.liveError, 1) // no estimate is exact
 	}
 	return p
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
-func (w *ideal) halt() { w.status.Refusal = &core.Refusal{Reason: core.ErrCutOff} }
+func (w *ideal) halt() { w.status.Refusal = &core.Refusal{Reason: core.ErrCutOff, Need: core.MinPeers} }
 
 func hasBlock(r *Report, block string) bool {
 	return slices.ContainsFunc(r.TopBlocks, func(h Holder) bool { return h.String() == block })
@@ -105,14 +105,14 @@ func TestLateMissesDoNotSwellTheCount(t *testing.T) {
 }
 
 // One prefix in 200 is too few to be a change of size.
-func TestASmallNetworkDropsAPrefixAtItsFirstMiss(t *testing.T) {
+func TestASmallNetworkDoubtsAPrefixAtItsFirstMiss(t *testing.T) {
 	w := newIdeal(1, nil, slices.Concat(ipv6(0, 1), scattered(0, 199)))
 	w.run(2*Window, nil)
 	gone := w.live[0]
 	w.kill(1)
 	w.Missed(w.now, gone)
 	w.run(settleTime+time.Second, nil)
-	if r := w.report(); r.LivePrefixes != 199 || r.LiveError != 0 || r.LiveIPv6 != 0 || r.WindowSeconds != 300 {
+	if r := w.report(); r.LivePrefixes != 199 || r.LiveError != 1 || r.LiveIPv6 != 0 || r.WindowSeconds != 300 {
 		t.Errorf("%d ± %d are live, and %d IPv6, in %d s", r.LivePrefixes, r.LiveError, r.LiveIPv6, r.WindowSeconds)
 	}
 	w.live, w.dead = append(w.live, gone), nil

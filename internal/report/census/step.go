@@ -34,14 +34,14 @@ func (r *Report) Step(usual int) (Step, error) {
 	case floor.Jump*float64(r.LivePrefixes) < float64(r.QuietPrefixes):
 		return Step{}, errors.New("the node reaches far fewer prefixes than in any hour of the last day, so it may be cut off")
 	}
-	quiet := cmp.Or(r.QuietPrefixes, r.LivePrefixes)
+	quiet := cmp.Or(r.QuietPrefixes, r.LivePrefixes+r.HiddenPrefixes)
 	// Attackers can hide for an hour, to have too low a floor confirmed. The usual size still has them.
 	size := max(quiet, min(usual, int(float64(quiet)/(1-promisedShare))))
 	most := reach.TimerStep(r.MinPrefixes) // one node may be in a cut, or among visitors
 	next := min(max(core.RightFloor(size), r.MinPrefixes-most), r.MinPrefixes+most)
-	// A quiet hour may have been a cut, so a floor falls only as far as the usual size has.
+	// A floor falls only on an hour's evidence. That hour may have been a cut, so it falls only as far as the usual size has.
 	least := r.MinPrefixes
-	if usual > 0 {
+	if usual > 0 && r.QuietPrefixes > 0 {
 		least = min(least, core.RightFloor(usual))
 	}
 	next = max(next, least)
@@ -49,7 +49,7 @@ func (r *Report) Step(usual int) (Step, error) {
 		next = r.MinPrefixes
 	}
 	// No daily swing explains twice the floor. That is a growth since the quietest hour.
-	return Step{next, next >= core.RightFloor(quiet-r.LiveError) && 2*next >= r.LivePrefixes}, nil
+	return Step{next, next >= core.RightFloor(quiet-(r.LiveError-r.HiddenPrefixes)) && 2*next >= r.LivePrefixes}, nil
 }
 
 // fileIsOld reports whether most peers have a newer file than the node.

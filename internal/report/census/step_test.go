@@ -20,20 +20,21 @@ func TestTheTimerMovesAFloorByAFiftiethAndConfirmsNoneThatIsTooLow(t *testing.T)
 		sudden                          bool
 		want                            Step
 	}{
-		"right":                  {floor: 800, live: 1000, want: Step{800, true}},
-		"slow growth":            {floor: 800, live: 1030, want: Step{816, true}},
-		"fast growth":            {floor: 800, live: 1040, want: Step{816, false}},
-		"a small network":        {floor: 10, live: 15, want: Step{11, false}},
-		"a small loss":           {floor: 800, live: 900, usual: 900, want: Step{784, true}},
-		"attackers hide":         {floor: 800, live: 900, usual: 1000, want: Step{800, true}},
-		"attackers come back":    {floor: 800, live: 1000, sudden: true, want: Step{800, true}},
-		"a crowd has come":       {floor: 800, live: 2000, sudden: true, want: Step{800, false}},
-		"a crowd has left":       {floor: 880, live: 1000, usual: 9000, want: Step{889, true}},
-		"the busy hour":          {floor: 560, live: 1000, quiet: 700, usual: 700, want: Step{560, true}},
-		"doubled today":          {floor: 800, live: 2000, quiet: 1000, usual: 1000, want: Step{800, false}},
-		"a long, shallow cut":    {floor: 800, live: 850, quiet: 850, usual: 1000, want: Step{800, true}},
-		"a newcomer in a cut":    {floor: 800, live: 850, want: Step{800, true}},
-		"IPv4 could not meet it": {floor: 800, live: 1500, ipv6: 690, want: Step{800, false}},
+		"right":                    {floor: 800, live: 1000, want: Step{800, true}},
+		"slow growth":              {floor: 800, live: 1030, want: Step{816, true}},
+		"fast growth":              {floor: 800, live: 1040, want: Step{816, false}},
+		"a small network":          {floor: 10, live: 15, want: Step{11, false}},
+		"a small loss":             {floor: 800, live: 900, quiet: 900, usual: 900, want: Step{784, true}},
+		"in the node's first hour": {floor: 800, live: 900, usual: 900, want: Step{800, true}},
+		"attackers hide":           {floor: 800, live: 900, quiet: 900, usual: 1000, want: Step{800, true}},
+		"attackers come back":      {floor: 800, live: 1000, sudden: true, want: Step{800, true}},
+		"a crowd has come":         {floor: 800, live: 2000, sudden: true, want: Step{800, false}},
+		"a crowd has left":         {floor: 880, live: 1000, usual: 9000, want: Step{889, true}},
+		"the busy hour":            {floor: 560, live: 1000, quiet: 700, usual: 700, want: Step{560, true}},
+		"doubled today":            {floor: 800, live: 2000, quiet: 1000, usual: 1000, want: Step{800, false}},
+		"a long, shallow cut":      {floor: 800, live: 850, quiet: 850, usual: 1000, want: Step{800, true}},
+		"a newcomer in a cut":      {floor: 800, live: 850, want: Step{800, true}},
+		"IPv4 could not meet it":   {floor: 800, live: 1500, ipv6: 690, want: Step{800, false}},
 	} {
 		r := firmReport(c.floor, c.live)
 		r.QuietPrefixes = c.quiet

@@ -16,7 +16,7 @@ type fact struct{ name, value, note string }
 func facts(r *census.Report) []fact {
 	live := fact{"Live prefixes", count(r.LivePrefixes, r.LiveError), ""}
 	next := fact{"Floor to publish", fmt.Sprint(r.SuggestedMinPrefixes), fmt.Sprintf("min-prefixes is now %d", r.MinPrefixes)}
-	if r.Verdict().Action == floor.Choose {
+	if v := r.Verdict(); v.Action == floor.Choose && r.Serving || v.TooLow && r.SuggestedMinPrefixes == r.MinPrefixes {
 		next.value = "none"
 	}
 	if r.Draws == 0 {
@@ -36,6 +36,9 @@ func warnings(r *census.Report) (list []string) {
 	}
 	if r.Pressed {
 		list = append(list, "This node reaches fewer prefixes than it requires, and serves by drawing more. It may see only part of the network.")
+	}
+	if r.HiddenPrefixes > 0 {
+		list = append(list, fmt.Sprintf("Up to %d more prefixes may be live, since lost packets or hosts that have left can hide them. The floor to publish allows for that.", r.HiddenPrefixes))
 	}
 	if s.LargeHolder {
 		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))

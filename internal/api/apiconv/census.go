@@ -19,7 +19,9 @@ func EncodeCensus(r census.Report) (*pb.CensusResponse, error) {
 		m.DrawnPrefixes = append(m.DrawnPrefixes, p.String())
 	}
 	for _, s := range r.Sightings {
-		m.Sightings = append(m.Sightings, &pb.Sighting{Address: s.Addr.String(), Draws: int32(s.Draws), Prefixes: s.Prefixes, Appeared: s.Appeared})
+		m.Sightings = append(m.Sightings, &pb.Sighting{
+			Address: s.Addr.String(), Draws: int32(s.Draws), Hosts: int32(s.Hosts), Prefixes: s.Prefixes, Appeared: s.Appeared, NewPrefixes: s.New, OfPrefix: s.OfPrefix,
+		})
 	}
 	return m, err
 }
@@ -38,7 +40,9 @@ func DecodeCensus(m *pb.CensusResponse) (r census.Report, _ error) {
 	}
 	for i := 0; err == nil && i < len(sightings); i++ {
 		s := sightings[i]
-		r.Sightings[i] = census.Sighting{Draws: int(s.GetDraws()), Prefixes: s.GetPrefixes(), Appeared: s.GetAppeared()}
+		r.Sightings[i] = census.Sighting{
+			Draws: int(s.GetDraws()), Hosts: int(s.GetHosts()), Prefixes: s.GetPrefixes(), Appeared: s.GetAppeared(), New: s.GetNewPrefixes(), OfPrefix: s.GetOfPrefix(),
+		}
 		r.Sightings[i].Addr, err = netip.ParseAddr(s.GetAddress())
 	}
 	if err != nil {

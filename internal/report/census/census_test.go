@@ -217,12 +217,12 @@ func TestGhostsAloneShowNothingAndTakeBoundedRoom(t *testing.T) {
 		w.Appeared(w.now, h)
 	}
 	w.run(Window, nil)
-	if r := w.report(); r.Appeared != 0 || r.LiveIPv6 != 0 {
+	if r := w.report(); r.Appeared != 0 || r.NewPrefixes != 0 || r.LiveIPv6 != 0 {
 		t.Errorf("%d prefixes appeared, and %d are IPv6", r.Appeared, r.LiveIPv6)
 	}
-	for _, c := range w.arrivals {
+	for _, c := range slices.Concat(w.lately.cohorts[:], w.inHour.cohorts[:]) {
 		if len(c.sorted) > maxArrivals {
-			t.Errorf("a minute holds %d arrivals", len(c.sorted))
+			t.Errorf("a cohort holds %d arrivals", len(c.sorted))
 		}
 	}
 }

@@ -24,8 +24,15 @@ type Holder struct {
 	// Share is its part of the recent samples, from 0 to 1.
 	Share      float64 `json:"share"`
 	ShareError float64 `json:"shareError"`
-	// Appeared estimates how many of its prefixes are new.
-	Appeared int `json:"appeared"`
+	// Appeared estimates how many of its prefixes were unknown 10 minutes ago, and NewPrefixes an hour ago.
+	Appeared    int `json:"appeared"`
+	NewPrefixes int `json:"newPrefixes"`
+	// Hosts is how many have answered the draws. In a large network it has more.
+	Hosts int `json:"hosts"`
+	// UncappedPrefixes is the least that it would count for without a cap. KnownPrefixes is
+	// how many of an AS's the node has heard of, dead or alive. It is zero unless the node's map caps ASes.
+	UncappedPrefixes int `json:"uncappedPrefixes"`
+	KnownPrefixes    int `json:"knownPrefixes"`
 }
 
 func (h Holder) String() string {
@@ -35,23 +42,35 @@ func (h Holder) String() string {
 	return h.Block.String()
 }
 
-// Sighting is an address that was drawn recently. Sums of sightings describe any holder.
-type Sighting struct {
-	// Addr is an IPv4 address, or the start of an IPv6 /64.
-	Addr  netip.Addr
-	Draws int
-	// Prefixes is how many live prefixes it stands for, and Appeared how many new ones.
-	Prefixes, Appeared float64
-}
-
 // ByAS returns the largest ASes among the report's sightings. Unmapped addresses are left out.
 func (r *Report) ByAS(lookup Lookup) []Holder {
-	return r.top(func(addr netip.Addr) holderID { return holderID(lookup(addr)) }, nil)
+	return top(r.holders(func(addr netip.Addr) holderID { return holderID(lookup(addr)) }, nil), byDraws)
 }
 
-// ApplyMap fills TopAS by another map than the node's, and raises the signal for a large AS.
+// listHolders fills the lists. The lookup may be nil. Known has the prefixes that the node has heard of in each AS.
+func (r *Report) listHolders(rules *prefix.Rules, lookup Lookup, known map[uint32]float64) {
+	if lookup == nil {
+		lookup = func(netip.Addr) uint32 { return 0 }
+	}
+	room := r.roomInBlocks(rules)
+	all := r.holders(func(addr netip.Addr) holderID { return holderOf(addr, lookup(addr)) }, room)
+	for i := range all {
+		all[i].KnownPrefixes = round(known[all[i].ASN])
+	}
+	r.TopBlocks = top(r.holders(blockOf, room), byDraws)
+	r.TopAS = top(slices.DeleteFunc(slices.Clone(all), func(h Holder) bool { return h.ASN == 0 }), byDraws)
+	r.MostHosts = top(slices.DeleteFunc(slices.Clone(all), func(h Holder) bool { return h.Hosts <= h.Prefixes }), func(h Holder) float64 { return float64(h.Hosts) })
+	r.Newest = top(slices.DeleteFunc(all, func(h Holder) bool { return h.NewPrefixes == 0 }), func(h Holder) float64 { return float64(h.NewPrefixes) })
+}
+
+// ApplyMap lists the holders by another map than the node's, and raises the signal for a large AS.
 func (r *Report) ApplyMap(lookup Lookup) {
-	r.TopAS = r.ByAS(lookup)
+	rules, _ := CountedBy(r)
+	known := map[uint32]float64{}
+	for _, h := range slices.Concat(r.TopAS, r.MostHosts, r.Newest) {
+		known[h.ASN] = float64(h.KnownPrefixes)
+	}
+	r.listHolders(&rules, lookup, known)
 	if len(r.TopAS) > 0 && r.IsLarge(r.TopAS[0]) {
 		r.Signals.LargeHolder, r.Signals.Holder, r.Signals.HolderShare = true, r.TopAS[0].String(), r.TopAS[0].Share
 	}
@@ -62,19 +81,21 @@ func (r *Report) IsLarge(h Holder) bool {
 	return (h.ASN != 0 || !isPrivate(h.Block.Addr())) && isLarge(h.Prefixes, h.Share, r.Draws)
 }
 
-func (r *Report) byBlock(rules *prefix.Rules) []Holder {
-	block := func(addr netip.Addr) holderID { return holderOf(addr, 0) }
+func blockOf(addr netip.Addr) holderID { return holderOf(addr, 0) }
+
+// roomInBlocks returns the most prefixes that fit in each block.
+func (r *Report) roomInBlocks(rules *prefix.Rules) map[holderID]float64 {
 	room := map[holderID]float64{}
 	for _, s := range r.Sightings {
-		id, host := block(s.Addr), hostAt(s.Addr)
-		fit := math.Ldexp(1, max(rules.Range(host).Bits()-id.describe().Block.Bits(), 0))
+		id := blockOf(s.Addr)
+		fit := math.Ldexp(1, max(rules.Range(hostAt(s.Addr)).Bits()-id.describe().Block.Bits(), 0))
 		room[id] = max(room[id], fit)
 	}
-	return r.top(block, room)
+	return room
 }
 
-// top returns the largest holders. Room has the most prefixes that fit in each, where that is known.
-func (r *Report) top(holder func(netip.Addr) holderID, room map[holderID]float64) []Holder {
+// holders describes all, in no order. Room has the most prefixes that fit in each, where that is known.
+func (r *Report) holders(holder func(netip.Addr) holderID, room map[holderID]float64) []Holder {
 	tallies := r.tally(holder)
 	delete(tallies, 0)
 	holders := make([]Holder, 0, len(tallies))
@@ -83,18 +104,27 @@ func (r *Report) top(holder func(netip.Addr) holderID, room map[holderID]float64
 		h.Prefixes, h.PrefixesError = r.estimate(t, cmp.Or(room[id], math.Inf(1)))
 		h.Share = float64(t.draws) / float64(r.Draws)
 		h.ShareError = z95 * standardError(h.Share, r.Draws)
-		h.Appeared = min(round(t.appeared), h.Prefixes)
+		h.Appeared, h.NewPrefixes = min(round(t.appeared), h.Prefixes), min(round(t.inHour), h.Prefixes)
+		h.Hosts, h.UncappedPrefixes = t.hosts, max(round(t.answered), h.Prefixes)
 		holders = append(holders, h)
 	}
+	return holders
+}
+
+func byDraws(h Holder) float64 { return h.Share }
+
+// top sorts holders in place, and returns those with the highest figures.
+func top(holders []Holder, figure func(Holder) float64) []Holder {
 	slices.SortFunc(holders, func(a, b Holder) int {
-		return cmp.Or(cmp.Compare(b.Share, a.Share), cmp.Compare(a.ASN, b.ASN), a.Block.Addr().Compare(b.Block.Addr()))
+		return cmp.Or(cmp.Compare(figure(b), figure(a)), cmp.Compare(a.ASN, b.ASN), a.Block.Addr().Compare(b.Block.Addr()))
 	})
 	return slices.Clone(holders[:min(len(holders), MaxHolders)])
 }
 
+// tally sums sightings. Answered counts the prefixes that were drawn.
 type tally struct {
-	draws              int
-	prefixes, appeared float64
+	draws, hosts                         int
+	prefixes, answered, appeared, inHour float64
 }
 
 func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
@@ -105,6 +135,9 @@ func (r *Report) tally(holder func(netip.Addr) holderID) map[holderID]tally {
 		t.draws += s.Draws
 		t.prefixes += s.Prefixes
 		t.appeared += s.Appeared
+		t.hosts += s.Hosts
+		t.answered += s.OfPrefix
+		t.inHour += s.New
 		tallies[id] = t
 	}
 	return tallies

@@ -37,17 +37,17 @@ const maxDraws = int(Window/time.Second) * core.DefaultDraws * 4 / 3
 // Lookup returns an address's AS, or zero if it is unknown.
 type Lookup func(netip.Addr) uint32
 
-// Recorder is a core.Observer that keeps what a census needs, in about 450 KiB.
+// Recorder is a core.Observer that keeps what a census needs, in about 500 KiB.
 // It is not safe for concurrent use.
 type Recorder struct {
 	rules  prefix.Rules
 	lookup Lookup
 	secret keyed.Hash
 
-	draws    limit.Ring[draw]
-	claims   limit.Ring[claim]
-	arrivals arrivals
-	trend    trend
+	draws          limit.Ring[draw]
+	claims         limit.Ring[claim]
+	lately, inHour arrivals
+	trend          trend
 	// joined is when its first answered draw began.
 	joined core.Instant
 
@@ -64,8 +64,8 @@ type draw struct {
 	// population is how many prefixes it was chosen from, or zero if it was not answered.
 	// So the mean over many draws is the number of prefixes that answer.
 	population float32
-	// fresh is zero for an old prefix, or else how many new prefixes this one stands for.
-	fresh uint16
+	// These say whether its prefix appeared lately, and in the last hour.
+	lately, inHour novelty
 	// capped says that its AS was over the cap, so that its prefix is drawn more seldom than others.
 	capped bool
 }
@@ -75,7 +75,10 @@ type prefixID uint32
 
 // New returns a recorder for a node with these rules. The lookup may be nil. The secret must be random.
 func New(rules prefix.Rules, lookup Lookup, secret keyed.Hash) *Recorder {
-	return &Recorder{rules: rules, lookup: lookup, secret: secret, draws: limit.NewRing[draw](maxDraws), claims: limit.NewRing[claim](maxClaims), trend: newTrend()}
+	return &Recorder{
+		rules: rules, lookup: lookup, secret: secret, draws: limit.NewRing[draw](maxDraws), claims: limit.NewRing[claim](maxClaims),
+		lately: arrivals{span: Lately}, inHour: arrivals{span: NewFor}, trend: newTrend(),
+	}
 }
 
 // Regroup starts afresh after a change of the rules or the map, since counts in two units do not compare.
@@ -87,7 +90,7 @@ func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float6
 	if r.lookup != nil {
 		d.as = r.lookup(host.Addr())
 	}
-	d.fresh = r.arrivals.weight(began, d.prefix)
+	d.lately, d.inHour = r.lately.novelty(began, d.prefix), r.inHour.novelty(began, d.prefix)
 	r.joined = cmp.Or(r.joined, began)
 	r.draws.Add(d)
 }
@@ -99,7 +102,9 @@ func (r *Recorder) Missed(began core.Instant, host prefix.Host) {
 
 // Appeared implements core.Observer.
 func (r *Recorder) Appeared(now core.Instant, host prefix.Host) {
-	r.arrivals.add(now, r.identify(host))
+	id := r.identify(host)
+	r.lately.add(now, id)
+	r.inHour.add(now, id)
 }
 
 // Watch must be called about once a step. Every few seconds it reads status, which is Core.Status.

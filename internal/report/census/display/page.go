@@ -91,15 +91,26 @@ func (p *page) files(shares []census.FileShare) {
 
 // holders lays out a table with a bar for each share, and a whisker for its error.
 func (p *page) holders(r *census.Report, l listing) {
-	full := 1.05 * max(l.holders[0].Share+l.holders[0].ShareError, census.HolderShare)
-	x := func(share float64) float64 { return 100 * max(share, 0) / full }
-	p.add(`<h2>%s</h2><table><tr><th>Holder<th>Prefixes<th>Appeared<th>Samples<th>Share of samples; dashed is %.0f%%`, l.title, 100*census.HolderShare)
+	full := census.HolderShare
+	for _, h := range l.holders {
+		full = max(full, h.Share+h.ShareError)
+	}
+	x := func(share float64) float64 { return 100 * max(share, 0) / (1.05 * full) }
+	p.add(`<h2>%s</h2><table class="holders"><tr><th>Holder`, l.title)
+	for _, heading := range holderColumns {
+		p.add(`<th>%s`, heading)
+	}
+	p.add(`<th>Share of samples; dashed is %.0f%%`, 100*census.HolderShare)
 	for _, h := range l.holders {
 		class := ""
 		if r.IsLarge(h) {
 			class = "large"
 		}
-		p.add(`<tr class="%s"><td>%s<td>%s<td>%d<td>%s<td><svg height="16" aria-hidden="true">`, class, h, count(h.Prefixes, h.PrefixesError), h.Appeared, share(h.Share, h.ShareError))
+		p.add(`<tr class="%s"><td>%s`, class, h)
+		for _, cell := range holderCells(h) {
+			p.add(`<td>%s`, cell)
+		}
+		p.add(`<td><svg height="16" aria-hidden="true">`)
 		p.add(`<rect y="2" height="12" width="%.1f%%"/><line y1="8" y2="8" x1="%.1f%%" x2="%.1f%%"/>`, x(h.Share), x(h.Share-h.ShareError), x(h.Share+h.ShareError))
 		p.add(`<line class="limit" y1="-3" y2="19" x1="%.1f%%" x2="%.1f%%"/></svg>`, x(census.HolderShare), x(census.HolderShare))
 	}

@@ -4,6 +4,7 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -25,6 +26,7 @@ func facts(r *census.Report) []fact {
 	live.note = fmt.Sprintf("IPv4 %s, IPv6 %s", count(r.LiveIPv4, r.IPv4Error), count(r.LiveIPv6, r.IPv6Error))
 	return []fact{live, next,
 		{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
+		{"New in an hour", fmt.Sprint(r.NewPrefixes), "live now, and unknown an hour ago"},
 		{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
 	}
 }
@@ -75,24 +77,37 @@ type listing struct {
 	holders []census.Holder
 }
 
-func listings(r *census.Report) (list []listing) {
-	if len(r.TopAS) > 0 {
-		list = append(list, listing{"Largest ASes", r.TopAS})
+// listings leaves out those that are empty.
+func listings(r *census.Report) []listing {
+	all := []listing{{"Largest ASes", r.TopAS}, {largestBlocks, r.TopBlocks}, {"Most hosts", r.MostHosts}, {newest, r.Newest}}
+	return slices.DeleteFunc(all, func(l listing) bool { return len(l.holders) == 0 })
+}
+
+const largestBlocks, newest = "Largest blocks", "Most new prefixes"
+
+// holderColumns are the headings of holderCells.
+var holderColumns = []string{"Prefixes", "Uncapped", "Hosts", "New", "Samples"}
+
+func holderCells(h census.Holder) []string {
+	uncapped := fmt.Sprint(h.UncappedPrefixes)
+	if h.KnownPrefixes > h.UncappedPrefixes+h.PrefixesError {
+		uncapped += fmt.Sprint(" to ", h.KnownPrefixes)
 	}
-	if len(r.TopBlocks) > 0 {
-		list = append(list, listing{"Largest blocks", r.TopBlocks})
-	}
-	return list
+	return []string{count(h.Prefixes, h.PrefixesError), uncapped, fmt.Sprint(h.Hosts), fmt.Sprint(h.NewPrefixes), share(h.Share, h.ShareError)}
 }
 
 const (
 	noMap     = "No holder is known by AS. One holder can span many blocks: give --asmap a map that covers these addresses."
 	hearsay   = "Files are as peers named them in the last minute. Liars in a tenth of the prefixes can move a share by 10 points."
+	columns   = "Hosts are those that answered these draws. Uncapped goes up to all that the node has heard of. New is within the last hour."
 	intervals = "Each ± is a 95% interval."
 )
 
 func footnotes(r *census.Report) []string {
 	list := []string{intervals}
+	if r.Draws > 0 {
+		list = append(list, columns)
+	}
 	if len(r.Files) > 0 {
 		list = append(list, hearsay)
 	}

@@ -3,12 +3,13 @@ package display
 import (
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/tessellate/peersample/internal/report/census"
 )
 
-// tableRows keeps a census on one screen.
+// tableRows keeps a census short. A publisher must look into every new holder, so those are not cut to it.
 const tableRows = 10
 
 // Table writes a census as text. It lists holders by AS if it can, and else by block.
@@ -23,10 +24,17 @@ func Table(out io.Writer, r *census.Report) error {
 	for _, f := range r.Files {
 		fmt.Fprintf(w, "%s\t%s\n", fileName(f), share(f.Share, f.ShareError))
 	}
-	if all := listings(r); len(all) > 0 {
-		fmt.Fprintf(w, "\n%s\tPrefixes\tSamples\tAppeared\n", all[0].title)
-		for _, h := range all[0].holders[:min(len(all[0].holders), tableRows)] {
-			fmt.Fprintf(w, "%v\t%s\t%s\t%d\n", h, count(h.Prefixes, h.PrefixesError), share(h.Share, h.ShareError), h.Appeared)
+	for i, l := range listings(r) {
+		rows := l.holders
+		switch {
+		case l.title == largestBlocks && i > 0:
+			continue
+		case l.title != newest:
+			rows = rows[:min(len(rows), tableRows)]
+		}
+		fmt.Fprintf(w, "\n%s\t%s\n", l.title, strings.Join(holderColumns, "\t"))
+		for _, h := range rows {
+			fmt.Fprintf(w, "%v\t%s\n", h, strings.Join(holderCells(h), "\t"))
 		}
 	}
 	fmt.Fprintln(w)

@@ -2763,7 +2763,14 @@ type CensusResponse struct {
 	// The node has found fewer prefixes than it requires, and serves by drawing more.
 	Pressed bool `protobuf:"varint,29,opt,name=pressed,proto3" json:"pressed,omitempty"`
 	// Absent while the node learns the network anew.
-	Known         *Known `protobuf:"bytes,30,opt,name=known,proto3" json:"known,omitempty"`
+	Known *Known `protobuf:"bytes,30,opt,name=known,proto3" json:"known,omitempty"`
+	// How many more prefixes may be live, since lost packets or hosts that have left can hide them. live_error includes them.
+	HiddenPrefixes int32 `protobuf:"varint,31,opt,name=hidden_prefixes,json=hiddenPrefixes,proto3" json:"hidden_prefixes,omitempty"`
+	// The live prefixes that were unknown an hour ago.
+	NewPrefixes int32 `protobuf:"varint,32,opt,name=new_prefixes,json=newPrefixes,proto3" json:"new_prefixes,omitempty"`
+	// The holders with more hosts than they count for, and those with new prefixes, each with the most first.
+	MostHosts     []*Holder `protobuf:"bytes,33,rep,name=most_hosts,json=mostHosts,proto3" json:"most_hosts,omitempty"`
+	Newest        []*Holder `protobuf:"bytes,34,rep,name=newest,proto3" json:"newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3008,6 +3015,34 @@ func (x *CensusResponse) GetKnown() *Known {
 	return nil
 }
 
+func (x *CensusResponse) GetHiddenPrefixes() int32 {
+	if x != nil {
+		return x.HiddenPrefixes
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetNewPrefixes() int32 {
+	if x != nil {
+		return x.NewPrefixes
+	}
+	return 0
+}
+
+func (x *CensusResponse) GetMostHosts() []*Holder {
+	if x != nil {
+		return x.MostHosts
+	}
+	return nil
+}
+
+func (x *CensusResponse) GetNewest() []*Holder {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
 // All that a node knows of single prefixes. It is only for comparing censuses.
 type Known struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3154,10 +3189,17 @@ type Holder struct {
 	// Its part of the recent samples, from 0 to 1.
 	Share      float64 `protobuf:"fixed64,5,opt,name=share,proto3" json:"share,omitempty"`
 	ShareError float64 `protobuf:"fixed64,6,opt,name=share_error,json=shareError,proto3" json:"share_error,omitempty"`
-	// How many of its prefixes are new.
-	Appeared      int32 `protobuf:"varint,7,opt,name=appeared,proto3" json:"appeared,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// How many of its prefixes were unknown 10 minutes ago, and an hour ago.
+	Appeared    int32 `protobuf:"varint,7,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	NewPrefixes int32 `protobuf:"varint,8,opt,name=new_prefixes,json=newPrefixes,proto3" json:"new_prefixes,omitempty"`
+	// How many hosts have answered the draws. In a large network it has more.
+	Hosts int32 `protobuf:"varint,9,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// The least that it would count for without a cap, and how many prefixes of an AS
+	// the node has heard of, dead or alive. That is zero unless the node's map caps ASes.
+	UncappedPrefixes int32 `protobuf:"varint,10,opt,name=uncapped_prefixes,json=uncappedPrefixes,proto3" json:"uncapped_prefixes,omitempty"`
+	KnownPrefixes    int32 `protobuf:"varint,11,opt,name=known_prefixes,json=knownPrefixes,proto3" json:"known_prefixes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Holder) Reset() {
@@ -3235,6 +3277,34 @@ func (x *Holder) GetShareError() float64 {
 func (x *Holder) GetAppeared() int32 {
 	if x != nil {
 		return x.Appeared
+	}
+	return 0
+}
+
+func (x *Holder) GetNewPrefixes() int32 {
+	if x != nil {
+		return x.NewPrefixes
+	}
+	return 0
+}
+
+func (x *Holder) GetHosts() int32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Holder) GetUncappedPrefixes() int32 {
+	if x != nil {
+		return x.UncappedPrefixes
+	}
+	return 0
+}
+
+func (x *Holder) GetKnownPrefixes() int32 {
+	if x != nil {
+		return x.KnownPrefixes
 	}
 	return 0
 }
@@ -3403,9 +3473,14 @@ type Sighting struct {
 	// An IPv4 address, or the start of an IPv6 /64.
 	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Draws   int32  `protobuf:"varint,2,opt,name=draws,proto3" json:"draws,omitempty"`
-	// How many live prefixes it stands for, and how many new ones.
-	Prefixes      float64 `protobuf:"fixed64,3,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
-	Appeared      float64 `protobuf:"fixed64,4,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	// How many live prefixes it stands for, and how many that were unknown 10 minutes ago, and an hour ago.
+	Prefixes    float64 `protobuf:"fixed64,3,opt,name=prefixes,proto3" json:"prefixes,omitempty"`
+	Appeared    float64 `protobuf:"fixed64,4,opt,name=appeared,proto3" json:"appeared,omitempty"`
+	NewPrefixes float64 `protobuf:"fixed64,5,opt,name=new_prefixes,json=newPrefixes,proto3" json:"new_prefixes,omitempty"`
+	// How many hosts answered there.
+	Hosts int32 `protobuf:"varint,6,opt,name=hosts,proto3" json:"hosts,omitempty"`
+	// Its share of the draws that its own prefix won.
+	OfPrefix      float64 `protobuf:"fixed64,7,opt,name=of_prefix,json=ofPrefix,proto3" json:"of_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3464,6 +3539,27 @@ func (x *Sighting) GetPrefixes() float64 {
 func (x *Sighting) GetAppeared() float64 {
 	if x != nil {
 		return x.Appeared
+	}
+	return 0
+}
+
+func (x *Sighting) GetNewPrefixes() float64 {
+	if x != nil {
+		return x.NewPrefixes
+	}
+	return 0
+}
+
+func (x *Sighting) GetHosts() int32 {
+	if x != nil {
+		return x.Hosts
+	}
+	return 0
+}
+
+func (x *Sighting) GetOfPrefix() float64 {
+	if x != nil {
+		return x.OfPrefix
 	}
 	return 0
 }
@@ -4463,7 +4559,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\tR\x05state\x12\x14\n" +
 	"\x05error\x18\x04 \x01(\tR\x05error\"<\n" +
 	"\rCensusRequest\x12+\n" +
-	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\xcf\b\n" +
+	"\x11include_sightings\x18\x01 \x01(\bR\x10includeSightings\"\x80\n" +
+	"\n" +
 	"\x0eCensusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12\x1d\n" +
@@ -4499,7 +4596,12 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"one_family\x18\x1b \x01(\bR\toneFamily\x12%\n" +
 	"\x0equiet_prefixes\x18\x1c \x01(\x05R\rquietPrefixes\x12\x18\n" +
 	"\apressed\x18\x1d \x01(\bR\apressed\x12*\n" +
-	"\x05known\x18\x1e \x01(\v2\x14.peersample.v1.KnownR\x05known\"7\n" +
+	"\x05known\x18\x1e \x01(\v2\x14.peersample.v1.KnownR\x05known\x12'\n" +
+	"\x0fhidden_prefixes\x18\x1f \x01(\x05R\x0ehiddenPrefixes\x12!\n" +
+	"\fnew_prefixes\x18  \x01(\x05R\vnewPrefixes\x124\n" +
+	"\n" +
+	"most_hosts\x18! \x03(\v2\x15.peersample.v1.HolderR\tmostHosts\x12-\n" +
+	"\x06newest\x18\" \x03(\v2\x15.peersample.v1.HolderR\x06newest\"7\n" +
 	"\x05Known\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x01(\fR\bprefixes\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x01R\x04held\"\x86\x01\n" +
@@ -4509,7 +4611,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x14\n" +
 	"\x05share\x18\x04 \x01(\x01R\x05share\x12\x1f\n" +
 	"\vshare_error\x18\x05 \x01(\x01R\n" +
-	"shareError\"\xe2\x01\n" +
+	"shareError\"\xef\x02\n" +
 	"\x06Holder\x12\x15\n" +
 	"\x03asn\x18\x01 \x01(\rH\x00R\x03asn\x88\x01\x01\x12\x19\n" +
 	"\x05block\x18\x02 \x01(\tH\x01R\x05block\x88\x01\x01\x12\x1a\n" +
@@ -4518,7 +4620,12 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05share\x18\x05 \x01(\x01R\x05share\x12\x1f\n" +
 	"\vshare_error\x18\x06 \x01(\x01R\n" +
 	"shareError\x12\x1a\n" +
-	"\bappeared\x18\a \x01(\x05R\bappearedB\x06\n" +
+	"\bappeared\x18\a \x01(\x05R\bappeared\x12!\n" +
+	"\fnew_prefixes\x18\b \x01(\x05R\vnewPrefixes\x12\x14\n" +
+	"\x05hosts\x18\t \x01(\x05R\x05hosts\x12+\n" +
+	"\x11uncapped_prefixes\x18\n" +
+	" \x01(\x05R\x10uncappedPrefixes\x12%\n" +
+	"\x0eknown_prefixes\x18\v \x01(\x05R\rknownPrefixesB\x06\n" +
 	"\x04_asnB\b\n" +
 	"\x06_block\"\xe8\x01\n" +
 	"\aSignals\x12\x14\n" +
@@ -4533,12 +4640,15 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\vseconds_ago\x18\x01 \x01(\x05R\n" +
 	"secondsAgo\x12#\n" +
 	"\rlive_prefixes\x18\x02 \x01(\x05R\flivePrefixes\x12,\n" +
-	"\x12unasked_per_second\x18\x03 \x01(\x01R\x10unaskedPerSecond\"r\n" +
+	"\x12unasked_per_second\x18\x03 \x01(\x01R\x10unaskedPerSecond\"\xc8\x01\n" +
 	"\bSighting\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05draws\x18\x02 \x01(\x05R\x05draws\x12\x1a\n" +
 	"\bprefixes\x18\x03 \x01(\x01R\bprefixes\x12\x1a\n" +
-	"\bappeared\x18\x04 \x01(\x01R\bappeared\"\xae\x01\n" +
+	"\bappeared\x18\x04 \x01(\x01R\bappeared\x12!\n" +
+	"\fnew_prefixes\x18\x05 \x01(\x01R\vnewPrefixes\x12\x14\n" +
+	"\x05hosts\x18\x06 \x01(\x05R\x05hosts\x12\x1b\n" +
+	"\tof_prefix\x18\a \x01(\x01R\bofPrefix\"\xae\x01\n" +
 	"\x11SetServingRequest\x12\x1d\n" +
 	"\aserving\x18\x01 \x01(\bH\x00R\aserving\x88\x01\x01\x128\n" +
 	"\n" +
@@ -4763,47 +4873,49 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	38, // 48: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
 	34, // 49: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
 	33, // 50: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	54, // 51: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	54, // 52: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 53: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 54: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 55: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	26, // 56: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	31, // 57: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	39, // 58: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	41, // 59: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	45, // 60: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	48, // 61: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	50, // 62: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 63: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 64: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 65: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 66: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 67: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 68: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	43, // 69: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 70: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 71: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 72: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	27, // 73: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	32, // 74: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	40, // 75: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	42, // 76: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	46, // 77: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	49, // 78: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	51, // 79: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 80: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 81: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 82: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 83: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 84: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	23, // 85: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	44, // 86: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	70, // [70:87] is the sub-list for method output_type
-	53, // [53:70] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	35, // 51: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	35, // 52: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	54, // 53: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	54, // 54: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 55: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 56: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 57: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	26, // 58: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	31, // 59: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	39, // 60: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	41, // 61: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	45, // 62: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	48, // 63: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	50, // 64: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 65: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 66: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 67: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 68: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	19, // 69: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	21, // 70: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	43, // 71: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 72: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 73: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 74: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	27, // 75: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	32, // 76: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	40, // 77: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	42, // 78: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	46, // 79: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	49, // 80: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	51, // 81: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 82: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 83: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 84: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 85: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	20, // 86: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	23, // 87: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	44, // 88: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	72, // [72:89] is the sub-list for method output_type
+	55, // [55:72] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }

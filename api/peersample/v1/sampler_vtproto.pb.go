@@ -2463,6 +2463,48 @@ func (m *CensusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Newest) > 0 {
+		for iNdEx := len(m.Newest) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Newest[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x92
+		}
+	}
+	if len(m.MostHosts) > 0 {
+		for iNdEx := len(m.MostHosts) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.MostHosts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x8a
+		}
+	}
+	if m.NewPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewPrefixes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.HiddenPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HiddenPrefixes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.Known != nil {
 		size, err := m.Known.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2875,6 +2917,26 @@ func (m *Holder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownPrefixes))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.UncappedPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncappedPrefixes))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.Hosts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hosts))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.NewPrefixes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewPrefixes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.Appeared != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Appeared))
 		i--
@@ -3083,6 +3145,23 @@ func (m *Sighting) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OfPrefix != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OfPrefix))))
+		i--
+		dAtA[i] = 0x39
+	}
+	if m.Hosts != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Hosts))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.NewPrefixes != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.NewPrefixes))))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.Appeared != 0 {
 		i -= 8
@@ -4847,6 +4926,24 @@ func (m *CensusResponse) SizeVT() (n int) {
 		l = m.Known.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HiddenPrefixes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HiddenPrefixes))
+	}
+	if m.NewPrefixes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewPrefixes))
+	}
+	if len(m.MostHosts) > 0 {
+		for _, e := range m.MostHosts {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.Newest) > 0 {
+		for _, e := range m.Newest {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4923,6 +5020,18 @@ func (m *Holder) SizeVT() (n int) {
 	if m.Appeared != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Appeared))
 	}
+	if m.NewPrefixes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NewPrefixes))
+	}
+	if m.Hosts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hosts))
+	}
+	if m.UncappedPrefixes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncappedPrefixes))
+	}
+	if m.KnownPrefixes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownPrefixes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4995,6 +5104,15 @@ func (m *Sighting) SizeVT() (n int) {
 		n += 9
 	}
 	if m.Appeared != 0 {
+		n += 9
+	}
+	if m.NewPrefixes != 0 {
+		n += 9
+	}
+	if m.Hosts != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Hosts))
+	}
+	if m.OfPrefix != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -12033,6 +12151,112 @@ func (m *CensusResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HiddenPrefixes", wireType)
+			}
+			m.HiddenPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HiddenPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewPrefixes", wireType)
+			}
+			m.NewPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MostHosts", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MostHosts = append(m.MostHosts, &Holder{})
+			if err := m.MostHosts[len(m.MostHosts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Newest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Newest = append(m.Newest, &Holder{})
+			if err := m.Newest[len(m.Newest)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12477,6 +12701,82 @@ func (m *Holder) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewPrefixes", wireType)
+			}
+			m.NewPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hosts", wireType)
+			}
+			m.Hosts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Hosts |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncappedPrefixes", wireType)
+			}
+			m.UncappedPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UncappedPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownPrefixes", wireType)
+			}
+			m.KnownPrefixes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownPrefixes |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12885,6 +13185,47 @@ func (m *Sighting) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Appeared = float64(math.Float64frombits(v))
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewPrefixes", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.NewPrefixes = float64(math.Float64frombits(v))
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hosts", wireType)
+			}
+			m.Hosts = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Hosts |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OfPrefix", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OfPrefix = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,8 +16,11 @@ import (
 // DefaultReplyExpiry is how long a reply stands unless SetReply is told otherwise.
 const DefaultReplyExpiry = 10 * time.Second
 
-// SetReply has the node give this reply, of up to MaxPollBytes, to every query, until
-// it is replaced or expires. An expiry of zero means DefaultReplyExpiry.
+// ErrReplyStands refuses TakeQueries while a reply that was set with SetReply answers every query.
+var ErrReplyStands = driver.ErrReplyStands
+
+// SetReply has the node give this reply, of up to MaxPollBytes, to every query, until it is replaced,
+// is cleared or expires. An expiry of zero means DefaultReplyExpiry. Meanwhile TakeQueries fails with ErrReplyStands.
 //
 // Once it expires the node declines queries until the next call, and goes on standby if the
 // network votes. So call it after every poll, and a node whose application has stopped stops voting.
@@ -35,6 +38,18 @@ func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration)
 func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
 	return c.node.SetReply(ctx, reply, expiry)
 }
+
+// ClearReply ends the reply of SetReply, if one stands, so that the application can take queries.
+// They then wait for it, as after a call of TakeQueries.
+func (n *Node) ClearReply(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return n.driver.ClearReply()
+}
+
+// ClearReply is [Node.ClearReply].
+func (c *Client) ClearReply(ctx context.Context) error { return c.node.ClearReply(ctx) }
 
 // Query is a question from another node.
 type Query struct {
@@ -67,8 +82,8 @@ type QuerySource interface {
 }
 
 // TakeQueries implements [QuerySource]. For five seconds after each call, queries wait for
-// the next one and are not given the reply of SetReply. After that the application is taken
-// to have stopped: unless such a reply stands, it is as if a reply had expired.
+// the next one. After that the application is taken to have stopped, as if a reply had expired.
+// While a reply of SetReply stands, it sends its answers and fails with ErrReplyStands: call ClearReply first.
 //
 // It returns as many as the application answers in about 50 ms, or in up to 350 if each call has a cost of its own,
 // such as a round trip. That is at most eight, so calls that take over 100 ms need several goroutines.
@@ -102,9 +117,15 @@ func (c *Client) TakeQueries(ctx context.Context, answers []Answer) ([]Query, er
 // false it declines the query. The reply is copied. One of over MaxPollBytes declines its
 // query too, and the first such is reported to the default logger.
 //
-// It runs until ctx ends or something fails, and returns why. Callers wait for under a second
-// as a rule, so answer must be quick. It may be asked the same query twice.
+// It first calls the source's ClearReply, which a node, its clients and the client of a daemon have.
+// It runs until ctx ends or something fails, and returns why: ErrReplyStands if a reply has been set since.
+// Callers wait for under a second as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {
+	if source, ok := source.(interface{ ClearReply(context.Context) error }); ok {
+		if err := source.ClearReply(ctx); err != nil {
+			return err
+		}
+	}
 	var answers []Answer
 	var warning sync.Once
 	for {

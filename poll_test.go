@@ -175,8 +175,7 @@ func TestAnApplicationAnswersEachQueryUntilItHangs(t *testing.T) {
 		harness.WantText(t, ask("hang").Err, peersample.ErrNoReply.Error())
 
 		time.Sleep(5 * time.Second)
-		wantAddresses(t, []peersample.Vote{ask("the standing reply?")})
-		harness.SetReply(t, answerer.Node, "", time.Nanosecond)
+		harness.WantText(t, ask("the reply from before?").Err, peersample.ErrDeclined.Error())
 		time.Sleep(time.Second)
 		if !answerer.Status().Polling.Standby {
 			t.Error("a node whose application hangs is not on standby")

@@ -4,12 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"time"
-
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tessellate/peersample"
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 )
@@ -72,53 +68,4 @@ func (p *askedPoll) admit(event *peersample.PollEvent) error {
 		event.Query, event.Quorum = p.request.Query, p.request.Quorum
 	}
 	return nil
-}
-
-// SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.
-func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
-	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
-		return err
-	}
-	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry), EndsTakes: c.takes.over()}
-	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
-	return err
-}
-
-// TakeQueries does what [peersample.Node.TakeQueries] does. Most applications
-// pass the client to [peersample.AnswerQueries] instead.
-func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) ([]peersample.Query, error) {
-	for _, answer := range answers {
-		if err := answer.Validate(); err != nil {
-			return nil, err
-		}
-	}
-	id, end := c.takes.begin(ctx)
-	defer end()
-	// A daemon of an earlier release may give queries for each part.
-	taken := new(pb.TakeQueriesResponse)
-	for {
-		part := fitting(answers)
-		request := apiconv.EncodeAnswers(answers[:part])
-		answers = answers[part:]
-		request.AnswersOnly, request.Call = len(answers) > 0, id
-		reply, err := call(ctx, c, c.takeQueries, request)
-		if err != nil {
-			return nil, err
-		}
-		if taken.Queries = append(taken.Queries, reply.GetQueries()...); len(answers) == 0 {
-			return apiconv.DecodeQueries(taken)
-		}
-	}
-}
-
-// fitting returns how many of the answers fit in one request.
-func fitting(answers []peersample.Answer) int {
-	const mostFraming = 24
-	room := endpoint.MaxRequestBytes - mostFraming
-	for i, answer := range answers {
-		if room -= len(answer.Reply) + mostFraming; room < 0 {
-			return i
-		}
-	}
-	return len(answers)
 }

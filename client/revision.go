@@ -17,7 +17,7 @@ func newRevision() revision {
 	return r
 }
 
-// revised is the reply to a change. A daemon of an earlier release ignores revisions, and gives zero.
+// revised is the reply to a change.
 type revised interface{ GetRevision() uint64 }
 
 // change makes a call that no earlier one can undo, even one that was given up and arrives late.

@@ -2,49 +2,67 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
-	"sync"
+	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
-// takes numbers the calls of TakeQueries, so that SetReply can tell the daemon for which of them nobody waits any more.
-type takes struct {
-	caller uint64
-
-	mu   sync.Mutex
-	last uint64
-	// open has the Err of each call's context. A call that is cancelled is over before it has returned.
-	open map[uint64]func() error
-}
-
-func newTakes() *takes { return &takes{caller: rand.Uint64(), open: map[uint64]func() error{}} }
-
-func (t *takes) begin(ctx context.Context) (_ *pb.CallID, end func()) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.last++
-	number := t.last
-	t.open[number] = ctx.Err
-	return &pb.CallID{Caller: t.caller, Number: number}, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		delete(t.open, number)
+// SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.
+func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
+	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
+		return err
 	}
+	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry)}
+	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
+	return err
 }
 
-// over returns the call up to which all are over, or nil.
-func (t *takes) over() *pb.CallID {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	upTo := t.last
-	for number, ended := range t.open {
-		if ended() == nil {
-			upTo = min(upTo, number-1)
+// ClearReply does what [peersample.Node.ClearReply] does.
+func (c *Client) ClearReply(ctx context.Context) error {
+	// A daemon of release 0.8 ignores Clear, and sets a reply that expires at once.
+	request := &pb.SetReplyRequest{Clear: true, ExpiresIn: durationpb.New(time.Nanosecond)}
+	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
+	return err
+}
+
+// TakeQueries does what [peersample.Node.TakeQueries] does. Most applications
+// pass the client to [peersample.AnswerQueries] instead.
+func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) ([]peersample.Query, error) {
+	for _, answer := range answers {
+		if err := answer.Validate(); err != nil {
+			return nil, err
 		}
 	}
-	if upTo == 0 {
-		return nil
+	// A daemon of an earlier release may give queries for each part.
+	taken := new(pb.TakeQueriesResponse)
+	for {
+		part := fitting(answers)
+		request := apiconv.EncodeAnswers(answers[:part])
+		answers = answers[part:]
+		request.AnswersOnly = len(answers) > 0
+		reply, err := call(ctx, c, c.takeQueries, request)
+		if err != nil {
+			return nil, err
+		}
+		if taken.Queries = append(taken.Queries, reply.GetQueries()...); len(answers) == 0 {
+			return apiconv.DecodeQueries(taken)
+		}
 	}
-	return &pb.CallID{Caller: t.caller, Number: upTo}
+}
+
+// fitting returns how many of the answers fit in one request.
+func fitting(answers []peersample.Answer) int {
+	const mostFraming = 24
+	room := endpoint.MaxRequestBytes - mostFraming
+	for i, answer := range answers {
+		if room -= len(answer.Reply) + mostFraming; room < 0 {
+			return i
+		}
+	}
+	return len(answers)
 }

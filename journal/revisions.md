@@ -35,7 +35,7 @@ The client's loop for stale revisions first stood outside its four tries after a
 
 ## Left
 
-A tunnel to the Unix socket makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one [can cost votes for 5 s](bugs/k40-late-take.md), but each answer names its query, so it gives no wrong one.
+A tunnel to the Unix socket makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one [could cost votes for 5 s](bugs/k40-late-take.md), until [it was refused beside a reply](last-change-chooses.md).
 
 ## A second reading
 

@@ -48,7 +48,7 @@ type refusal struct {
 // longestKept bounds what one caller can so cost the others. A slower one could not use a kept turn, and gets none.
 const longestKept = 2 * time.Second
 
-// subjects are apart, so that a slow disk holds up no vote. Each named stream's query is one too.
+// subjects are apart, so that a slow disk holds up no vote. The query of each name of streams is one too.
 type subjects struct {
 	reply, switches, settings *subject
 }

@@ -7,10 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
-func TestALateTakeOfAnEarlierRunOverridesALaterReply(t *testing.T) {
-	knownbug.Shows(t, "k40-late-take", lateTakeReachesTheNode(t, true), "it has reached the node")
-}
-
 // The kernel passes a silent connection on once its own queue of those is full.
 func TestManyAddressesHaveASlowScraperHungUpOn(t *testing.T) {
 	r := newScraperRoom()

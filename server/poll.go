@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"connectrpc.com/connect"
@@ -114,7 +113,7 @@ func (s *service) StreamPolls(ctx context.Context, m *pb.StreamPollsRequest, str
 
 func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, send func(*pb.StreamPollsResponse) error) error {
 	c, schedule := callOf(ctx), apiconv.DecodeSchedule(m)
-	name, query := m.GetName(), &streamQuery{subject: newSubject(queryTopic)}
+	name, query := m.GetName(), new(streamQuery)
 	query.Store(new(schedule.Query))
 	if name != "" {
 		schedule.Query = nil // one that is too long is refused at each poll, until SetQuery mends it
@@ -127,7 +126,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		if err := c.givenUp(ctx); err != nil {
 			return err
 		}
-		defer s.queries.give(name, query)()
+		defer s.queries.join(name, query)()
 	}
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
@@ -141,55 +140,4 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		return *query.Load()
 	}
 	return stream.run(process.WithName(ctx, c.conn.process), s.users.of(c.name))
-}
-
-func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-	query := s.queries.named(m.GetName())
-	if query == nil {
-		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
-	}
-	revision, err := query.change(ctx, m.IfRevision, func() error {
-		query.Store(new(m.GetQuery()))
-		return nil
-	})
-	return &pb.SetQueryResponse{Revision: revision}, err
-}
-
-func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
-	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
-		if err := s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()); err != nil {
-			return failure(ctx, err)
-		}
-		s.takes.endUpTo(m.GetEndsTakes())
-		return nil
-	})
-	return &pb.SetReplyResponse{Revision: revision}, err
-}
-
-func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
-	c := callOf(ctx)
-	ctx, end := s.takes.begin(ctx, m.GetCall())
-	defer end()
-	// A call that was given up would take queries that nobody answers, and override a later SetReply.
-	if err := c.givenUp(ctx); err != nil {
-		return nil, err
-	}
-	if m.GetAnswersOnly() || !s.rooms.takes.enter(&c.occupant) {
-		// It wants no queries, or enough callers wait for them already. Its answers go out.
-		impatient, cancel := context.WithCancel(ctx)
-		cancel()
-		if _, err := s.node.TakeQueries(impatient, apiconv.DecodeAnswers(m)); errors.Is(err, peersample.ErrInvalidRequest) {
-			return nil, apiconv.EncodeError(err)
-		}
-		if !m.GetAnswersOnly() {
-			c.turnAway(ctx)
-		}
-		return &pb.TakeQueriesResponse{}, nil
-	}
-	defer s.rooms.takes.leave(&c.occupant)
-	queries, err := s.node.TakeQueries(ctx, apiconv.DecodeAnswers(m))
-	if err != nil {
-		return nil, failure(ctx, err)
-	}
-	return apiconv.EncodeQueries(queries), nil
 }

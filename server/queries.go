@@ -1,70 +1,78 @@
 package server
 
 import (
-	"slices"
+	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
 // streamQuery is what a stream's next poll asks.
-type streamQuery struct {
-	atomic.Pointer[[]byte]
+type streamQuery = atomic.Pointer[[]byte]
+
+// namesakes are the open streams of one name. SetQuery changes them all, since the
+// newest may be a request that was given up and came late.
+type namesakes struct {
 	*subject
+	// members counts those that have joined or wait to. It and queries are guarded by streamQueries.mu.
+	members int
+	queries map[*streamQuery]struct{}
 }
 
-// streamQueries has the queries of the open streams of each name, the newest last.
+// streamQueries has the open streams that have names.
 type streamQueries struct {
 	mu     sync.Mutex
-	byName map[string][]*streamQuery
+	byName map[string]*namesakes
 }
 
-// named returns the query that a name stands for, or nil.
-func (q *streamQueries) named(name string) *streamQuery {
+func (q *streamQueries) locked(use func()) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if open := q.byName[name]; len(open) > 0 {
-		return open[len(open)-1]
-	}
-	return nil
+	use()
 }
 
-// give has a name stand for a stream's query until leave is called. The name then returns to the stream that had it,
-// with any query that was set meanwhile: the newer one may have been a request that was given up, and came late.
-func (q *streamQueries) give(name string, query *streamQuery) (leave func()) {
-	first := query.Load()
-	for joined := false; !joined; joined = q.join(name, query) {
-		if holder := q.named(name); holder != nil {
-			query.subject = holder.subject
+// join gives a stream a name until leave is called. That raises the name's revision, so that no earlier change fits its query.
+func (q *streamQueries) join(name string, query *streamQuery) (leave func()) {
+	var all *namesakes
+	q.locked(func() {
+		if q.byName == nil {
+			q.byName = map[string]*namesakes{}
 		}
-	}
+		if all = q.byName[name]; all == nil {
+			all = &namesakes{subject: newSubject(queryTopic), queries: map[*streamQuery]struct{}{}}
+			q.byName[name] = all
+		}
+		all.members++
+	})
+	all.turn <- struct{}{}
+	q.locked(func() { all.queries[query] = struct{}{} })
+	all.end()
 	return func() {
-		query.turn <- struct{}{}
-		defer query.end()
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		place := slices.Index(q.byName[name], query)
-		open := slices.Delete(q.byName[name], place, place+1)
-		if q.byName[name] = open; len(open) == 0 {
-			delete(q.byName, name)
-		} else if last := query.Load(); place > 0 && last != first {
-			open[place-1].Store(last)
-		}
+		q.locked(func() {
+			delete(all.queries, query)
+			if all.members--; all.members == 0 {
+				delete(q.byName, name)
+			}
+		})
 	}
 }
 
-// join adds a stream to those of its name, unless they have another subject. They share one,
-// whose revision rises whenever one comes or goes, so that no late change fits another's query.
-func (q *streamQueries) join(name string, query *streamQuery) bool {
-	query.turn <- struct{}{}
-	defer query.end()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if open := q.byName[name]; len(open) > 0 && open[0].subject != query.subject {
-		return false
+func (s *service) SetQuery(ctx context.Context, m *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+	var all *namesakes
+	if s.queries.locked(func() { all = s.queries.byName[m.GetName()] }); all == nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("no open stream of polls has the name %q", m.GetName()))
 	}
-	if q.byName == nil {
-		q.byName = map[string][]*streamQuery{}
-	}
-	q.byName[name] = append(q.byName[name], query)
-	return true
+	revision, err := all.change(ctx, m.IfRevision, func() error {
+		s.queries.locked(func() {
+			for query := range all.queries {
+				query.Store(new(m.GetQuery()))
+			}
+		})
+		return nil
+	})
+	return &pb.SetQueryResponse{Revision: revision}, err
 }

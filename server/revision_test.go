@@ -391,40 +391,6 @@ func openConn(t *testing.T) *conn {
 	return &conn{Conn: rawconn.New(socket)}
 }
 
-// A request for a stream that was given up can come after its successor, and its hang-up later still.
-func TestANameReturnsToTheStreamThatHadIt(t *testing.T) {
-	for _, changed := range []bool{false, true} {
-		var queries streamQueries
-		open := func(text string) (*streamQuery, func()) {
-			query := &streamQuery{subject: newSubject(queryTopic)}
-			query.Store(new([]byte(text)))
-			return query, queries.give("blocks", query)
-		}
-		live, leave := open("present")
-		before := live.revision
-		late, hangUp := open("stale")
-		want := "present"
-		if queries.named("blocks") != late {
-			t.Fatal("the newer stream lacks the name")
-		}
-		if changed {
-			want = "next"
-			late.Store(new([]byte(want)))
-		}
-		_, hangUpLater := open("stale too")
-		hangUp()
-		if hangUpLater(); queries.named("blocks") != live || string(*live.Load()) != want {
-			t.Errorf("the first stream asks %q, and has the name: %v", *live.Load(), queries.named("blocks") == live)
-		}
-		if live.revision == before {
-			t.Error("a change from before would still fit")
-		}
-		if leave(); len(queries.byName) != 0 {
-			t.Error("the name outlives its streams")
-		}
-	}
-}
-
 func TestAChangeOverTCPWaitsForNothing(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)

@@ -21,6 +21,7 @@ type node interface {
 	peersample.QuerySource
 	peersample.NeighbourSource
 	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
+	ClearReply(context.Context) error
 	Status() peersample.Status
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)
@@ -41,7 +42,6 @@ type service struct {
 	rooms    rooms
 	reloader reloader
 	subjects subjects
-	takes    takes
 	spin     *spin
 	// idleTimeout is for pipes.
 	idleTimeout                 time.Duration

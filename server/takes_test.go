@@ -2,121 +2,104 @@ package server
 
 import (
 	"context"
-	"math/rand/v2"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
+func (f *fakeNode) ClearReply(context.Context) error { return nil }
+
+// watchedNode is a real node, which tells how each call of TakeQueries has ended.
+type watchedNode struct {
+	*peersample.Node
+	ended chan error
+}
+
+func (n watchedNode) TakeQueries(ctx context.Context, answers []peersample.Answer) ([]peersample.Query, error) {
+	queries, err := n.Node.TakeQueries(ctx, answers)
+	n.ended <- err
+	return queries, err
+}
+
+func startWatchedNode(t *testing.T) watchedNode {
+	node, err := peersample.Start(t.Context(), peersample.Config{Network: "test", Private: true, Listen: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
+	check(t, err)
+	t.Cleanup(func() { node.Close() })
+	return watchedNode{node, make(chan error, 4)}
+}
+
+// The caller gives a call up and sets a reply, and only then does the call arrive, without its hang-up.
 func TestATakeThatOutlivesItsHangUpOverridesNoLaterReply(t *testing.T) {
-	if lateTakeReachesTheNode(t, false) {
-		t.Error("it has reached the node")
-	}
-}
-
-// lateTakeReachesTheNode gives a call up, sets a reply, and only then lets the call arrive, without its hang-up.
-func lateTakeReachesTheNode(t *testing.T, callerRestarts bool) bool {
-	fake, daemon := newTCPRig(t)
-	link := &badLink{held: make(chan func())}
-	address := link.to(t, daemon)
-	c := newClient(t, address)
-	take := func(ctx context.Context) error {
-		_, err := c.TakeQueries(ctx, []peersample.Answer{{ID: 1}})
-		return err
-	}
-	check(t, take(t.Context()))
-	deliver := link.giveUp(t, take)
-	if callerRestarts {
-		c = newClient(t, address)
-	}
-	check(t, c.SetReply(t.Context(), []byte("blue"), 0))
-	deliver()
-	reached := fake.answers.Load() > 1
-	check(t, take(t.Context())) // the caller may go back to taking
-	return reached
-}
-
-// waitingNode hands over the context of each call of TakeQueries, which then waits for that to end.
-type waitingNode struct {
-	node
-	calls chan context.Context
-}
-
-func (n waitingNode) TakeQueries(ctx context.Context, _ []peersample.Answer) ([]peersample.Query, error) {
-	n.calls <- ctx
-	<-ctx.Done()
-	return nil, ctx.Err()
-}
-
-// Workers wait for queries beside a standing reply that is renewed. They give up in any order, and no hang-up arrives.
-func TestAReplyEndsTheWaitingTakesThatWereGivenUpAndNoOthers(t *testing.T) {
-	const workers = 5
-	random := rand.New(rand.NewPCG(1, 1))
-	calls := make(chan context.Context)
-	_, daemon := newTCPRig(t, func(s *service) { s.node = waitingNode{s.node, calls} })
-	address := new(badLink).to(t, daemon)
-	take := func(source peersample.QuerySource) (ended func() error, giveUp func()) {
-		ctx, cancel := context.WithCancel(t.Context())
-		go func() { _, _ = source.TakeQueries(ctx, nil) }() // it can only be cancelled
-		return (<-calls).Err, cancel
-	}
-	othersEnded, _ := take(newClient(t, address))
-	c := newClient(t, address)
-	for range 10 {
-		var ended [workers]func() error
-		var giveUp [workers]func()
-		for i := range workers {
-			ended[i], giveUp[i] = take(c)
-		}
-		order := random.Perm(workers)
-		for step, i := range order {
-			giveUp[i]()
-			check(t, c.SetReply(t.Context(), nil, 0))
-			for _, awaited := range order[step+1:] {
-				check(t, ended[awaited]())
+	for name, callerRestarts := range map[string]bool{"of this run": false, "of an earlier run": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			node := startWatchedNode(t)
+			_, daemon := newTCPRig(t, func(s *service) { s.node = node })
+			link := &badLink{held: make(chan func())}
+			address := link.to(t, daemon)
+			c := newClient(t, address)
+			take := func(ctx context.Context) error {
+				_, err := c.TakeQueries(ctx, nil)
+				return err
 			}
-		}
-		for i := range workers {
-			if ended[i]() == nil {
-				t.Fatalf("given up in the order %v, call %d still waits for queries", order, i)
+			check(t, take(t.Context()))
+			check(t, <-node.ended)
+			deliver := link.giveUp(t, take)
+			if callerRestarts {
+				c = newClient(t, address)
 			}
-		}
-	}
-	check(t, othersEnded())
-}
-
-func TestACallersWordOnItsTakesOutlastsALateOneAndCallersThatPass(t *testing.T) {
-	var all takes
-	all.endUpTo(&pb.CallID{Number: 7})
-	for caller := range uint64(3 * mostTakers) {
-		all.endUpTo(&pb.CallID{Caller: 1 + caller, Number: 9})
-		if caller%(mostTakers/2) == 0 {
-			all.endUpTo(&pb.CallID{Number: 3})
-		}
-	}
-	for id, over := range map[*pb.CallID]bool{{Number: 7}: true, {Number: 8}: false, nil: false} {
-		ctx, end := all.begin(t.Context(), id)
-		if (ctx.Err() != nil) != over {
-			t.Errorf("the call %v has ended: %v", id, !over)
-		}
-		end()
-	}
-	if len(all.over) > mostTakers || len(all.open) > 0 {
-		t.Errorf("%d callers and %d calls are remembered", len(all.over), len(all.open))
+			check(t, c.SetReply(t.Context(), []byte("blue"), time.Hour))
+			deliver()
+			if err := <-node.ended; !errors.Is(err, peersample.ErrReplyStands) {
+				t.Errorf("the late call gave %v", err)
+			}
+			if err := take(t.Context()); !errors.Is(err, peersample.ErrReplyStands) {
+				t.Errorf("a live call gave %v", err)
+			}
+			check(t, c.ClearReply(t.Context()))
+			check(t, take(t.Context()))
+		})
 	}
 }
 
-func TestARefusedReplyEndsNoTake(t *testing.T) {
-	r, id := newRig(t), &pb.CallID{Caller: 1, Number: 1}
-	r.subjects.reply.turn <- struct{}{} // it guards the revision
-	api, revision := r.grpc(t), r.subjects.reply.revision
-	<-r.subjects.reply.turn
-	for _, ifRevision := range []*uint64{nil, new(uint64), &revision} {
-		_, refusal := api.SetReply(t.Context(), &pb.SetReplyRequest{IfRevision: ifRevision, EndsTakes: id})
-		_, ended := api.TakeQueries(t.Context(), &pb.TakeQueriesRequest{Call: id})
-		if fits := ifRevision == &revision; (refusal == nil) != fits || (ended != nil) != fits {
-			t.Errorf("SetReply gave the error %v, and then TakeQueries %v", refusal, ended)
+func TestOnlyAClearWithThePresentRevisionEndsAReply(t *testing.T) {
+	node := startWatchedNode(t)
+	r := newRig(t, func(s *service) { s.node = node })
+	api := r.grpc(t)
+	check(t, r.client.SetReply(t.Context(), []byte("blue"), time.Hour))
+	for _, request := range []*pb.SetReplyRequest{{Clear: true}, {Clear: true, IfRevision: new(uint64)}} {
+		if _, err := api.SetReply(t.Context(), request); err == nil {
+			t.Errorf("%v is taken", request)
 		}
+	}
+	// The numbers are those that callers of release 0.8 send.
+	code, reply := postJSON(t, r.httpClient(t, false), "TakeQueries", `{"call":{"caller":"8146","number":"7"}}`)
+	if code != http.StatusBadRequest || !strings.Contains(reply, `"failed_precondition","message":"reply_stands`) {
+		t.Errorf("%d %v", code, reply)
+	}
+	code, reply = postJSON(t, r.httpClient(t, false), "SetReply", `{"clear":true,"reply":"cmVk","ifRevision":"0"}`)
+	if !strings.Contains(reply, "invalid_argument") {
+		t.Errorf("a reply with clear: %d %v", code, reply)
+	}
+}
+
+func TestAJSONCallerFindsThePresentRevisionInAField(t *testing.T) {
+	r := newRig(t)
+	_, text := postJSON(t, r.httpClient(t, false), "SetReply", `{"ifRevision":"0"}`)
+	var refusal struct {
+		Details []struct{ Debug struct{ Revision string } }
+	}
+	if err := json.Unmarshal([]byte(text), &refusal); err != nil || len(refusal.Details) != 1 {
+		t.Fatal(text, err)
+	}
+	if code, text := postJSON(t, r.httpClient(t, false), "SetReply", `{"ifRevision":"`+refusal.Details[0].Debug.Revision+`"}`); code != http.StatusOK {
+		t.Error(code, text)
 	}
 }

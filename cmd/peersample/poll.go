@@ -68,15 +68,25 @@ func appendVote(b []byte, vote peersample.Vote) []byte {
 
 func newSetReply() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:               "set-reply REPLY",
+		Use:               "set-reply REPLY | --clear",
 		Short:             "Set what the node answers to other nodes' polls",
-		Long:              "Set what the node answers to other nodes' polls.\nOnce the reply expires, the node declines their polls, and in a network that votes it goes on standby.",
+		Long:              "Set what the node answers to other nodes' polls. While the reply stands, no application can take queries.\nOnce it expires, the node declines their polls, and in a network that votes it goes on standby.",
 		Example:           "  peersample set-reply blue --for 10m",
-		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 	}
 	expiry := cmd.Flags().Duration("for", peersample.DefaultReplyExpiry, "give this reply for this `DURATION`")
+	clears := cmd.Flags().Bool("clear", false, "end the reply that stands, so that an application can take queries")
+	cmd.MarkFlagsMutuallyExclusive("for", "clear")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *clears {
+			return cobra.NoArgs(cmd, args)
+		}
+		return cobra.ExactArgs(1)(cmd, args)
+	}
 	return calling(cmd, func(ctx context.Context, c *client.Client, args []string) error {
+		if *clears {
+			return c.ClearReply(ctx)
+		}
 		return c.SetReply(ctx, []byte(args[0]), *expiry)
 	})
 }

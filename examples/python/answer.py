@@ -14,6 +14,7 @@ from voter import Pipe
 
 def answer_queries(path: str, answer: Callable[[bytes], bytes]) -> None:
     """Reply to every query. Anyone may ask, and may ask anything."""
+    Pipe(path, "SetReply").change({"clear": True})  # in case a reply stands
     pipe = Pipe(path, "TakeQueries")
     answers: list[dict[str, str]] = []
     while True:

@@ -1,6 +1,6 @@
 # A late `TakeQueries` overrides a later reply
 
-Open for a caller that restarts or does not number its calls, and for `StreamPolls`. The rest is mended. Found by reading [the revisions](../revisions.md#left).
+Fixed, since [the last change chooses how a node answers](../last-change-chooses.md). Found by reading [the revisions](../revisions.md#left).
 
 ## How it showed
 
@@ -10,7 +10,7 @@ By reading: an application gives up `TakeQueries`, and goes over to `SetReply`. 
 
 Neither call has a revision.
 
-## Fix
+## What 0.8.2 did
 
 A name now returns to the stream that had it when the newer one ends, with any query that was set meanwhile (`TestANameReturnsToTheStreamThatHadIt`). It was lost for good, and is now lost until the hang-up arrives.
 
@@ -18,7 +18,7 @@ A tester found that the name came back at its old revision (537e8901), so that a
 
 A `TakeQueries` may now carry a random number for its caller, and one that rises with each call. `SetReply` may say up to which of them its caller waits no more. The daemon ends those, whether they wait already or come later. The Go client does both. No call that anybody awaits is refused, so a standing reply can still be renewed as a fallback. Among 12 daemons, a node behind such a tunnel gave 0 of the 6 votes after the late call on 0.8.1, and now gives all.
 
-## What is left
+## What that left
 
 A new run does not know its last one's number. To the daemon, that run's late call looks like a live one of another program, which must override the reply, as documented. Three rules that would cover it fail by argument, and were not built:
 
@@ -30,10 +30,10 @@ A new run does not know its last one's number. To the daemon, that run's late ca
 
 A call that is given up while an earlier one still waits is ended only by a `SetReply` after that one. The daemon remembers 256 callers, and none across a restart; each `SetReply` tells it again.
 
+## Fix
+
+`TakeQueries` is refused while a reply stands, and only a change with a revision ends that reply. `SetQuery` changes every open stream of its name. The numbers and the handing down of names have gone.
+
 ## Tests
 
-`TestATakeThatOutlivesItsHangUpOverridesNoLaterReply`, `TestAReplyEndsTheWaitingTakesThatWereGivenUpAndNoOthers` and `TestACallersWordOnItsTakesOutlastsALateOneAndCallersThatPass`. `TestALateTakeOfAnEarlierRunOverridesALaterReply` is expected to fail.
-
-## Cost
-
-Two optional fields, about 15 bytes a call, and no round trip. Earlier daemons ignore them from the Go client, and refuse them in JSON.
+`TestATakeThatOutlivesItsHangUpOverridesNoLaterReply`, `TestNoTakeCostsAStandingReplyAVote` and `TestALateStreamKeepsNoChangeFromTheLiveOne`.

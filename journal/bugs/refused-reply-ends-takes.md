@@ -25,3 +25,7 @@ If a caller must call again with a newer revision, a late take has that one roun
 ## What failed
 
 The test first read the revision without taking its turn, which the race detector caught in one of three runs of CI.
+
+## Since
+
+`endsTakes` [is ignored](../last-change-chooses.md), and the test has gone with it.

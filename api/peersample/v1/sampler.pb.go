@@ -1207,7 +1207,7 @@ type StreamPollsRequest struct {
 	Interval *durationpb.Duration `protobuf:"bytes,2,opt,name=interval,proto3" json:"interval,omitempty"`
 	// Also send each vote as it arrives.
 	EachVote bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
-	// Lets SetQuery change the query. A newer stream of the same name takes the name over, until it ends.
+	// Lets SetQuery change the query. It changes that of every open stream with the name.
 	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1500,9 +1500,10 @@ func (x *SetQueryResponse) GetRevision() uint64 {
 type Failure struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As over HTTP, such as unavailable or invalid_argument.
-	Code          string   `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string   `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	Refusal       *Refusal `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Code          string         `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string         `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	Refusal       *Refusal       `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Stale         *StaleRevision `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1558,6 +1559,59 @@ func (x *Failure) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *Failure) GetStale() *StaleRevision {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
+// Why a change was not made: it named another revision than the present one.
+type StaleRevision struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision to call again with.
+	Revision      uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StaleRevision) Reset() {
+	*x = StaleRevision{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StaleRevision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StaleRevision) ProtoMessage() {}
+
+func (x *StaleRevision) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StaleRevision.ProtoReflect.Descriptor instead.
+func (*StaleRevision) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StaleRevision) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type SetReplyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 1,024 bytes.
@@ -1566,8 +1620,11 @@ type SetReplyRequest struct {
 	ExpiresIn *durationpb.Duration `protobuf:"bytes,2,opt,name=expires_in,json=expiresIn,proto3" json:"expires_in,omitempty"`
 	// Orders changes: see SamplerService.
 	IfRevision *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	// Says that the caller no longer waits for this call of TakeQueries, nor for any with a lower
-	// number. They fail with "canceled", however late they arrive, and so do not override this reply.
+	// Set no reply, but end the one that stands, and keep queries for TakeQueries.
+	Clear bool `protobuf:"varint,5,opt,name=clear,proto3" json:"clear,omitempty"`
+	// Ignored.
+	//
+	// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
 	EndsTakes     *CallID `protobuf:"bytes,4,opt,name=ends_takes,json=endsTakes,proto3" json:"ends_takes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1575,7 +1632,7 @@ type SetReplyRequest struct {
 
 func (x *SetReplyRequest) Reset() {
 	*x = SetReplyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1644,7 @@ func (x *SetReplyRequest) String() string {
 func (*SetReplyRequest) ProtoMessage() {}
 
 func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[18]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1657,7 @@ func (x *SetReplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyRequest.ProtoReflect.Descriptor instead.
 func (*SetReplyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{18}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetReplyRequest) GetReply() []byte {
@@ -1624,6 +1681,14 @@ func (x *SetReplyRequest) GetIfRevision() uint64 {
 	return 0
 }
 
+func (x *SetReplyRequest) GetClear() bool {
+	if x != nil {
+		return x.Clear
+	}
+	return false
+}
+
+// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
 func (x *SetReplyRequest) GetEndsTakes() *CallID {
 	if x != nil {
 		return x.EndsTakes
@@ -1641,7 +1706,7 @@ type SetReplyResponse struct {
 
 func (x *SetReplyResponse) Reset() {
 	*x = SetReplyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1718,7 @@ func (x *SetReplyResponse) String() string {
 func (*SetReplyResponse) ProtoMessage() {}
 
 func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[19]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1731,7 @@ func (x *SetReplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetReplyResponse.ProtoReflect.Descriptor instead.
 func (*SetReplyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{19}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetReplyResponse) GetRevision() uint64 {
@@ -1681,7 +1746,9 @@ type TakeQueriesRequest struct {
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
 	// Take no queries, and return at once: for answers that do not fit in one request.
 	AnswersOnly bool `protobuf:"varint,2,opt,name=answers_only,json=answersOnly,proto3" json:"answers_only,omitempty"`
-	// Optional. It lets SetReply end this call, if the caller gives it up.
+	// Ignored.
+	//
+	// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
 	Call          *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1689,7 +1756,7 @@ type TakeQueriesRequest struct {
 
 func (x *TakeQueriesRequest) Reset() {
 	*x = TakeQueriesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1768,7 @@ func (x *TakeQueriesRequest) String() string {
 func (*TakeQueriesRequest) ProtoMessage() {}
 
 func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[20]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1781,7 @@ func (x *TakeQueriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesRequest.ProtoReflect.Descriptor instead.
 func (*TakeQueriesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{20}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TakeQueriesRequest) GetAnswers() []*Answer {
@@ -1731,6 +1798,7 @@ func (x *TakeQueriesRequest) GetAnswersOnly() bool {
 	return false
 }
 
+// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
 func (x *TakeQueriesRequest) GetCall() *CallID {
 	if x != nil {
 		return x.Call
@@ -1738,19 +1806,18 @@ func (x *TakeQueriesRequest) GetCall() *CallID {
 	return nil
 }
 
+// Callers of release 0.8 send it, and JSON with an unknown field would be refused.
 type CallID struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Random, and new whenever the numbers start again.
-	Caller uint64 `protobuf:"varint,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	// Rises with each call.
-	Number        uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Caller        uint64                 `protobuf:"varint,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CallID) Reset() {
 	*x = CallID{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1829,7 @@ func (x *CallID) String() string {
 func (*CallID) ProtoMessage() {}
 
 func (x *CallID) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[21]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1842,7 @@ func (x *CallID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallID.ProtoReflect.Descriptor instead.
 func (*CallID) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{21}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CallID) GetCaller() uint64 {
@@ -1802,7 +1869,7 @@ type TakeQueriesResponse struct {
 
 func (x *TakeQueriesResponse) Reset() {
 	*x = TakeQueriesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1881,7 @@ func (x *TakeQueriesResponse) String() string {
 func (*TakeQueriesResponse) ProtoMessage() {}
 
 func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[22]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1894,7 @@ func (x *TakeQueriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeQueriesResponse.ProtoReflect.Descriptor instead.
 func (*TakeQueriesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{22}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TakeQueriesResponse) GetQueries() []*Query {
@@ -1850,7 +1917,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1929,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[23]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1942,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{23}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Query) GetId() uint64 {
@@ -1913,7 +1980,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1992,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[24]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2005,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{24}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1970,7 +2037,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2049,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[25]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2062,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{25}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
 }
 
 type StatusResponse struct {
@@ -2083,7 +2150,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2162,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2175,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -2426,7 +2493,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2505,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2518,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -2519,7 +2586,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2598,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2611,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -2613,7 +2680,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2692,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2705,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Seed) GetName() string {
@@ -2679,7 +2746,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2758,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2771,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2777,7 +2844,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2856,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2869,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -3056,7 +3123,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +3135,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +3148,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Known) GetPrefixes() []byte {
@@ -3114,7 +3181,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3126,7 +3193,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3139,7 +3206,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *FileShare) GetKind() string {
@@ -3204,7 +3271,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3283,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3296,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -3328,7 +3395,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3340,7 +3407,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3353,7 +3420,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -3418,7 +3485,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3497,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3510,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -3487,7 +3554,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3499,7 +3566,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3512,7 +3579,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -3580,7 +3647,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3659,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3672,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -3639,7 +3706,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3718,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3731,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3689,7 +3756,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3768,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3781,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3748,7 +3815,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3827,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3840,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3793,7 +3860,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3805,7 +3872,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3818,7 +3885,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -3840,7 +3907,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3919,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3932,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -3898,7 +3965,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3910,7 +3977,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3923,7 +3990,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -3964,7 +4031,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3976,7 +4043,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3989,7 +4056,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -4027,7 +4094,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4106,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4119,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -4141,7 +4208,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4153,7 +4220,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4166,7 +4233,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -4207,7 +4274,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4286,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4299,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -4252,7 +4319,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4331,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4344,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -4297,7 +4364,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4309,7 +4376,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4322,7 +4389,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -4450,27 +4517,31 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\f_if_revision\"@\n" +
 	"\x10SetQueryResponse\x12\x1f\n" +
 	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"i\n" +
+	"\t_revision\"\x9d\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x120\n" +
-	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\"\xcd\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x122\n" +
+	"\x05stale\x18\x04 \x01(\v2\x1c.peersample.v1.StaleRevisionR\x05stale\"+\n" +
+	"\rStaleRevision\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\xe7\x01\n" +
 	"\x0fSetReplyRequest\x12\x14\n" +
 	"\x05reply\x18\x01 \x01(\fR\x05reply\x128\n" +
 	"\n" +
 	"expires_in\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\texpiresIn\x12$\n" +
 	"\vif_revision\x18\x03 \x01(\x04H\x00R\n" +
-	"ifRevision\x88\x01\x01\x124\n" +
+	"ifRevision\x88\x01\x01\x12\x14\n" +
+	"\x05clear\x18\x05 \x01(\bR\x05clear\x128\n" +
 	"\n" +
-	"ends_takes\x18\x04 \x01(\v2\x15.peersample.v1.CallIDR\tendsTakesB\x0e\n" +
+	"ends_takes\x18\x04 \x01(\v2\x15.peersample.v1.CallIDB\x02\x18\x01R\tendsTakesB\x0e\n" +
 	"\f_if_revision\"@\n" +
 	"\x10SetReplyResponse\x12\x1f\n" +
 	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"\x93\x01\n" +
+	"\t_revision\"\x97\x01\n" +
 	"\x12TakeQueriesRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\x12!\n" +
-	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\x12)\n" +
-	"\x04call\x18\x03 \x01(\v2\x15.peersample.v1.CallIDR\x04call\"8\n" +
+	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\x12-\n" +
+	"\x04call\x18\x03 \x01(\v2\x15.peersample.v1.CallIDB\x02\x18\x01R\x04call\"8\n" +
 	"\x06CallID\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\x04R\x06caller\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"E\n" +
@@ -4763,7 +4834,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),               // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),            // 1: peersample.v1.SampleRequest
@@ -4784,138 +4855,140 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*SetQueryRequest)(nil),          // 16: peersample.v1.SetQueryRequest
 	(*SetQueryResponse)(nil),         // 17: peersample.v1.SetQueryResponse
 	(*Failure)(nil),                  // 18: peersample.v1.Failure
-	(*SetReplyRequest)(nil),          // 19: peersample.v1.SetReplyRequest
-	(*SetReplyResponse)(nil),         // 20: peersample.v1.SetReplyResponse
-	(*TakeQueriesRequest)(nil),       // 21: peersample.v1.TakeQueriesRequest
-	(*CallID)(nil),                   // 22: peersample.v1.CallID
-	(*TakeQueriesResponse)(nil),      // 23: peersample.v1.TakeQueriesResponse
-	(*Query)(nil),                    // 24: peersample.v1.Query
-	(*Answer)(nil),                   // 25: peersample.v1.Answer
-	(*StatusRequest)(nil),            // 26: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),           // 27: peersample.v1.StatusResponse
-	(*Polling)(nil),                  // 28: peersample.v1.Polling
-	(*Warnings)(nil),                 // 29: peersample.v1.Warnings
-	(*Seed)(nil),                     // 30: peersample.v1.Seed
-	(*CensusRequest)(nil),            // 31: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),           // 32: peersample.v1.CensusResponse
-	(*Known)(nil),                    // 33: peersample.v1.Known
-	(*FileShare)(nil),                // 34: peersample.v1.FileShare
-	(*Holder)(nil),                   // 35: peersample.v1.Holder
-	(*Signals)(nil),                  // 36: peersample.v1.Signals
-	(*Reading)(nil),                  // 37: peersample.v1.Reading
-	(*Sighting)(nil),                 // 38: peersample.v1.Sighting
-	(*SetServingRequest)(nil),        // 39: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),       // 40: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),        // 41: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),       // 42: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),            // 43: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 44: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),    // 45: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil),   // 46: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),              // 47: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),           // 48: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),          // 49: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),        // 50: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),       // 51: peersample.v1.ResetReachResponse
-	nil,                              // 52: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 53: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 54: google.protobuf.Duration
+	(*StaleRevision)(nil),            // 19: peersample.v1.StaleRevision
+	(*SetReplyRequest)(nil),          // 20: peersample.v1.SetReplyRequest
+	(*SetReplyResponse)(nil),         // 21: peersample.v1.SetReplyResponse
+	(*TakeQueriesRequest)(nil),       // 22: peersample.v1.TakeQueriesRequest
+	(*CallID)(nil),                   // 23: peersample.v1.CallID
+	(*TakeQueriesResponse)(nil),      // 24: peersample.v1.TakeQueriesResponse
+	(*Query)(nil),                    // 25: peersample.v1.Query
+	(*Answer)(nil),                   // 26: peersample.v1.Answer
+	(*StatusRequest)(nil),            // 27: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),           // 28: peersample.v1.StatusResponse
+	(*Polling)(nil),                  // 29: peersample.v1.Polling
+	(*Warnings)(nil),                 // 30: peersample.v1.Warnings
+	(*Seed)(nil),                     // 31: peersample.v1.Seed
+	(*CensusRequest)(nil),            // 32: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),           // 33: peersample.v1.CensusResponse
+	(*Known)(nil),                    // 34: peersample.v1.Known
+	(*FileShare)(nil),                // 35: peersample.v1.FileShare
+	(*Holder)(nil),                   // 36: peersample.v1.Holder
+	(*Signals)(nil),                  // 37: peersample.v1.Signals
+	(*Reading)(nil),                  // 38: peersample.v1.Reading
+	(*Sighting)(nil),                 // 39: peersample.v1.Sighting
+	(*SetServingRequest)(nil),        // 40: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),       // 41: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),        // 42: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),       // 43: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),            // 44: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 45: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),    // 46: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil),   // 47: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),              // 48: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),           // 49: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),          // 50: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),        // 51: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),       // 52: peersample.v1.ResetReachResponse
+	nil,                              // 53: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 55: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	53, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
-	53, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	53, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	54, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
+	54, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	54, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 4: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 5: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	54, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	54, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	55, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	55, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 8: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 9: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	53, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	54, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	3,  // 11: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
 	4,  // 12: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	54, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	55, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	11, // 14: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
-	53, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
+	54, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
 	3,  // 16: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	9,  // 17: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
 	2,  // 18: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
 	11, // 19: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
 	10, // 20: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 21: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	54, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	55, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	10, // 23: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 24: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	11, // 25: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
 	4,  // 26: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	54, // 27: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	22, // 28: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
-	25, // 29: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	22, // 30: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
-	24, // 31: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 32: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	54, // 33: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	47, // 34: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	30, // 35: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	54, // 36: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	54, // 37: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
-	28, // 38: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	54, // 39: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	52, // 40: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	29, // 41: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	36, // 42: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	54, // 43: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	35, // 44: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	35, // 45: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	36, // 46: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	37, // 47: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	38, // 48: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	34, // 49: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	33, // 50: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	35, // 51: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
-	35, // 52: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
-	54, // 53: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	54, // 54: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 55: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 56: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 57: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	26, // 58: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	31, // 59: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	39, // 60: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	41, // 61: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	45, // 62: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	48, // 63: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	50, // 64: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 65: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 66: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 67: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 68: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	19, // 69: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	21, // 70: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	43, // 71: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 72: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 73: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 74: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	27, // 75: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	32, // 76: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	40, // 77: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	42, // 78: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	46, // 79: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	49, // 80: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	51, // 81: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 82: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 83: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 84: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 85: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	20, // 86: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	23, // 87: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	44, // 88: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	72, // [72:89] is the sub-list for method output_type
-	55, // [55:72] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	19, // 27: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
+	55, // 28: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	23, // 29: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
+	26, // 30: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	23, // 31: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
+	25, // 32: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	4,  // 33: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	55, // 34: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	48, // 35: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	31, // 36: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	55, // 37: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	55, // 38: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	29, // 39: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	55, // 40: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	53, // 41: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	30, // 42: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	37, // 43: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	55, // 44: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	36, // 45: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	36, // 46: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	37, // 47: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	38, // 48: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	39, // 49: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	35, // 50: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	34, // 51: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	36, // 52: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	36, // 53: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	55, // 54: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	55, // 55: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 56: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 57: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 58: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	27, // 59: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	32, // 60: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	40, // 61: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	42, // 62: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	46, // 63: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	49, // 64: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	51, // 65: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 66: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 67: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 68: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 69: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	20, // 70: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	22, // 71: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	44, // 72: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 73: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 74: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 75: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	28, // 76: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	33, // 77: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	41, // 78: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	43, // 79: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	47, // 80: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	50, // 81: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	52, // 82: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 83: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 84: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 85: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 86: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	21, // 87: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	24, // 88: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	45, // 89: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	73, // [73:90] is the sub-list for method output_type
+	56, // [56:73] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -4947,11 +5020,10 @@ func file_peersample_v1_sampler_proto_init() {
 	}
 	file_peersample_v1_sampler_proto_msgTypes[15].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[18].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[26].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[34].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[20].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[27].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[35].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[40].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
@@ -4959,17 +5031,18 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[45].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[47].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[46].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[48].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[49].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[50].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[51].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
@@ -22,6 +23,7 @@ var reasons = map[pb.RefusalReason]error{
 var codes = map[error]connect.Code{
 	peersample.ErrInvalidRequest: connect.CodeInvalidArgument,
 	peersample.ErrFileRefused:    connect.CodeFailedPrecondition,
+	peersample.ErrReplyStands:    connect.CodeFailedPrecondition,
 	peersample.ErrFileDoubtful:   connect.CodeOutOfRange,
 	peersample.ErrExpired:        connect.CodeUnavailable,
 	peersample.ErrOverloaded:     connect.CodeResourceExhausted,
@@ -63,31 +65,35 @@ func EncodeError(err error) error {
 	// Protocol Buffers refuse text that is not UTF-8, and an error may quote a file.
 	encoded := connect.NewError(code, errors.New(strings.ToValidUTF8(err.Error(), "\ufffd")))
 	refusal, _ := errors.AsType[*peersample.Refusal](err)
-	return withRefusal(encoded, EncodeRefusal(refusal))
+	return withDetail(encoded, EncodeRefusal(refusal))
 }
 
-func withRefusal(err *connect.Error, refusal *pb.Refusal) error {
-	if refusal != nil {
-		detail, _ := connect.NewErrorDetail(refusal) // its text is our own, so it can be marshalled
+// withDetail adds one, unless it is nil.
+func withDetail(err *connect.Error, m proto.Message) *connect.Error {
+	if m.ProtoReflect().IsValid() {
+		detail, _ := connect.NewErrorDetail(m) // its text is our own, so it can be marshalled
 		err.AddDetail(detail)
 	}
 	return err
 }
 
-func refusalIn(err *connect.Error) *pb.Refusal {
+// detailIn returns the detail of a type, or nil.
+func detailIn[M proto.Message](err *connect.Error) (none M) {
 	for _, detail := range err.Details() {
-		// A detail that cannot be read is not a refusal.
+		// A detail that cannot be read is of no type.
 		value, _ := detail.Value()
-		if m, ok := value.(*pb.Refusal); ok {
+		if m, ok := value.(M); ok {
 			return m
 		}
 	}
-	return nil
+	return none
 }
 
 // EncodeStale returns the error for a change that names another revision than the present one.
 func EncodeStale(present uint64) error {
-	return connect.NewError(connect.CodeAborted, fmt.Errorf("stale_revision: the change was not made; call again with ifRevision %d", present))
+	// Clients of release 0.8 read the last word.
+	err := fmt.Errorf("stale_revision: the change was not made; call again with ifRevision %d", present)
+	return withDetail(connect.NewError(connect.CodeAborted, err), &pb.StaleRevision{Revision: present})
 }
 
 // DecodeStale is the inverse of EncodeStale.
@@ -96,6 +102,10 @@ func DecodeStale(err error) (present uint64, stale bool) {
 	if !ok || encoded.Code() != connect.CodeAborted {
 		return 0, false
 	}
+	if detail := detailIn[*pb.StaleRevision](encoded); detail != nil {
+		return detail.GetRevision(), true
+	}
+	// A daemon of release 0.8 gives only the text.
 	text := encoded.Message()
 	present, err = strconv.ParseUint(text[strings.LastIndexByte(text, ' ')+1:], 10, 64)
 	return present, err == nil
@@ -103,14 +113,14 @@ func DecodeStale(err error) (present uint64, stale bool) {
 
 // EncodeFailure returns the message with which a pipe carries an API error.
 func EncodeFailure(err *connect.Error) *pb.Failure {
-	return &pb.Failure{Code: err.Code().String(), Message: err.Message(), Refusal: refusalIn(err)}
+	return &pb.Failure{Code: err.Code().String(), Message: err.Message(), Refusal: detailIn[*pb.Refusal](err), Stale: detailIn[*pb.StaleRevision](err)}
 }
 
 // DecodeFailure is the inverse of EncodeFailure.
 func DecodeFailure(m *pb.Failure) error {
 	code := connect.CodeUnknown
 	_ = code.UnmarshalText([]byte(m.GetCode())) // or else it stays unknown
-	return withRefusal(connect.NewWireError(code, errors.New(m.GetMessage())), m.GetRefusal())
+	return withDetail(withDetail(connect.NewWireError(code, errors.New(m.GetMessage())), m.GetRefusal()), m.GetStale())
 }
 
 // wrapping returns an error with this text that wraps the known one, or nil if the text does not name that.
@@ -131,7 +141,7 @@ func DecodeError(err error) error {
 	if !ok {
 		return nil
 	}
-	if refusal := refusalIn(encoded); refusal != nil {
+	if refusal := detailIn[*pb.Refusal](encoded); refusal != nil {
 		return DecodeRefusal(refusal)
 	}
 	for known, code := range codes {

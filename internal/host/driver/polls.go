@@ -1,18 +1,11 @@
 package driver
 
 import (
-	"context"
-	"time"
-
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
-
-// longestTake is how long TakeQueries waits. An application that calls it again at
-// once is thus heard from twice within its lease.
-const longestTake = 2 * time.Second
 
 // polls is the core of polls and what connects it to the loop. It exists from their first use. The driver's mu guards it.
 type polls struct {
@@ -163,53 +156,6 @@ func (p *polls) ring(now core.Instant) {
 		}
 		signal.Raise()
 		delete(p.alarms, signal)
-	}
-}
-
-// SetReply makes reply the answer to every query for so long.
-func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
-	return d.usePolls(func(p *polls, now core.Instant) error {
-		p.SetReply(reply, now+min(expiry, poll.Never/2))
-		return nil
-	})
-}
-
-// PollAnswer is an application's answer to a query that it has taken.
-type PollAnswer struct {
-	ID      uint64
-	Reply   []byte
-	Decline bool
-}
-
-// TakeQueries sends answers, and then waits for queries. It returns none after longestTake.
-func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries []poll.Query, err error) {
-	var queriesWait clock.Signal
-	exchange := func(p *polls, now core.Instant) error {
-		for _, a := range answers {
-			p.Answer(now, a.ID, a.Reply, a.Decline)
-		}
-		if ctx.Err() == nil {
-			queries = p.Take(now)
-		}
-		answers, queriesWait = nil, p.queriesWait
-		return nil
-	}
-	giveUp := time.NewTimer(longestTake)
-	defer giveUp.Stop()
-	for {
-		if err := d.usePolls(exchange); err != nil || len(queries) > 0 {
-			return queries, err
-		}
-		select {
-		case <-queriesWait:
-		case <-giveUp.C:
-			err := d.usePolls(exchange) // the lease runs from now
-			return queries, err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-d.done.Done():
-			return nil, ErrClosed
-		}
 	}
 }
 

@@ -19,11 +19,20 @@ type responder struct {
 	standingUntil time.Duration
 }
 
-// SetReply makes reply the answer to every query until a time, except while the
-// application takes queries. It has up to wire.MaxPollData bytes.
+// SetReply makes reply the answer to every query until a time, also to those that wait for the
+// application. It has up to wire.MaxPollData bytes.
 func (c *Core) SetReply(reply []byte, until time.Duration) {
 	c.standing, c.standingUntil = bytes.Clone(reply), until
+	c.application.until = 0
 }
+
+// ClearReply ends the standing reply, and keeps queries for the application for TakerLease.
+func (c *Core) ClearReply(now time.Duration) {
+	c.standing, c.standingUntil, c.application.until = nil, 0, now+TakerLease
+}
+
+// ReplyStands reports whether queries get the standing reply. Take would override that.
+func (c *Core) ReplyStands(now time.Duration) bool { return now < c.standingUntil }
 
 // AnswersUntil returns the time from which queries will be declined, unless the application is heard from.
 func (c *Core) AnswersUntil() time.Duration { return max(c.standingUntil, c.application.until) }
@@ -60,7 +69,7 @@ func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Ke
 
 // replyUnaided answers while no application takes queries.
 func (c *Core) replyUnaided(now time.Duration, to, local prefix.Host, query *wire.PollPacket) {
-	if now < c.standingUntil {
+	if c.ReplyStands(now) {
 		c.reply(to, local, query, 0, c.standing)
 	} else {
 		c.reply(to, local, query, wire.Declined, nil)

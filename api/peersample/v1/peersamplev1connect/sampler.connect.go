@@ -120,12 +120,13 @@ type SamplerServiceClient interface {
 	StreamPolls(context.Context, *v1.StreamPollsRequest) (*connect.ServerStreamForClient[v1.StreamPollsResponse], error)
 	// SetQuery changes the query of a named stream, from its next poll on.
 	SetQuery(context.Context, *v1.SetQueryRequest) (*v1.SetQueryResponse, error)
-	// SetReply has the daemon give one reply to all queries, until it is replaced
-	// or expires. After that the node goes on standby, if the network votes.
+	// SetReply has the daemon give one reply to all queries, until it is replaced,
+	// is cleared or expires. After that the node goes on standby, if the network votes.
 	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
 	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
-	// more. An application that answers each query itself calls it in a loop. For
-	// 5 s after each call, queries wait for the next and do not get SetReply's reply.
+	// more. An application that answers each query itself clears the reply, and then calls
+	// this in a loop. For 5 s after each call, queries wait for the next. While a reply stands
+	// it sends the answers and fails with "failed_precondition", so a late call undoes no reply.
 	TakeQueries(context.Context, *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error)
 	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
 	// them, a "failed_precondition" error says why, and nothing has changed.
@@ -448,12 +449,13 @@ type SamplerServiceHandler interface {
 	StreamPolls(context.Context, *v1.StreamPollsRequest, *connect.ServerStream[v1.StreamPollsResponse]) error
 	// SetQuery changes the query of a named stream, from its next poll on.
 	SetQuery(context.Context, *v1.SetQueryRequest) (*v1.SetQueryResponse, error)
-	// SetReply has the daemon give one reply to all queries, until it is replaced
-	// or expires. After that the node goes on standby, if the network votes.
+	// SetReply has the daemon give one reply to all queries, until it is replaced,
+	// is cleared or expires. After that the node goes on standby, if the network votes.
 	SetReply(context.Context, *v1.SetReplyRequest) (*v1.SetReplyResponse, error)
 	// TakeQueries sends the answers to earlier queries, and waits up to 2 s for
-	// more. An application that answers each query itself calls it in a loop. For
-	// 5 s after each call, queries wait for the next and do not get SetReply's reply.
+	// more. An application that answers each query itself clears the reply, and then calls
+	// this in a loop. For 5 s after each call, queries wait for the next. While a reply stands
+	// it sends the answers and fails with "failed_precondition", so a late call undoes no reply.
 	TakeQueries(context.Context, *v1.TakeQueriesRequest) (*v1.TakeQueriesResponse, error)
 	// Reload reads the settings files again, as SIGHUP does. If the daemon refuses
 	// them, a "failed_precondition" error says why, and nothing has changed.

@@ -77,7 +77,7 @@ class Sampler(http.client.HTTPConnection):
 
     def sample(self, count: int) -> list[Peer]:
         """Return a round, or raise SampleError. Either way, go on calling."""
-        asked = now()
+        asked, offset = now(), time.time() - now()
         request = {"count": count, "missed": self.missed}
         self.missed += 1  # unless this call ends well
         try:
@@ -99,7 +99,9 @@ class Sampler(http.client.HTTPConnection):
             for p in reply["peers"]
         ]
         # Drop the whole round: what is left of one is not a fair sample.
-        if any(peer.deadline <= now() for peer in peers):
+        # A frozen machine may show only by its date how long it stood still.
+        date_was_set = time.time() - now() - offset > 0.5
+        if date_was_set or any(peer.deadline <= now() for peer in peers):
             raise SampleError("the round expired before it was read")
         self.missed = 0
         return peers

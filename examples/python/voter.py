@@ -12,6 +12,7 @@ import json
 import socket
 import struct
 import sys
+import time
 from collections import Counter
 from collections.abc import Iterator
 from typing import Any
@@ -19,7 +20,13 @@ from typing import Any
 K = 20  # peers in a poll
 ALPHA = 15  # votes with which a colour wins a poll
 BETA = 20  # wins in a row that make a streak
+STALE = 1.7  # seconds after its start that a poll is stale: its timeout, and one more
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
+
+
+def now() -> float:
+    """Read a clock that is never set, and runs while the machine sleeps."""
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
 
 
 class Pipe:
@@ -54,6 +61,21 @@ class Pipe:
             raise OSError(reply["message"])
         return reply
 
+    def stream(self, request: dict[str, Any], limit: float) -> Iterator[Any]:
+        """Yield a stream's messages, and hang up at the first that is over limit seconds old."""
+        with self.daemon, self.replies:
+            start, offset = now(), time.time() - now()
+            self.send(request)
+            while True:
+                message = self.receive()
+                elapsed = message["elapsedMs"] / 1000
+                start = min(start, now() - elapsed)  # another host's clock may run fast
+                # A frozen machine may show only by its date how long it stood still.
+                date_was_set = abs(time.time() - now() - offset) > 0.5
+                if date_was_set or now() - (start + elapsed) > limit:
+                    return
+                yield message
+
     def change(self, request: dict[str, Any]) -> None:
         """Name the daemon's present revision, so that no earlier call can undo this one."""
         while True:
@@ -72,11 +94,10 @@ def set_reply(pipe: Pipe, colour: bytes) -> None:
 
 def polls(path: str) -> Iterator[Counter[bytes]]:
     """Yield the tally of each of four polls a second. That of a refused one is empty."""
-    stream = Pipe(path, "StreamPolls")
-    stream.send({"poll": {"count": K}})
     while True:
-        votes = stream.receive().get("result", {}).get("votes", [])
-        yield Counter(base64.b64decode(v["reply"]) for v in votes if "reply" in v)
+        for message in Pipe(path, "StreamPolls").stream({"poll": {"count": K}}, STALE):
+            votes = message.get("result", {}).get("votes", [])
+            yield Counter(base64.b64decode(v["reply"]) for v in votes if "reply" in v)
 
 
 def preferences(path: str, preference: bytes) -> Iterator[bytes]:

@@ -33,8 +33,7 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	} else {
 		line("Samples:", "refused for %v: %s", seconds(s.GetStateAge()), s.GetRefusal().GetMessage())
 	}
-	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
-		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
+	line("Prefixes:", "%s; %d verified, %d remembered", describeReach(s), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
 	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
 		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
 	}
@@ -80,6 +79,15 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	}
 	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
 	return lines
+}
+
+// describeReach quotes no count in a cut, where that rests on a few seconds of draws. The census gives one with its error.
+func describeReach(s *pb.StatusResponse) string {
+	sizes := fmt.Sprintf("%d usual, %d required", s.GetUsualPrefixes(), s.GetRequiredPrefixes())
+	if s.GetRefusal().GetReason() == pb.RefusalReason_REFUSAL_REASON_CUT_OFF || s.GetServing() && s.GetLivePrefixes() < s.GetRequiredPrefixes() {
+		return "too few live (peersample census counts them), " + sizes
+	}
+	return fmt.Sprintf("%d live, %s (reach %.0f%%)", s.GetLivePrefixes(), sizes, 100*s.GetReach())
 }
 
 // describeVotes is empty in a network that does not use polls.

@@ -53,3 +53,20 @@ func TestStatusSaysWhatItHasSeenOfCallers(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusQuotesNoCountInACut(t *testing.T) {
+	cut := &pb.Refusal{Reason: pb.RefusalReason_REFUSAL_REASON_CUT_OFF}
+	for _, c := range []struct {
+		status *pb.StatusResponse
+		quoted bool
+	}{
+		{&pb.StatusResponse{Serving: true, RequiredPrefixes: 60}, true},
+		{&pb.StatusResponse{Serving: true, RequiredPrefixes: 80}, false},
+		{&pb.StatusResponse{Refusal: cut, RequiredPrefixes: 240}, false},
+	} {
+		c.status.LivePrefixes, c.status.Reach = 75, 0.75
+		if text := Text(c.status); strings.Contains(text, "75") != c.quoted || strings.Contains(text, "too few live") == c.quoted {
+			t.Error(text)
+		}
+	}
+}

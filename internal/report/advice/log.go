@@ -82,7 +82,7 @@ func (l *Log) logWarnings(s *Facts) {
 	verdict := s.JudgeFloor()
 	warn(verdict.TooLow, "min-prefixes is under 70% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
 	warn(verdict.TooHigh && s.Refusal == nil, "min-prefixes is over 90% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
-	warn(s.Pressed, "too few prefixes answer, so the node draws more to stay fair", "required", s.Required, "live_prefixes", s.Live)
+	warn(s.Pressed, "too few prefixes answer, so the node draws more to stay fair", "required", s.Required)
 	warn(s.FileApart, fileApartWarning)
 	warn(s.Signals.Flood, "the node is being flooded")
 	warn(s.Signals.SuddenGrowth, "the network has grown suddenly; see peersample census")

@@ -25,7 +25,7 @@ All but the first and last were only reasoned.
 ## Cost
 
 - There is no fallback reply for an application that hangs. Its node declines after 5 s, and goes on standby if the network votes.
-- A program that calls `TakeQueries` itself must clear any reply first, such as the one that `devnet --polls` sets. The error says how.
+- A program that calls `TakeQueries` itself must clear any reply first, such as the one that the built-in voter of `devnet` sets. The error says how.
 - `AnswerQueries` finds `ClearReply` by a type assertion, so that users' own `QuerySource` and `Voter` types still compile. One that lacks it gets the error.
 - A late take can still get one batch of queries while no reply stands, as any call that is given up can.
 - `call` and `endsTakes` stay in the API and are ignored, since JSON with an unknown field is refused.

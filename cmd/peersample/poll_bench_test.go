@@ -50,6 +50,7 @@ func BenchmarkVoter(b *testing.B) {
 		}
 	}
 	b.Run("take-queries", func(b *testing.B) {
+		audience.taking = true
 		during(b, func(ctx context.Context) {
 			_ = peersample.AnswerQueries(ctx, p, func(peersample.Query) ([]byte, bool) { return benchReply, true }) // it ends with ctx
 		})
@@ -68,6 +69,8 @@ func during(b *testing.B, work func(context.Context)) {
 type audience struct {
 	daemon       *process
 	asked, votes atomic.Int64
+	// taking says that the daemon's application takes queries, which a reply would end.
+	taking bool
 }
 
 func startAudience(b *testing.B, daemon *process) *audience {
@@ -128,7 +131,9 @@ func (a *audience) measure(b *testing.B, schedule peersample.PollSchedule) {
 		if event.Arrived != nil {
 			continue
 		}
-		check(b, p.SetReply(b.Context(), benchReply, time.Hour))
+		if !a.taking {
+			check(b, p.SetReply(b.Context(), benchReply, time.Hour))
+		}
 		if !b.Loop() {
 			break
 		}

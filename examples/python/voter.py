@@ -57,7 +57,7 @@ class Pipe:
             raise OSError("the daemon has hung up")
         failed, length = FRAME.unpack(header)
         reply = json.loads(self.replies.read(length))
-        if failed and reply["code"] != "aborted":
+        if failed and "stale" not in reply:
             raise OSError(reply["message"])
         return reply
 
@@ -84,7 +84,7 @@ class Pipe:
             if "revision" in reply:
                 self.revision = reply["revision"]
                 return
-            self.revision = reply["message"].split()[-1]
+            self.revision = reply["stale"]["revision"]
 
 
 def set_reply(pipe: Pipe, colour: bytes) -> None:

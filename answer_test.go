@@ -73,6 +73,8 @@ func TestTheLastCallChoosesHowANodeAnswers(t *testing.T) {
 		answer(ctx, struct{ peersample.QuerySource }{answerer})
 		want("taken")
 		cancel()
-		<-ended
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Error(err)
+		}
 	})
 }

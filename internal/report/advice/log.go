@@ -54,11 +54,11 @@ func (l *Log) logVisibility(last, s *Facts) {
 	if s.Address != last.Address && !s.Address.IsZero() {
 		l.log.Info("own address known", "address", s.Address.AddrPort())
 	}
-	switch {
-	case s.Trial == last.Trial:
-	case s.Trial == presence.Confirmed:
+	switch s.Trial {
+	case last.Trial, presence.Pending:
+	case presence.Confirmed:
 		l.log.Info("a call that tests this node's address has got through")
-	case s.Trial == presence.Unconfirmed:
+	case presence.Unconfirmed:
 		l.log.Warn("peers have not lately confirmed this node's address; open or forward its UDP port", "port", s.Port, "port_rewritten", s.PortRewritten)
 	}
 	if s.Offered != last.Offered {

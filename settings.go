@@ -56,7 +56,8 @@ func (n *Node) SetSeeds(seeds []string) error {
 }
 
 // SetASMap reads an AS map, as Config.ASMap does. An empty path removes a private network's map. It refuses what
-// Config.ASMapSHA256 does not allow. A node that gets or loses a map counts anew, and forgets its usual size. After an error nothing has changed.
+// Config.ASMapSHA256 does not allow. The usual size stays, so if the map lowers the count by a fifth, call ResetReach too.
+// After an error nothing has changed.
 func (n *Node) SetASMap(path string) error {
 	m, err := asmap.LoadIfSet(path)
 	return n.policy.Change(func(l *policy.Local, inForce *policy.InForce) error {

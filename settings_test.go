@@ -90,6 +90,8 @@ func TestASMapCapsAHolderFromWhenItIsSet(t *testing.T) {
 		if err := n.SetASMap(upperLoopback); err != nil {
 			t.Fatal(err)
 		}
+		harness.Await(t, time.Minute, "it refuses, since only an operator's word lowers the usual size", func() bool { return !n.Status().Serving })
+		harness.WantNoError(t, n.ResetReach())
 		if err := n.SetASMap("testdata/missing"); err == nil {
 			t.Error("a missing map was accepted")
 		}

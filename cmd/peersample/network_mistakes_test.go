@@ -37,8 +37,8 @@ func TestTheMapStaysBesideTheFileAndIsNotDroppedUnasked(t *testing.T) {
 	d.shell(launch+"; mv e2e.signed older; "+launch+"asmap="+source).expect(t, 0)
 	d.grow(1, "--network-file", filepath.Join(d.dir, "e2e.signed")) // in another working directory
 	d.shell("peersample network rotate --key alice.key --from older").expect(t, exitFailed, "the file in force asmap=upper-loopback.asmap")
-	d.shell("peersample network set --key alice.key asmap= asmap-sha256=").expect(t, exitFailed, "leaves out asmap")
-	d.shell("peersample network set --key alice.key private=").expect(t, exitFailed, "leaves out private")
+	d.shell("peersample network set --key alice.key asmap= asmap-sha256=").expect(t, exitFailed, "changes asmap at once")
+	d.shell("peersample network set --key alice.key private=").expect(t, exitFailed, "changes private at once")
 }
 
 func TestNoCutOfANumberedFileGivesTheLeastFloor(t *testing.T) {

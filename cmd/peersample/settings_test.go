@@ -105,6 +105,8 @@ func TestTheLastSourceWinsAndSeedsAddUp(t *testing.T) {
 // retired settings are accepted, and have no effect.
 func retired(k setting) bool { return strings.HasPrefix(k.key, "min-prefixes-ipv") }
 
+func formerMove(k setting) bool { return strings.Contains(k.key, "moved-") }
+
 func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	base, err := load(t, []string{networkFile})
 	check(t, err)
@@ -112,7 +114,9 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
-		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "as-cap": "2.5", "shrunk-at": "3", "publishers-at": "3",
+		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "as-cap": "2.5",
+"next-date": "2027-01-05T03:00:00Z", "next-family": "ipv4", "next-as-cap": "2.5", "next-asmap-sha256": "none",
+ "shrunk-at": "3", "publishers-at": "3",
 		"asmap-sha256": "none", "api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
 		"timers": publicKey, "proposal": publicKey, "rotation": "2", "confirmed": "2027-01-04T03:00:00Z",
 	}
@@ -121,7 +125,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 		if k.key == "state" || k.key == "log-level" { // load gives the one, and the other is not the daemon's
 			continue
 		}
-		if k.key == "moved-min-prefixes" || k.key == "unmoved-confirmed" || k.key == "unmoved-unit" { // they act only in a signed file, which reaches the daemon as text
+		if formerMove(k) { // these act only in a signed file, which reaches the daemon as text
 			continue
 		}
 		if retired(k) {
@@ -137,11 +141,20 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 				t.Setenv(variable(needs), values[needs])
 				base, _ = load(t, []string{networkFile})
 			}
+			if strings.HasPrefix(k.key, netfile.NextKey) {
+				t.Setenv(variable("next-date"), "2027-01-04T03:00:00Z")
+				t.Setenv(variable("next-min-prefixes"), "9")
+				if k.key == "next-asmap" {
+					t.Setenv(variable("next-asmap-sha256"), strings.Repeat("ab", 32))
+				}
+				base, _ = load(t, []string{networkFile})
+			}
 			flagged, err := load(t, []string{networkFile}, "--"+k.flag()+"="+value)
 			if err != nil || reflect.DeepEqual(flagged, base) {
 				t.Fatalf("the flag changed nothing: %v", err)
 			}
 			format := cmp.Or(map[reflect.Kind]string{reflect.String: "%s = %q", reflect.Slice: "%s = [%q]"}[k.kind], "%s = %s")
+			t.Setenv(variable(k.key), "")
 			if got, err := load(t, []string{networkFile, fmt.Sprintf(format+"\n", k.key, value)}); err != nil || !reflect.DeepEqual(got, flagged) {
 				t.Errorf("from a file: %+v, %v", got, err)
 			}

@@ -24,7 +24,7 @@ func TestEverySettingIsExplained(t *testing.T) {
 	check(t, err)
 	manual := readFile(t, "../../docs/reference.md")
 	for _, k := range allSettings {
-		if retired(k) || k.key == "publishers-at" {
+		if retired(k) || formerMove(k) || k.key == "publishers-at" {
 			continue
 		}
 		file := own

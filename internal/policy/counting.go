@@ -31,11 +31,11 @@ func (c Counting) Unit() netfile.Unit {
 }
 
 // Tag is the Unit of the node's rules. The sizes that it has seen are void under another.
-// So an operator who replaces a map of her own choice keeps the tag, as does a new cap.
+// A map that nobody has named keeps the tag, since no floor comes with it. So does a new cap.
 func (c Counting) Tag() uint32 {
 	u := c.Unit()
-	if u.Mapped() && c.Named == "" {
-		u.Map = ""
+	if c.Named == "" {
+		u.Map = netfile.NoMap
 	}
 	return max(1, crc32.ChecksumIEEE(fmt.Appendf(nil, "%d %d %d %s", u.Family, u.Bits4, u.Bits6, u.Map)))
 }

@@ -39,7 +39,7 @@ func DoubtUnit(f, inForce *netfile.File, s Sight) error {
 		return fmt.Errorf("it would move the cap on an AS, which follows the floor in a file that gives none: add as-cap = %v", was.Cap)
 	case changes != nil && !slices.ContainsFunc(slices.Concat(inForce.Publishers, inForce.Timers), replaced):
 		return fmt.Errorf("it changes %s at once, which stops every node whose local file lacks that: announce the change for a later next-date, with next-min-prefixes", strings.Join(changes, " and "))
-	case unlike != nil && (changes != nil || f.Floor() != inForce.Floor() || f.Confirmed != inForce.Confirmed || f.ShrunkAt != inForce.ShrunkAt):
+	case unlike != nil && (f.Unit() != inForce.Unit() || f.Floor() != inForce.Floor() || f.Confirmed != inForce.Confirmed || f.ShrunkAt != inForce.ShrunkAt):
 		return fmt.Errorf("its floor counts %v, and this node %v: publish it at a node that counts as the network does", f.Unit(), s.Unit)
 	case !f.Announces(), f.Turned().Unit() == inForce.Turned().Unit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
 		return nil

@@ -35,6 +35,10 @@ type Core struct {
 	winners limit.Ring[prefix.Host]
 	past    past
 
+	// routes are the address families that the host can send to, whichever counts.
+	routes prefix.Family
+	// barred says that the node has no floor in its unit.
+	barred bool
 	// disowned counts the challenges for an address that is not the node's.
 	disowned uint64
 
@@ -82,9 +86,7 @@ func New(cfg Config, now Instant) *Core {
 		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, Probe: cfg.Probe, OnePort: cfg.OnePort,
-		Summon: cfg.Summon, AnyHost: c.anyHost,
-		FirstRun: len(cfg.Saved.Hosts) == 0,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)
@@ -192,7 +194,7 @@ func (c *Core) Serving(now Instant) bool {
 }
 
 // proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
-func (c *Core) proven(now Instant) bool { return c.gate.Serving(now) && c.view.Ready(now) }
+func (c *Core) proven(now Instant) bool { return !c.barred && c.gate.Serving(now) && c.view.Ready(now) }
 
 // verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.
 func (c *Core) verified(now Instant) int {

@@ -22,6 +22,8 @@ type Refusal struct {
 
 func (r *Refusal) Error() string {
 	switch {
+	case r.HasNoFloor():
+		return fmt.Sprintf("%v: the network counts its prefixes in another way than this node: install its newest file and AS map, and reload", r.Reason)
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
@@ -33,6 +35,9 @@ func (r *Refusal) Error() string {
 	}
 	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
 }
+
+// HasNoFloor reports whether the node refuses since its network has changed its address family or AS map, and its local file lacks that.
+func (r *Refusal) HasNoFloor() bool { return errors.Is(r.Reason, ErrCutOff) && r.Need == 0 }
 
 // Unwrap returns the reason.
 func (r *Refusal) Unwrap() error { return r.Reason }
@@ -49,7 +54,7 @@ func (r *Refusal) MarshalJSON() ([]byte, error) {
 // cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
 // If the requirement has been lowered since the node fell short, it is only catching up.
 func (c *Core) cutOff() bool {
-	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+	return c.barred || c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
 // leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
@@ -69,6 +74,8 @@ func (c *Core) tooSlow(count int) *Refusal {
 func (c *Core) refusal(now Instant) *Refusal {
 	required, cutOff := int(math.Ceil(c.gate.Size.Required())), c.cutOff()
 	switch {
+	case c.barred:
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live())}
 	case c.gate.Warned():
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: required}
 	case cutOff && required > MinPeers:

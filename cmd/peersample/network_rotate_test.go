@@ -161,10 +161,10 @@ func TestAThiefsMoveIsTakenBackWithoutForce(t *testing.T) {
 	d.awaitServing()
 	key := "timer.key"
 	for i, c := range []struct{ thief, right string }{
-		{"family=ipv6 min-prefixes=5000", "family=ipv4 min-prefixes=8"},
-		{"family=both", "family=ipv4 min-prefixes=8"},
-		{"next-date=2020-01-01T00:00:00Z next-family=ipv6 next-min-prefixes=8", "family=ipv4 min-prefixes=8"},
-		{"ipv4-prefix=32 min-prefixes=8", "ipv4-prefix=16 min-prefixes=8"},
+		{"family=ipv6 min-prefixes=5000", "family=ipv4"},
+		{"family=both", "family=ipv4"},
+		{"next-date=2020-01-01T00:00:00Z next-family=ipv6 next-min-prefixes=8", "family=ipv4"},
+		{"ipv4-prefix=32 min-prefixes=8", "ipv4-prefix=16"},
 	} {
 		d.shell("peersample network set --force --key "+key+" "+c.thief).expect(t, 0)
 		rotate := "peersample network rotate --key alice.key --key bob.key --from tessellate.signed "

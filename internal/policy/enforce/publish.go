@@ -121,7 +121,10 @@ func (e *Enforcer) refusal(f *netfile.File, dryRun bool) error {
 
 // sight returns what the node knows. The caller holds mu.
 func (e *Enforcer) sight(f, inForce *netfile.File) policy.Sight {
-	s := policy.Sight{Floor: cmp.Or(inForce.Floor(), e.local.Floor), Confirmed: inForce.Confirmed, ShrunkAt: inForce.ShrunkAt, Unit: e.Counting.Unit()}
+	s := policy.Sight{Floor: cmp.Or(e.Published, e.local.Floor), ShrunkAt: inForce.ShrunkAt, Unit: e.Counting.Unit()}
+	if !e.Barred {
+		s.Confirmed = inForce.Confirmed
+	}
 	s.ByFamily, s.Quiet = e.Count()
 	// Only a file that tells of a loss says that the network once met the floor in force.
 	lostUnder := 0

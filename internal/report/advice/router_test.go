@@ -23,7 +23,7 @@ func TestARoutersTableIsNamedOnlyWhereItCanBeFull(t *testing.T) {
 		"a small network":         {func(s *Facts) { s.Floor = 40 }, false},
 	} {
 		s := settled()
-		s.BehindNAT, s.Refusal = true, &core.Refusal{Reason: core.ErrCutOff}
+		s.BehindNAT, s.Refusal = true, &core.Refusal{Reason: core.ErrCutOff, Need: 80}
 		if c.change(s); strings.Contains(s.Advice(), "connection table") != c.named {
 			t.Errorf("%s: %s", name, s.Advice())
 		}

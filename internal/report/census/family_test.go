@@ -13,13 +13,13 @@ func TestCensusAsksForOneFamilyBeforeIPv6ShutsOutIPv4(t *testing.T) {
 		begins, settings             string
 	}{
 		{190, 10, 160, 160, "There is nothing to publish", ""},
-		{180, 20, 160, 160, "There is nothing to publish", `family = "ipv4", min-prefixes = 160 and moved-min-prefixes = 144`},
-		{180, 20, 120, 160, "Publish min-prefixes = 160", `family = "ipv4", min-prefixes = 144 and moved-min-prefixes = 144`},
+		{180, 20, 160, 160, "There is nothing to publish", `next-family=ipv4 next-min-prefixes=144`},
+		{180, 20, 120, 160, "Publish min-prefixes = 160", `next-family=ipv4 next-min-prefixes=144`},
 		{190, 10, 178, 160, "Publish min-prefixes = 160", ""},
-		{160, 40, 145, 145, "Count only one", `family = "ipv4", min-prefixes = 145 and moved-min-prefixes = 128`},
-		{140, 60, 100, 100, "Count only one", `family = "ipv4", min-prefixes = 112 and moved-min-prefixes = 112`},
-		{140, 60, 160, 160, "Count only one", `family = "ipv4", min-prefixes = 160 and moved-min-prefixes = 112`},
-		{40, 160, 160, 160, "Count only one", `family = "ipv6", min-prefixes = 160 and moved-min-prefixes = 128`},
+		{160, 40, 145, 145, "Count only one", `next-family=ipv4 next-min-prefixes=128`},
+		{140, 60, 100, 100, "Count only one", `next-family=ipv4 next-min-prefixes=112`},
+		{140, 60, 160, 160, "Count only one", `next-family=ipv4 next-min-prefixes=112`},
+		{40, 160, 160, 160, "Count only one", `next-family=ipv6 next-min-prefixes=128`},
 		{0, 200, 100, 160, "Publish min-prefixes = 160", ""},
 	} {
 		w := newIdeal(1, nil, slices.Concat(scattered(0, c.ipv4), ipv6(0, c.ipv6)))

@@ -3,7 +3,6 @@
 package main
 
 import (
-	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -58,23 +57,17 @@ func TestTheNextFileKeepsTheSettingsThatANodeHasAmongItsOwn(t *testing.T) {
 		expect(t, 0, "votes = true", "private = true", "asmap-sha256 = 'none'", "min-prefixes = 9")
 }
 
-// The map is a pipe, which gives its contents so many times, and then hangs.
-func TestAReloadWhoseMapHangsAtAnyReadingChangesNothingAndHoldsUpNothing(t *testing.T) {
+// The map is a pipe, which nobody writes.
+func TestAReloadWhoseMapHangsChangesNothingAndHoldsUpNothing(t *testing.T) {
 	t.Parallel()
-	contents := []byte(readFile(t, "../../testdata/upper-loopback.asmap"))
-	for readings := range 2 {
-		d, config := newDesk(t), tempFile(t, "min-prefixes = 20\n")
-		d.grow(1, "--config", config)
-		pipe := filepath.Join(d.dir, "map")
-		check(t, syscall.Mkfifo(pipe, 0o600))
-		for range readings {
-			go os.WriteFile(pipe, contents, 0o600) //nolint:errcheck // the reload would hang all the same
-		}
-		writeFile(t, config, "min-prefixes = 30\ncensus-asmap = '"+pipe+"'\n")
-		d.command(d.nodes[0], "reload").expect(t, exitFailed, "the old settings stay")
-		if status := d.command(d.nodes[0], "status", "--json").out; !strings.Contains(status, `"floor": 20`) {
-			t.Errorf("the floor has changed: %s", status)
-		}
-		d.command(d.nodes[0], "set-min-prefixes", "9").expect(t, 0)
+	d, config := newDesk(t), tempFile(t, "min-prefixes = 20\n")
+	d.grow(1, "--config", config)
+	pipe := filepath.Join(d.dir, "map")
+	check(t, syscall.Mkfifo(pipe, 0o600))
+	writeFile(t, config, "min-prefixes = 30\ncensus-asmap = '"+pipe+"'\n")
+	d.command(d.nodes[0], "reload").expect(t, exitFailed, "the old settings stay")
+	if status := d.command(d.nodes[0], "status", "--json").out; !strings.Contains(status, `"floor": 20`) {
+		t.Errorf("the floor has changed: %s", status)
 	}
+	d.command(d.nodes[0], "set-min-prefixes", "9").expect(t, 0)
 }

@@ -41,7 +41,7 @@ type Sight struct {
 
 // OwnDoubts returns the likely mistakes that show without a node.
 func OwnDoubts(f *netfile.File) error {
-	return errors.Join(f.CheckLeap(), DoubtLeast(min(f.Floor(), f.Turned().Floor())))
+	return errors.Join(doubtMapName(f), f.CheckLeap(), DoubtLeast(min(f.Floor(), f.Turned().Floor())))
 }
 
 // DoubtLeast finds fault with a floor that promises to serve a network in which no node can.

@@ -48,6 +48,7 @@ func TestDoubts(t *testing.T) {
 		want  string
 	}{
 		{800, "", Sight{Floor: 700, Live: 1000}, ""},
+		{800, "asmap = 'a'\nnext-asmap = 'a'\nnext-asmap-sha256 = '" + strings.Repeat("0", 64) + "'\nnext-min-prefixes = 800\nnext-date = '2028-01-01T00:00:00Z'\n", Sight{Floor: 700, Live: 1000}, "rename"},
 		{8000, "", Sight{Floor: 700, Live: 1000}, "would halt"},
 		{80, "", Sight{Floor: 700, Live: 1000}, "under half"},
 		{480, "", Sight{Floor: 800, Live: 600}, ""},

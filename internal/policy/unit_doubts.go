@@ -63,3 +63,10 @@ func doubtNextFloor(now, next netfile.Unit, nextFloor int, s Sight) error {
 	}
 	return nil
 }
+
+func doubtMapName(f *netfile.File) error {
+	if f.NextASMap == "" || f.NextASMap != f.ASMap || f.Turned().Unit().Map == f.Unit().Map {
+		return nil
+	}
+	return fmt.Errorf("both maps are called %s, and nodes need both until the date: rename the new one", f.ASMap)
+}

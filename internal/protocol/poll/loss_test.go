@@ -105,11 +105,27 @@ func TestALongerTimeoutOutlastsHeavyLoss(t *testing.T) {
 	}
 }
 
+// Heavy loss looks like a split, in which the peers that are left must be asked again.
+func TestARoundThatStaysMostlySilentIsAskedAgainOnlyOnce(t *testing.T) {
+	for _, timeout := range []time.Duration{700 * time.Millisecond, MaxTimeout} {
+		for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.7), newInternet(t, time.Minute, 0.01)} {
+			if got := w.vote(200, timeout, unchanged); got.repeats > 1 {
+				t.Errorf("at a timeout of %v: %+v", timeout, got)
+			}
+		}
+	}
+}
+
 func TestAnOverloadedCallerAsksNoHarder(t *testing.T) {
 	usual := newInternet(t, 300*time.Millisecond, 0.01).vote(200, MaxTimeout, unchanged)
-	for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.6), newInternet(t, 5*time.Second, 0.01)} {
-		if got := w.vote(200, MaxTimeout, unchanged); got.repeats > max(usual.repeats, 0.05) {
-			t.Errorf("%+v, and usually %+v", got, usual)
+	for name, overload := range map[string]func(*internet){
+		"its polls are rationed": func(w *internet) { w.caller.ration.rate, w.caller.ration.strainedAt = usualPace, w.now },
+		"its link is full":       func(w *internet) { w.caller.uplink.shortAt = w.now + MaxTimeout },
+	} {
+		for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.6), newInternet(t, 5*time.Second, 0.01)} {
+			if got := w.vote(200, MaxTimeout, func([]*node) { overload(w) }); got.repeats > max(usual.repeats, 0.05) {
+				t.Errorf("while %s: %+v, and usually %+v", name, got, usual)
+			}
 		}
 	}
 }
@@ -275,6 +291,26 @@ func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 		}
 		if err := w.caller.HasRoom(w.now+longestPatience, Request{Places: maxPlaces, Timeout: beat}); err != nil {
 			t.Errorf("%s: a round trip later: %v", name, err)
+		}
+	}
+}
+
+// A split silences most of a round until the node notices it, and the peers that are left still lose packets.
+func TestOneLostPacketCostsNoVoteHoweverManyPeersAreSilent(t *testing.T) {
+	for _, reachable := range []int{1, 5, 9, 20} {
+		w := newInternet(t, 300*time.Millisecond, 0)
+		carry, dropped := w.carry, map[wire.Nonce]bool{}
+		w.carry = func(d datagram) {
+			switch nonce := parse(t, d).Nonce; {
+			case d.from == w.caller.host && peerNumber(d.to) < (20-reachable)*internetPeers/20:
+			case !dropped[nonce] && w.random.IntN(2) == 0:
+				dropped[nonce] = true
+			default:
+				carry(d)
+			}
+		}
+		if got := w.vote(50, 700*time.Millisecond, unchanged); got.votes != float64(reachable)/20 {
+			t.Errorf("with %d of 20 in reach: %+v", reachable, got)
 		}
 	}
 }

@@ -116,16 +116,11 @@ func TestARoundThatStaysMostlySilentIsAskedAgainOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestAnOverloadedCallerAsksNoHarder(t *testing.T) {
+func TestACallerWhoseLinkIsFullAsksNoHarder(t *testing.T) {
 	usual := newInternet(t, 300*time.Millisecond, 0.01).vote(200, MaxTimeout, unchanged)
-	for name, overload := range map[string]func(*internet){
-		"its polls are rationed": func(w *internet) { w.caller.ration.rate, w.caller.ration.strainedAt = usualPace, w.now },
-		"its link is full":       func(w *internet) { w.caller.uplink.shortAt = w.now + MaxTimeout },
-	} {
-		for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.6), newInternet(t, 5*time.Second, 0.01)} {
-			if got := w.vote(200, MaxTimeout, func([]*node) { overload(w) }); got.repeats > max(usual.repeats, 0.05) {
-				t.Errorf("while %s: %+v, and usually %+v", name, got, usual)
-			}
+	for _, w := range []*internet{newInternet(t, 300*time.Millisecond, 0.6), newInternet(t, 5*time.Second, 0.01)} {
+		if got := w.vote(200, MaxTimeout, func([]*node) { w.caller.uplink.shortAt = w.now + MaxTimeout }); got.repeats > max(usual.repeats, 0.05) {
+			t.Errorf("%+v, and usually %+v", got, usual)
 		}
 	}
 }

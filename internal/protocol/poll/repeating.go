@@ -10,7 +10,7 @@ import (
 // Only honest peers lose packets, so each lost vote raises the attackers' share of those counted. So silent peers
 // are asked again, twice. If most of a round is silent the link may only be slow, or full, or the network may
 // have split. Such a round is asked again just once, after a third of its timeout, and only if there is time for
-// a round trip. A node that has measured its link to be full, or rations its polls, does not ask it again.
+// a round trip. A node that has measured its link to be full does not ask it again.
 
 const (
 	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
@@ -66,7 +66,7 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 	c.tail.watch(p)
 	waited, timeout := p.due-p.began, p.request.Timeout
 	lastChance := p.repeats == 0 && waited >= timeout/3
-	if !p.mostlySilent() || lastChance && waited+longestPatience <= timeout && !c.LinkStrained() && c.allowance(now) == 0 {
+	if !p.mostlySilent() || lastChance && waited+longestPatience <= timeout && !c.LinkStrained() {
 		c.askSilent(p)
 	}
 	next := (now - p.began) * 3 / 2

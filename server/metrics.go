@@ -59,7 +59,7 @@ func (s *service) collect(out metrics) {
 	out.gauge("reach_ratio", "The share of its usual live prefixes that the node reaches.", status.Reach)
 	out.gauge("offered", "1 unless the node is set to not serving.", oneIf(status.Offered))
 	out.gauge("answering", "1 while an application answers polls.", oneIf(status.Polling.Answering))
-	out.gauge("network_votes", "1 while most of the node's draws answer polls.", oneIf(status.Polling.NetworkVotes))
+	out.gauge("network_votes", "1 if the setting votes is on: the network votes by polls.", oneIf(status.Polling.NetworkVotes))
 	out.gauge("standby", "1 while the node is on standby.", oneIf(status.Polling.Standby))
 	out.gauge("standby_share", "The share of the node's latest draws that were on standby.", status.Polling.StandbyShare)
 	for _, cause := range []peersample.Bottleneck{peersample.BottleneckApplication, peersample.BottleneckUplink, peersample.BottleneckCPU, peersample.BottleneckPeers, peersample.BottleneckFlood, peersample.BottleneckOpenPolls} {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/freeze"
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
@@ -28,6 +29,7 @@ type Core struct {
 	self   *presence.Presence
 	learn  *learn.Learner
 	spread *spread.Spreader
+	freeze *freeze.Watch
 	// polls and neighbours are nil until they are used.
 	polls      *poll.Core
 	neighbours *neighbours.Set
@@ -44,6 +46,8 @@ type Core struct {
 
 	secrets  secrets
 	observer Observer
+	// Proofs from before validFrom are void, since the machine has been frozen.
+	validFrom Instant
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
@@ -90,6 +94,7 @@ func New(cfg Config, now Instant) *Core {
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)
+	c.freeze, c.validFrom = freeze.New(c.x, func() { c.voidProofs(cfg.Paused) }), now
 	return c
 }
 
@@ -99,8 +104,9 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
 	c.x.SetPrefixes(max(c.memory.Len(), int(c.gate.Size.Required())))
-	c.x.Advance(!c.gate.Open())
+	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
+	c.freeze.Advance()
 
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
@@ -134,6 +140,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 }
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
+	c.freeze.Drawn(r)
 	c.spread.Drawn(r)
 	c.learn.Drawn(r.Contact)
 	c.lendDraw(r)
@@ -159,7 +166,7 @@ func (c *Core) appeared(host prefix.Host) {
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
-	partial := req.AllowPartial && (c.cutOff() || tooSlow)
+	partial := req.AllowPartial && !c.Doubting() && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {
 		c.x.Counters.Refusals++
 		return Round{}, c.tooSlow(req.Count)
@@ -194,7 +201,9 @@ func (c *Core) Serving(now Instant) bool {
 }
 
 // proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
-func (c *Core) proven(now Instant) bool { return !c.barred && c.gate.Serving(now) && c.view.Ready(now) }
+func (c *Core) proven(now Instant) bool {
+	return !c.barred && c.gate.Serving(now) && c.view.Ready(now) && !c.Doubting()
+}
 
 // verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.
 func (c *Core) verified(now Instant) int {

@@ -16,6 +16,9 @@ const Rest = 3 * Step
 // round trips, so a node rests only once it has served. It then rests through a cut and its heal
 // too: that makes a heal a second longer but a tenth cheaper, and all the nodes of a host heal at once.
 func (c *Core) Pause() time.Duration {
+	if c.freeze.Checking() {
+		return checkStep
+	}
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()
 	// A rest's worth of hasty draws is more than a thin link's queue holds.
 	cramped := c.x.Now() < c.crampedUntil

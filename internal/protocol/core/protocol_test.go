@@ -237,6 +237,7 @@ func TestOneStepsAnswersDifferInWanted(t *testing.T) {
 func TestOtherNetworkCompletesNoHandshake(t *testing.T) {
 	t.Parallel()
 	n, other := newWorld(t).found(12)[0], wire.NewNetwork("other")
+	unrequested := n.status().Counters.Unrequested
 	for kind := wire.Ping; kind <= wire.Push; kind++ {
 		var sent mailbox
 		p := wire.Packet{Kind: kind, Flags: wire.Announce, Cookie: n.cookie(public(50)), Host: n.host, Tips: wire.AppendTips(nil, nil)}
@@ -245,7 +246,8 @@ func TestOtherNetworkCompletesNoHandshake(t *testing.T) {
 			t.Errorf("kind %d drew a packet", kind)
 		}
 	}
-	if status := n.status(); status.Remembered != 11 || status.Counters.OtherNetwork != uint64(wire.Push) {
+	// An Answer's mark may hold facts, so that kind is dropped for matching no request.
+	if status := n.status(); status.Remembered != 11 || status.Counters.OtherNetwork != uint64(wire.Push)-1 || status.Counters.Unrequested != unrequested+1 {
 		t.Errorf("%+v", status)
 	}
 }

@@ -1,0 +1,167 @@
+package core
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// clocks is a siege whose hosts state their clocks. The victim's is the siege's own, so a freeze moves all the others.
+type clocks struct {
+	*siege
+	// lost is the time for which the victim has been frozen, and voided counts the calls of Config.Paused.
+	lost   time.Duration
+	voided int
+	// wrongBy is the error in an honest host's date, or never if it states none. liesBy is what attackers add to the victim's clock.
+	wrongBy func(i int) time.Duration
+	liesBy  func() time.Duration
+}
+
+var dates = map[string]func(i int) time.Duration{
+	"right dates":     func(int) time.Duration { return 0 },
+	"a third wrong":   func(i int) time.Duration { return time.Duration(max(i%3-1, 0)*(i%7-3)) * time.Hour },
+	"a fifth unknown": func(i int) time.Duration { return time.Duration(i%5/4) * never },
+}
+
+func scatteredDates(i int) time.Duration { return time.Duration(i*7919%1000) * time.Minute }
+
+// newClocks has the victim serve. Attackers go by its clock, which hides a freeze best.
+func newClocks(t *testing.T, prefixes int, seed uint64, wrongBy func(int) time.Duration) *clocks {
+	c := &clocks{siege: newSiege(t, prefixes, seed), wrongBy: wrongBy, liesBy: func() time.Duration { return 0 }}
+	state := func(reply *wire.Packet, ahead time.Duration) { reply.Facts.Clock = c.victim.x.Clock(c.now + ahead) }
+	c.honest = func(i int, _, reply *wire.Packet) time.Duration {
+		// A peer reads a challenge at its next step.
+		held := time.Duration(c.random.IntN(3)) * Step
+		if wrong := c.wrongBy(i); wrong != never {
+			state(reply, held+c.lost+wrong)
+		}
+		return held
+	}
+	c.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+		state(reply, c.liesBy())
+		return 0
+	}
+	c.join(Config{Paused: func() { c.voided++ }})
+	c.passUntil(true, time.Minute)
+	c.passWhile(true, time.Duration(c.random.IntN(120))*Step)
+	return c
+}
+
+// thaw ends a freeze, and returns for how long the victim then deals peers from before it.
+func (c *clocks) thaw(frozen time.Duration, dateIsSet bool) (stale time.Duration) {
+	c.lost += frozen
+	thawed := c.now
+	if dateIsSet {
+		c.victim.SuspectPause()
+	}
+	for c.now < thawed+Validity {
+		round, _ := c.victim.Sample(c.now, Request{Count: 20, Client: &c.victim.client, AllowPartial: true}, nil)
+		neighbours, refusal := c.victim.Neighbours(c.now, 4, nil)
+		for i := 0; refusal == nil && i < len(neighbours); i++ {
+			round.Peers = append(round.Peers, &neighbours[i])
+		}
+		for _, p := range round.Peers {
+			if p.Challenged <= thawed {
+				stale = c.now - thawed + Step
+			}
+		}
+		c.step()
+	}
+	return stale
+}
+
+func TestPeersTellANodeThatItWasFrozen(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for name, wrongBy := range dates {
+			var longest, sum time.Duration
+			const seeds = 12
+			for seed := range uint64(seeds) {
+				c := newClocks(t, prefixes, seed, wrongBy)
+				c.victim.KeepNeighbours(4)
+				c.passWhile(true, 10*time.Second)
+				stale := c.thaw([]time.Duration{4 * time.Second, 45 * time.Second, 1000 * time.Hour}[seed%3], false)
+				if longest, sum = max(longest, stale), sum+stale; c.voided != 1 || !c.serving() {
+					t.Errorf("%s, seed %d: the proofs were voided %d times: %s", name, seed, c.voided, c.describe())
+				}
+			}
+			if t.Logf("%s: stale peers for %v, and %v at most", name, sum/seeds, longest); longest > 6*time.Second {
+				t.Error("that is too long")
+			}
+		}
+	})
+}
+
+func TestNoStalePeerFollowsAFreezeAfterWhichTheDateIsSet(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed, wrongBy := range []func(int) time.Duration{dates["right dates"], scatteredDates, func(int) time.Duration { return never }} {
+			for _, frozen := range []time.Duration{3 * time.Second, time.Hour} {
+				c := newClocks(t, prefixes, uint64(seed), wrongBy)
+				c.victim.KeepNeighbours(4)
+				c.passWhile(true, 10*time.Second)
+				if stale := c.thaw(frozen, true); stale > 0 || c.voided != 1 || !c.serving() {
+					t.Errorf("case %d, frozen for %v: stale peers for %v, voided %d times: %s", seed, frozen, stale, c.voided, c.describe())
+				}
+			}
+		}
+	})
+}
+
+func TestAStepOfTheDateCostsOnlyARoundTrip(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed, wrongBy := range []func(int) time.Duration{dates["right dates"], scatteredDates} {
+			c := newClocks(t, prefixes, uint64(seed), wrongBy)
+			c.liesBy = func() time.Duration { return c.now }
+			var refused time.Duration
+			const steps, gap = 20, 32 * time.Second
+			for range steps {
+				c.victim.SuspectPause()
+				c.wantRefusal(ErrCatchingUp)
+				took := c.passUntil(true, 2*time.Second)
+				c.passWhile(true, gap-took)
+				refused += took
+			}
+			if t.Logf("each step costs %v", refused/steps); c.voided > 0 || refused > steps*gap/20 {
+				t.Errorf("that is over 5%%, or the proofs were voided %d times", c.voided)
+			}
+		}
+	})
+}
+
+func TestAttackersClocksStopNoNode(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for name, wrongBy := range map[string]func(int) time.Duration{
+			"right dates": dates["right dates"], "scattered dates": scatteredDates,
+			"no clocks":       func(int) time.Duration { return never },
+			"half have none":  func(i int) time.Duration { return time.Duration(i%2) * never },
+			"slow, then fast": dates["right dates"],
+		} {
+			for _, lie := range []string{"leaps", "random"} {
+				t.Run(fmt.Sprint(name, ", ", lie), func(t *testing.T) {
+					c := newClocks(t, prefixes, 7, wrongBy)
+					random := rand.New(rand.NewPCG(1, 2))
+					c.liesBy = func() time.Duration {
+						if lie == "random" {
+							return time.Duration(random.Int64N(int64(time.Hour))) - time.Hour/2
+						}
+						return c.now.Truncate(5 * time.Second)
+					}
+					c.blocked = prefixes / 8
+					before := c.victim.x.Counters.Challenges
+					for minute := range 10 {
+						if name == "slow, then fast" {
+							c.lag = time.Duration(minute%2) * 2 * time.Second
+						}
+						c.idle(time.Minute)
+					}
+					if t.Logf("%d challenges a second", (c.victim.x.Counters.Challenges-before)/600); c.voided > 0 {
+						t.Errorf("the proofs were voided %d times", c.voided)
+					}
+				})
+			}
+		}
+	})
+}

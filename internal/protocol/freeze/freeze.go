@@ -1,0 +1,154 @@
+// Package freeze finds out from peers whether the node's machine has stood still.
+//
+// A virtual machine's clocks can stop while it is frozen. Every proof then seems younger than it is, and
+// the node would return peers that are long gone. Peers' clocks have run on, and each Answer states one.
+//
+//	A check challenges 24 witnesses, which are peers that the node drew 10 to 16 seconds ago. It compares each one's
+//	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
+//
+// So no date has to be right. A check begins when the host has seen a sign of a pause, or when
+// over a third of the latest draws state clocks that are ahead of the witnesses' median.
+//
+// An attacker wants to stop a node by stating a clock that leaps. That begins a check at most, and the node serves
+// through such a one. To fail it, or to hide a freeze, attackers must be half of the witnesses, who are fair draws.
+package freeze
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// Slack is how far a clock may gain on the node's and be in step. A peer may read a challenge 750 ms late.
+	Slack = 1500 * time.Millisecond
+	slack = int32(Slack * wire.ClockTicks / time.Second)
+
+	// The median of under leastWitnesses is too often an attacker's to go by, and under leastAhead draws may be a few wrong dates.
+	leastWitnesses, leastAhead = 12, 6
+	// Where dates are scattered, many draws are always ahead. They begin a check only restTime after the last.
+	restTime = 4 * time.Second
+)
+
+// Watch keeps a node's witnesses, and checks them.
+type Watch struct {
+	x      *exchange.Exchange
+	frozen func()
+	draws  draws
+	// median is the witnesses' lead, if it is known. It is found once a second.
+	median   int32
+	known    bool
+	medianAt time.Duration
+	// check is the one in progress, if any. Draws can begin none before rested.
+	check  *check
+	rested time.Duration
+	// suspect is set from the host's sign of a pause until the check for that begins.
+	suspect bool
+}
+
+type check struct {
+	// doubted is set if the host has asked for it.
+	doubted bool
+	// needed are the witnesses that must still be in step, and spare those that may still fail.
+	needed, spare int
+}
+
+// New returns a watch that calls frozen when the node's proofs are void.
+func New(x *exchange.Exchange, frozen func()) *Watch {
+	return &Watch{x: x, frozen: frozen, rested: x.Now(), medianAt: x.Now()}
+}
+
+// Drawn hears of each draw's winner.
+func (w *Watch) Drawn(r *exchange.Reply) {
+	sent, stated := r.Peer.Challenged, r.Facts.Clock != 0
+	ahead := stated && w.known && w.lead(r, sent+r.Took)-w.median > slack
+	w.draws.add(sent, witness{r.Host, w.lead(r, sent), stated}, ahead, w.x.Random)
+}
+
+// lead returns how many ticks a peer's clock is ahead, if it was read at a time. That lies between the challenge and the answer.
+func (w *Watch) lead(r *exchange.Reply, at time.Duration) int32 {
+	return int32(r.Facts.Clock - w.x.Clock(at))
+}
+
+// Advance begins a check if a sign or the latest draws call for one.
+func (w *Watch) Advance() {
+	now := w.x.Now()
+	if all, ahead := w.draws.latest(now); w.suspect || ahead >= leastAhead && ahead > all/3 && w.check == nil && now >= w.rested {
+		w.begin()
+	}
+	if now >= w.medianAt+time.Second {
+		w.medianAt = now
+		w.findMedian()
+	}
+}
+
+// findMedian counts a witness that states no clock as the furthest ahead. So where most state none, the few who do can begin no check.
+func (w *Watch) findMedian() {
+	all, leads := w.draws.witnesses(w.x.Now(), make([]witness, 0, mostWitnesses)), make([]int32, 0, mostWitnesses)
+	for _, kept := range all {
+		if kept.stated {
+			leads = append(leads, kept.lead)
+		}
+	}
+	if w.known = len(all) >= leastWitnesses && len(leads) > len(all)/2; w.known {
+		slices.Sort(leads)
+		w.median = leads[len(all)/2]
+	}
+}
+
+// Doubt has the next step begin a check, for a sign that the host has seen. Earlier answers say nothing of that, so it replaces any other.
+func (w *Watch) Doubt() { w.suspect, w.check = true, nil }
+
+// Doubting reports whether such a check has yet to end.
+func (w *Watch) Doubting() bool { return w.suspect || w.check != nil && w.check.doubted }
+
+// Checking reports whether any has.
+func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
+
+func (w *Watch) begin() {
+	all := w.draws.witnesses(w.x.Now(), nil)
+	c := &check{doubted: w.suspect, needed: len(all)/2 + 1}
+	w.suspect = false
+	if c.spare, w.check = len(all)-c.needed, c; c.spare < 0 {
+		w.end(true)
+	}
+	over := func() bool { return w.check != c }
+	for _, kept := range all {
+		w.x.Ask(exchange.Request{Kind: wire.Challenge, To: kept.host, Tries: exchange.Insist, Aside: true, Moot: over, Done: func(r *exchange.Reply) {
+			switch {
+			case over():
+			case r != nil && w.inStep(c, kept, r):
+				if c.needed--; c.needed == 0 {
+					w.end(false)
+				}
+			default:
+				if c.spare--; c.spare < 0 {
+					w.end(true)
+				}
+			}
+		}})
+	}
+}
+
+// inStep reports whether a witness clears the node. After a sign it must show that no time was lost. Otherwise it need
+// only not show the opposite, so that neither a slow link nor a peer without a clock can stop the node.
+func (w *Watch) inStep(c *check, kept witness, r *exchange.Reply) bool {
+	if !kept.stated || r.Facts.Clock == 0 {
+		return !c.doubted
+	}
+	read := r.Peer.Challenged
+	if !c.doubted {
+		read += r.Took
+	}
+	return w.lead(r, read)-kept.lead <= slack
+}
+
+func (w *Watch) end(frozen bool) {
+	w.check, w.rested = nil, w.x.Now()+restTime
+	if frozen {
+		w.draws, w.known = draws{from: w.x.Now()}, false
+		w.frozen()
+	}
+}

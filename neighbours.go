@@ -88,6 +88,9 @@ func (n *Node) followNeighbours(ctx context.Context, request NeighboursRequest, 
 	)
 	began, buffer := n.driver.Now(), make([]core.Peer, request.Count)
 	for err = ctx.Err(); err == nil; err = sleep(core.Rest) {
+		if err := n.driver.AwaitVerdict(ctx); err != nil {
+			return err
+		}
 		elapsed := n.driver.Now() - began
 		hood, oldest, err := n.neighbourhood(buffer)
 		if err != nil {

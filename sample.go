@@ -171,12 +171,13 @@ func (r Request) by(user *driver.User) driver.Request {
 
 // describe returns a peer that was dealt at now, which is wall on the wall clock, for a round that is due ahead of then.
 func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead time.Duration) Peer {
+	age := now - p.Challenged + n.driver.Uncounted(p.Challenged)
 	return Peer{
 		ID:          ID(p.Key),
 		Addr:        p.Host.AddrPort(),
 		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.AS},
-		Age:         now - p.Challenged,
-		ExpiresAt:   wall.Add(p.Challenged + core.Validity - now),
+		Age:         age,
+		ExpiresAt:   wall.Add(core.Validity - age),
 		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + votingTime),
 		ServicePort: p.ServicePort,
 		ServiceKey:  ServiceKey{p.ServiceKey},

@@ -160,6 +160,9 @@ func (s *scheduler) stop() {
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	s.awaited = s.node.driver.Now()
 	for waited := false; ctx.Err() == nil; waited = true {
+		if err := s.node.driver.AwaitVerdict(ctx); err != nil {
+			return PollEvent{}, err
+		}
 		s.dropStale()
 		held := s.behind()
 		if !held {
@@ -241,7 +244,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 
 // timeLeft returns how long it is until a poll is stale.
 func (s *scheduler) timeLeft(p *scheduledPoll) time.Duration {
-	return fresh.PollEnd(p.began, s.schedule.Timeout) - s.node.driver.Now()
+	return fresh.PollEnd(0, s.schedule.Timeout) - s.node.driver.Age(p.began)
 }
 
 // dropStale drops the polls that are too old. One that is owed is left, as a refusal.

@@ -51,11 +51,11 @@ var errStopped = errors.New("stopped")
 
 // pollNow makes one poll. Unless show is nil, it gets the round and each vote, until it returns false.
 func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(PollEvent) bool) (result PollResult, err error) {
-	if err := cmp.Or(request.Validate(), ctx.Err()); err != nil {
+	if err := cmp.Or(request.Validate(), ctx.Err(), c.node.driver.AwaitVerdict(ctx)); err != nil {
 		return PollResult{}, err
 	}
 	n, changed, eager := c.node, clock.NewSignal(), show != nil
-	staleAt := fresh.PollEnd(n.driver.Now(), request.Timeout)
+	began := n.driver.Now()
 	p, err := c.startPoll(ctx, c.caller(&c.polls), request, poll.Request{Eager: eager, Urgent: eager || request.Quorum > 0, Changed: changed.Raise})
 	if err != nil {
 		return PollResult{}, err
@@ -69,10 +69,10 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 	}()
 	// handOver is the one check that everything passes on its way to the caller.
 	handOver := func(event PollEvent) error {
-		switch {
-		case ctx.Err() != nil:
-			return ctx.Err()
-		case n.driver.Now() > staleAt || event.Expired(n.config.WallClock()):
+		if err := cmp.Or(n.driver.AwaitVerdict(ctx), ctx.Err()); err != nil {
+			return err
+		}
+		if n.driver.Age(began) > fresh.PollEnd(0, request.Timeout) || event.Expired(n.config.WallClock()) {
 			return ErrExpired
 		}
 		if voted = voted || event.Arrived != nil; event.Votes == nil && !show(event) {

@@ -39,7 +39,7 @@ type Replay func() [32]byte
 
 // Driver owns a core, its transport and the goroutines that work for it. It is safe for concurrent use.
 type Driver struct {
-	// Now reads the monotonic clock.
+	// Now reads the steady clock, which never leaps.
 	Now func() core.Instant
 	// Wakeups counts the loop's steps. TransportErrors counts failed reads, packets that
 	// could not be sent, and queues that could not be opened.
@@ -71,6 +71,7 @@ type Driver struct {
 	core    *core.Core
 	// polls is nil until they are used.
 	polls          *polls
+	pauses         pauses
 	now, lastStep  core.Instant
 	dealt          []*core.Peer
 	unnamedSamples uint64
@@ -108,6 +109,7 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 	d.done, d.stop = context.WithCancel(context.Background())
 	context.AfterFunc(d.done, d.pacer.sleeper.Stop)
 	d.now = d.Now()
+	d.pauses.init()
 	return d, nil
 }
 
@@ -120,6 +122,7 @@ func (d *Driver) NewCore(config core.Config) {
 	if d.knocks {
 		config.Knock = d.knock
 	}
+	config.Paused = func() { d.pauses.pausedAt = d.now }
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 
@@ -192,5 +195,6 @@ func (d *Driver) lock() core.Instant {
 // read the clock in one order and take mu in the other.
 func (d *Driver) advanceTo(now core.Instant) core.Instant {
 	d.now = max(d.now, now)
+	d.lookAtDate(d.now)
 	return d.now
 }

@@ -97,7 +97,7 @@ func (l *loop) step(now core.Instant) int {
 	l.courtesy = 0
 	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
 	hurried := l.voting.active || len(l.out.packets) > 0
-	samplerDue := !hurried || l.overflow.strained || now-l.lastStep >= l.longest-l.voting.longest()
+	samplerDue := l.pauses.suspected.Swap(false) || !hurried || l.overflow.strained || now-l.lastStep >= l.longest-l.voting.longest()
 	l.prepare(now, samplerDue)
 	// A resting sampler needs its packets no sooner for being a voter's, and they cost less together.
 	// But that is a few milliseconds of work, for which only a patient voter's polls can wait.
@@ -144,6 +144,7 @@ func (l *loop) step(now core.Instant) int {
 			l.space(now)
 		}
 	}
+	l.noteDoubt()
 	l.advancePolls(now)
 	l.mu.Unlock()
 

@@ -1,0 +1,116 @@
+package driver
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+	"time"
+
+	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/core"
+)
+
+// A frozen machine's steady clock can leave out the time that it stood still. Its date may then be set forward, as
+// it also is when it was merely wrong. That moves no clock here. It has the core ask its peers whether time was lost.
+
+// unseen is the longest freeze that peers' clocks may not show, since a peer may read a challenge late.
+// A step of up to that is therefore added to the ages that it may hide, in case it was one.
+const unseen = core.PauseSlack + core.Rest
+
+type dateStep struct {
+	at   core.Instant
+	gain time.Duration
+}
+
+// pauses follows the signs of a pause. The driver's mu guards it, but for suspected.
+type pauses struct {
+	// gains sums the date's steps forward. The core has been told of them up to told.
+	gains      func() time.Duration
+	seen, told time.Duration
+	// small has the latest steps of up to unseen, which are enough to add up to that.
+	small [5]dateStep
+	// pausedAt is when the core last found that time was lost.
+	pausedAt core.Instant
+	// suspected has the loop give the sampler its next step at once.
+	suspected atomic.Bool
+	// settled, unless it is nil, is closed when the core is no longer in doubt.
+	settled chan struct{}
+}
+
+// WatchDate has the driver take a step forward of the date for a sign of a pause. It must come before Run.
+func (d *Driver) WatchDate(wall func() time.Time) { d.pauses.gains = clock.Gains(d.Now, wall) }
+
+func (p *pauses) init() {
+	p.gains, p.pausedAt = func() time.Duration { return 0 }, math.MinInt64
+}
+
+// lookAtDate comes before every use of the core. The caller holds mu.
+func (d *Driver) lookAtDate(now core.Instant) {
+	p := &d.pauses
+	gains := p.gains()
+	if gains == p.seen {
+		return
+	}
+	if gain := gains - p.seen; gain <= unseen {
+		copy(p.small[1:], p.small[:])
+		p.small[0] = dateStep{now, gain}
+	}
+	if p.seen = gains; p.seen-p.told > core.PauseSlack {
+		p.told = p.seen
+		d.core.SuspectPause()
+		p.suspected.Store(true)
+		d.pacer.sleeper.Wake()
+	}
+}
+
+// noteDoubt ends the waits of AwaitVerdict, if it is time. The caller holds mu.
+func (d *Driver) noteDoubt() {
+	if p := &d.pauses; p.settled != nil && !d.core.Doubting() {
+		close(p.settled)
+		p.settled = nil
+	}
+}
+
+// AwaitVerdict returns once the core knows whether a sign of a pause was true, which takes about a round trip.
+// It would refuse until then. Nearly always there is no such sign.
+func (d *Driver) AwaitVerdict(ctx context.Context) error {
+	var settled chan struct{}
+	d.Do(func(c *core.Core, _ core.Instant) {
+		if c.Doubting() && d.pauses.settled == nil {
+			d.pauses.settled = make(chan struct{})
+		}
+		settled = d.pauses.settled
+	})
+	if settled == nil {
+		return nil
+	}
+	select {
+	case <-settled:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-d.done.Done():
+		return ErrClosed
+	}
+}
+
+// Uncounted returns how much time since an instant the clock may have left out, unseen by peers.
+// Only functions that Do runs may call it.
+func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
+	for _, step := range d.pauses.small {
+		if since <= step.at {
+			lost += step.gain
+		}
+	}
+	return min(lost, unseen)
+}
+
+// Age returns the most time that can have passed since an instant. After a pause that is more than anything lasts.
+func (d *Driver) Age(since core.Instant) time.Duration {
+	now := d.lock()
+	defer d.mu.Unlock()
+	if since <= d.pauses.pausedAt {
+		return now - since + core.Validity
+	}
+	return now - since + d.Uncounted(since)
+}

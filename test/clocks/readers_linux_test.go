@@ -1,0 +1,198 @@
+package clocks
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"iter"
+	"net"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"github.com/tessellate/peersample"
+	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/internal/host/clock"
+)
+
+// The limits of the manual's check.
+const (
+	validity   = 30 * time.Second
+	pollLimit  = peersample.DefaultPollTimeout + time.Second
+	roundLimit = ahead + time.Second
+)
+
+const (
+	ahead   = 500 * time.Millisecond
+	service = "http://localhost/peersample.v1.SamplerService/"
+)
+
+var twenty = peersample.Request{Count: 20}
+
+// event is a round or a result. A refusal has no peers.
+type event struct {
+	elapsed time.Duration
+	peers   []peersample.Peer
+	votes   []peersample.Vote
+}
+
+func ofRound(e peersample.Event) event { return event{elapsed: e.Elapsed, peers: e.Peers} }
+func ofPoll(e peersample.PollEvent) event {
+	return event{elapsed: e.Elapsed, peers: e.Round().Peers, votes: e.Votes}
+}
+
+// reader yields what its application would use, four times a second. It ends with ctx, or at a failure.
+type reader = iter.Seq2[event, error]
+
+func (w *world) allReaders(ctx context.Context) map[string]reader {
+	type source interface {
+		peersample.Streamer
+		peersample.Voter
+		SampleRound(peersample.Request) (peersample.Round, error)
+	}
+	readers := map[string]reader{}
+	sources, protocols := map[string]source{"the library": w.node.NewClient()}, map[string]*date{}
+	if w.socket != "" {
+		sources["the Go client"], sources["a far Go client"] = w.client(&w.near), w.client(&w.far)
+		protocols = map[string]*date{"a pipe": &w.near, "a paced pipe": &w.far, "Connect": &w.near, "gRPC": &w.far}
+	}
+	for name, s := range sources {
+		readers[name+"'s Stream"] = converted(s.Stream(ctx, peersample.StreamRequest{Request: twenty, Ahead: ahead}), ofRound)
+		readers[name+"'s Polls"] = converted(s.Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: twenty}}), ofPoll)
+		readers[name+"'s Sample"] = func(yield func(event, error) bool) {
+			for tick := time.Tick(peersample.DefaultInterval); ctx.Err() == nil; <-tick {
+				if round, _ := s.SampleRound(twenty); !yield(event{peers: round.Peers}, nil) {
+					return
+				}
+			}
+		}
+	}
+	rounds := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(twenty), Ahead: durationpb.New(ahead)}
+	polls := &pb.StreamPollsRequest{Poll: &pb.PollRequest{Count: 20}}
+	for protocol, date := range protocols {
+		readers["rounds by "+protocol] = checked(date, roundLimit, decoded(stream[pb.StreamRoundsResponse](ctx, w.socket, protocol, "StreamRounds", rounds), apiconv.DecodeEvent, ofRound))
+		readers["polls by "+protocol] = checked(date, pollLimit, decoded(stream[pb.StreamPollsResponse](ctx, w.socket, protocol, "StreamPolls", polls), apiconv.DecodePollEvent, ofPoll))
+	}
+	return readers
+}
+
+func (w *world) client(d *date) *client.Client {
+	c, err := client.New("unix:" + w.socket)
+	check(w.t, err)
+	w.t.Cleanup(func() { c.Close() })
+	c.WallClock = func() time.Time { w.readers.pass(); return d.now() }
+	return c
+}
+
+// checked is the check of docs/reference.md, "Stale rounds". Each range over messages opens a new stream.
+func checked(date *date, limit time.Duration, messages reader) reader {
+	return func(yield func(event, error) bool) {
+		for {
+			start, asked := clock.Now(), clock.Now()
+			askedOn := date.now()
+			for e, err := range messages {
+				now := clock.Now()
+				start = min(start, now-e.elapsed)
+				age := now - (start + e.elapsed)
+				stale := age > limit || (date.now().Sub(askedOn)-(now-asked)).Abs() > time.Second/2
+				for _, p := range e.peers {
+					stale = stale || age+p.Age >= validity
+				}
+				if err == nil && stale {
+					break
+				}
+				if !yield(e, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
+}
+
+func converted[Event any](events iter.Seq2[Event, error], convert func(Event) event) reader {
+	return decoded(events, func(e Event) (Event, error) { return e, nil }, convert)
+}
+
+func decoded[Message, Event any](messages iter.Seq2[Message, error], decode func(Message) (Event, error), convert func(Event) event) reader {
+	return func(yield func(event, error) bool) {
+		for m, err := range messages {
+			var e Event
+			if err == nil {
+				e, err = decode(m)
+			}
+			if !yield(convert(e), err) {
+				return
+			}
+		}
+	}
+}
+
+// stream gives the messages of a call on a connection of its own, and ends with an error.
+func stream[Reply, Request any](ctx context.Context, socket, protocol, method string, request *Request) iter.Seq2[*Reply, error] {
+	return func(yield func(*Reply, error) bool) {
+		conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		defer conn.Close()
+		defer context.AfterFunc(ctx, func() { conn.Close() })()
+		var receive func() (*Reply, error)
+		if protocol == "Connect" || protocol == "gRPC" {
+			receive, err = overHTTP[Reply](ctx, conn, protocol == "gRPC", method, request)
+		} else {
+			receive, err = overPipe[Reply](conn, protocol == "a paced pipe", method, request)
+		}
+		for err == nil {
+			var reply *Reply
+			if reply, err = receive(); err == nil && !yield(reply, nil) {
+				return
+			}
+		}
+		yield(nil, err)
+	}
+}
+
+func overHTTP[Reply, Request any](ctx context.Context, conn net.Conn, grpc bool, method string, request *Request) (func() (*Reply, error), error) {
+	transport := &http.Transport{Protocols: new(http.Protocols), DialContext: func(context.Context, string, string) (net.Conn, error) { return conn, nil }}
+	transport.Protocols.SetHTTP1(!grpc)
+	transport.Protocols.SetUnencryptedHTTP2(grpc)
+	option := connect.WithProtoJSON()
+	if grpc {
+		option = connect.WithGRPC()
+	}
+	replies, err := connect.NewClient[Request, Reply](&http.Client{Transport: transport}, service+method, option).CallServerStream(ctx, connect.NewRequest(request))
+	return func() (*Reply, error) {
+		if !replies.Receive() {
+			return nil, fmt.Errorf("the stream has ended: %w", replies.Err())
+		}
+		return replies.Msg(), nil
+	}, err
+}
+
+func overPipe[Reply any](conn net.Conn, paced bool, method string, request any) (func() (*Reply, error), error) {
+	const codec = apiconv.JSON("json")
+	frame, err := pipe.Append(nil, codec, request, false)
+	if err != nil {
+		return nil, err
+	}
+	header, in, begun := map[bool]string{true: pipe.PacedHeader + ": 1\r\n"}[paced], bufio.NewReader(conn), false
+	fmt.Fprintf(conn, "GET %s%s HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n%s\r\n%s", service, method, header, frame)
+	_, err = http.ReadResponse(in, nil) //nolint:bodyclose // it ends with conn
+	return func() (*Reply, error) {
+		if paced && begun {
+			_, _ = conn.Write(make([]byte, 5)) // the read finds any failure
+		}
+		message, failed, err := pipe.Read(in, nil, 1<<20)
+		if begun = true; err != nil || failed {
+			return nil, fmt.Errorf("the stream has ended with %q: %w", message, err)
+		}
+		reply := new(Reply)
+		return reply, codec.Unmarshal(message, reply)
+	}, err
+}

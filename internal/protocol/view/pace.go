@@ -10,7 +10,7 @@ const (
 	windowBeats = beats / windows
 
 	// A hand has the seats of the rounds of a window, so that each gives about four samples. But it has
-	// at least leastHand full rounds, which leaves a choice beside those that rest, and at most fastHand.
+	// at most fastHand full rounds, and at least leastHand beside the open ones, which leaves a choice beyond those that rest.
 	// A larger fastHand makes streaks of over 20 rounds rarer, and costs a draw a second for each round: see journal/dealing-by-demand.md.
 	leastHand = restRounds + 2
 	fastHand  = 32
@@ -35,8 +35,8 @@ type pace struct {
 	began   time.Duration
 }
 
-// tally has the seats that were picked, the samples that count as rest and those that were missed, and the largest round.
-type tally struct{ picks, samples, missed, largest int32 }
+// tally has the seats that were picked, the samples that count as rest and those that were missed, the largest round, and the most rounds that were open.
+type tally struct{ picks, samples, missed, largest, open int32 }
 
 func (p *pace) moveTo(now time.Duration) {
 	if passed := (now - p.began) / beat; passed > 0 {
@@ -47,28 +47,35 @@ func (p *pace) moveTo(now time.Duration) {
 	}
 }
 
-func (p *pace) note(count, picks, samples int) {
+func (p *pace) note(count, picks, samples, open int) {
 	t := &p.tallies[0]
-	*t = tally{t.picks + int32(picks), t.samples + int32(samples), t.missed, max(t.largest, int32(count))}
+	*t = tally{t.picks + int32(picks), t.samples + int32(samples), t.missed, max(t.largest, int32(count)), max(t.open, int32(open))}
 }
 
-// discount takes picks and samples off the latest ones.
-func (p *pace) discount(picks, samples int) {
+// miss takes samples off the latest ones.
+func (p *pace) miss(samples int) {
 	for i := range p.tallies {
 		t := &p.tallies[i]
-		ofPicks, ofSamples := min(picks, int(t.picks)), min(samples, int(t.samples))
-		t.picks, t.samples, t.missed = t.picks-int32(ofPicks), t.samples-int32(ofSamples), t.missed+int32(ofSamples)
-		picks, samples = picks-ofPicks, samples-ofSamples
+		missed := min(samples, int(t.samples))
+		t.samples, t.missed, samples = t.samples-int32(missed), t.missed+int32(missed), samples-missed
 	}
 }
 
+func (p *pace) picks() (sum int) {
+	for _, t := range &p.tallies {
+		sum += int(t.picks)
+	}
+	return sum
+}
+
 // claim returns how many seats the user needs in the view, and how many of those it needs for its misses. It needs a
-// hand, or else an unused seat for every pick of a tenure, if those are fewer or its seats get no rest.
+// hand, or else a new seat for every pick of a tenure, if those are fewer or its seats get no rest.
 func (p *pace) claim() (seats, forMisses int) {
 	var picks, samples, missed, windowPicks, windowSamples, latestPicks, mostSamples int64
-	full := usualRound
+	full, least := usualRound, int64(leastHand)
 	for i, t := range &p.tallies {
 		picks, samples, missed, full = picks+int64(t.picks), samples+int64(t.samples), missed+int64(t.missed), max(full, int(t.largest))
+		least = max(least, leastHand+int64(t.open))
 		windowPicks, windowSamples = windowPicks+int64(t.picks), windowSamples+int64(t.samples)
 		if i >= windowBeats {
 			left := p.tallies[i-windowBeats]
@@ -85,14 +92,14 @@ func (p *pace) claim() (seats, forMisses int) {
 	if needed = min(needed, mostSeats); samples+missed == 0 {
 		return int(needed), 0
 	}
-	hand := min(max(mostSamples-unevenRounds*round, leastHand*round), fastHand*round)
+	hand := max(min(mostSamples-unevenRounds*round, fastHand*round), least*round)
 	// Picks that give no sample will go on as they have begun. Misses come in bunches, so
 	// those among a user's first few rounds must not be taken for a share of all that follow.
 	span, dealt := max(samples, leastHand*round), samples+missed
 	with := func(missed int64) int {
 		spent := max(picks-chancePicks-dealt, 0)*(span+missed)/dealt + missed
 		margin := spent/spentPerMargin + missed/missedPerMargin
-		return int(min(needed, max(hand*(span+spent), leastHand*round*(span+spent+margin))/span))
+		return int(min(needed, max(hand*(span+spent), least*round*(span+spent+margin))/span))
 	}
 	seats = with(missed)
 	return seats, seats - with(0)

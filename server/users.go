@@ -23,7 +23,7 @@ type user interface {
 }
 
 // Once maxNames are known, all but keptNames are forgotten. A name that is forgotten is a
-// new user when it next calls, which costs draws and repeats no peer.
+// new user when it next calls.
 const maxNames, keptNames = 2560, 512
 
 // users gives each name a user of its own. Callers without a name share one that is safe to share.

@@ -81,22 +81,18 @@ func (r *run) nothingTooSoon() *Verdict {
 }
 
 // independentUsers counts the peers that the pairs among 20 rounds in a row share, from each user's first on.
-// While peers die and return, no formula gives chance. So it is what those rounds share with the same node's unnamed
-// ones of that time, which have seats of their own. One node's luck is a third of the limit, so each way is judged over all nodes.
+// While peers die and return, no formula gives chance. So it is what those rounds share with other nodes' unnamed
+// ones of that time. One node's luck is a third of the limit, so each way is judged over all nodes.
 func (r *run) independentUsers() *Verdict {
 	v := newVerdict("independent rounds under kills")
 	excess := map[string][]float64{}
 	for _, u := range r.statedUsers() {
 		for rounds := range slices.Chunk(u.rounds, streak) {
-			var own, others []string
+			var own []string
 			for _, e := range rounds {
 				own = append(own, peersOf(e)...)
 			}
-			for _, e := range u.answers(span{rounds[0].T - 1, rounds[len(rounds)-1].T + 1}) {
-				if !e.Call.Stream && e.ID == "" {
-					others = append(others, e.Peers...)
-				}
-			}
+			others := r.unnamedElsewhere(u.node, span{rounds[0].T - 1, rounds[len(rounds)-1].T + 1})
 			if len(rounds) == streak && len(others) > 0 {
 				across := sharedPairs(slices.Concat(own, others)) - sharedPairs(own) - sharedPairs(others)
 				chance := across / float64(len(others)) * roundSize * (streak - 1) / 2
@@ -113,4 +109,18 @@ func (r *run) independentUsers() *Verdict {
 		}
 	}
 	return v
+}
+
+// unnamedElsewhere returns some hundreds of the peers that the nodes after one gave to unnamed callers, but for that node itself.
+func (r *run) unnamedElsewhere(n *node, during span) (peers []string) {
+	const enough = 40 * roundSize
+	at := slices.Index(r.nodes, n)
+	for k := 1; k < len(r.nodes) && len(peers) < enough; k++ {
+		for _, e := range r.nodes[(at+k)%len(r.nodes)].answers(during) {
+			if !e.Call.Stream && e.ID == "" {
+				peers = append(peers, e.Peers...)
+			}
+		}
+	}
+	return slices.DeleteFunc(peers, func(p string) bool { return p == n.address })
 }

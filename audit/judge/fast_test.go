@@ -8,19 +8,24 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-// fastWorld has one node take independent rounds under a name, beside unnamed ones, while a tenth of its peers are away in turn.
+// fastWorld has one node take independent rounds under a name, and another unnamed ones, while a tenth of its peers are away in turn.
 func fastWorld(trial string) *world {
 	w, random := &world{calls: true}, rand.New(rand.NewPCG(1, 2))
 	w.add(0, record.Trial, -1).Reason = trial
+	const other = 41
 	w.add(0, record.Up, 0)
+	w.add(0, record.Up, other)
 	for tick := 1; tick < 5000; tick++ {
 		var peers []string
 		for _, i := range random.Perm(36)[:roundSize] {
 			peers = append(peers, host(1+(i+tick/400*4)%40))
 		}
-		if w.round(float64(tick)/25, 0, peers); tick%5 != 0 {
-			w.last().ID = "Sample"
+		if tick%5 == 0 {
+			w.round(float64(tick)/25, other, peers)
+			continue
 		}
+		w.round(float64(tick)/25, 0, peers)
+		w.last().ID = "Sample"
 	}
 	return w
 }

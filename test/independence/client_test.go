@@ -66,11 +66,11 @@ func TestACallerThatReportsTheRoundsThatItDropsKeepsTheRestIndependent(t *testin
 func TestRoundsSayTooSoonUntilTheDrawsHaveFollowedAJumpInDemand(t *testing.T) {
 	harness.AmongPuppets(t, 1000, func(t *testing.T, p *harness.Puppets) {
 		const followedWithin = 20 * time.Second
-		clients := []*peersample.Client{p.NewClient(), p.NewClient(), p.NewClient(), p.NewClient()}
+		c := p.NewClient()
 		tooSoonFor := func(span time.Duration) (sum int) {
 			everyInterval(int(span/peersample.DefaultInterval), func() {
-				for _, c := range clients {
-					_, tooSoon := sampleFor(t, c, peersample.Request{Count: 20})
+				for range 4 {
+					_, tooSoon := sampleFor(t, c, peersample.Request{Count: 40})
 					sum += tooSoon
 				}
 			})
@@ -78,6 +78,31 @@ func TestRoundsSayTooSoonUntilTheDrawsHaveFollowedAJumpInDemand(t *testing.T) {
 		}
 		if first, later := tooSoonFor(followedWithin), tooSoonFor(time.Minute); first == 0 || later > 0 {
 			t.Errorf("%d samples came too soon in the first %v, and %d in the next minute", first, followedWithin, later)
+		}
+	})
+}
+
+func TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne(t *testing.T) {
+	harness.AmongPuppets(t, 1000, func(t *testing.T, p *harness.Puppets) {
+		usual, rounds := p.Status().DrawsPerSecond, map[*peersample.Client][][]netip.AddrPort{}
+		clients := make([]*peersample.Client, 30)
+		for i := range clients {
+			clients[i] = p.NewClient()
+		}
+		everyInterval(800, func() {
+			for _, c := range clients {
+				round, tooSoon := sampleFor(t, c, peersample.Request{Count: 20})
+				// First rounds are those of callers without a name.
+				if rounds[c] = append(rounds[c], round); tooSoon > 0 && len(rounds[c]) > 1 {
+					t.Fatalf("%d peers of round %d came too soon", tooSoon, len(rounds[c]))
+				}
+			}
+		})
+		for _, c := range clients {
+			wantIndependent(t, p, rounds[c])
+		}
+		if draws := p.Status().DrawsPerSecond; draws > usual {
+			t.Errorf("the node draws %d a second, for %d", draws, usual)
 		}
 	})
 }

@@ -24,44 +24,46 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 	for name, c := range map[string]struct {
 		habit
 		users    int
+		kin      *Kin
 		networks []int
 		trouble  func(*siege)
 		// Among 3,000 prefixes it takes no more than mostChallenges a second. Only pastCap may over one seat in 2,000 come too soon.
 		mostChallenges float64
 		pastCap        bool
 	}{
-		"one a minute":              {habit: habit{gap: time.Minute}, mostChallenges: 20},
-		"one a second":              {habit: habit{gap: time.Second}, mostChallenges: 20},
-		"4 a second":                {habit: habit{gap: usualGap}, networks: everySize, mostChallenges: 20},
-		"4.4 a second":              {habit: habit{gap: 229 * time.Millisecond}, mostChallenges: 20},
-		"5 a second":                {habit: habit{gap: 200 * time.Millisecond}, mostChallenges: 25},
-		"4 a second, unevenly":      {habit: habit{gap: usualGap, uneven: true}, mostChallenges: 31},
-		"20 a second":               {habit: habit{gap: fastGap}, networks: everySize, mostChallenges: 31},
-		"50 a second":               {habit: habit{gap: fastestGap}, mostChallenges: 31},
-		"rounds of 40":              {habit: habit{gap: usualGap, sizes: forty}, mostChallenges: 40},
-		"rounds of 40, fast":        {habit: habit{gap: fastGap, sizes: forty}, networks: everySize, mostChallenges: 62},
-		"mixed sizes":               {habit: habit{gap: fastGap, sizes: []int{1, 8, 20, 40}}, networks: everySize, mostChallenges: 62},
-		"bursts 2 s apart":          {habit: habit{idle: 2 * time.Second}, mostChallenges: 31},
-		"bursts 6 s apart":          {habit: habit{idle: 6 * time.Second}, mostChallenges: 31},
-		"bursts 12 s apart":         {habit: habit{idle: 12 * time.Second}, mostChallenges: 31},
-		"bursts 100 s apart":        {habit: habit{idle: 100 * time.Second}, mostChallenges: 31},
-		"four users":                {habit: habit{gap: usualGap}, users: 4, mostChallenges: 81},
-		"four fast users":           {habit: habit{gap: fastGap}, users: 4, networks: everySize, mostChallenges: 123},
-		"four fast users of 40":     {habit: habit{gap: fastGap, sizes: forty}, users: 4, mostChallenges: 260},
-		"half missed":               {habit: habit{gap: fastGap, missOneIn: 2}, mostChallenges: 70},
-		"a tenth missed":            {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 27},
-		"a third missed, told late": {habit: habit{gap: fastGap, missOneIn: 3, lateBy: 4}, mostChallenges: 52},
-		"unstated":                  {habit: habit{gap: usualGap, unstated: true}, networks: everySize, mostChallenges: 90},
-		"a new user each time":      {habit: habit{gap: usualGap, fickle: true}, mostChallenges: 90},
-		"a tenth dead, four users":  {habit: habit{gap: fastGap}, users: 4, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 180},
-		"unstated, slow":            {habit: habit{gap: time.Second, unstated: true}, mostChallenges: 33},
-		"unstated, fast":            {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
-		"30 users":                  {habit: habit{gap: usualGap}, users: 30, mostChallenges: view.MostDraws, pastCap: true},
-		"a tenth dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
-		"a third dead":              {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 75},
-		"a third dead, fast":        {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 110},
-		"a tenth dead, bursts":      {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
-		"a slow link, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
+		"one a minute":               {habit: habit{gap: time.Minute}, mostChallenges: 20},
+		"one a second":               {habit: habit{gap: time.Second}, mostChallenges: 20},
+		"4 a second":                 {habit: habit{gap: usualGap}, networks: everySize, mostChallenges: 20},
+		"4.4 a second":               {habit: habit{gap: 229 * time.Millisecond}, mostChallenges: 20},
+		"5 a second":                 {habit: habit{gap: 200 * time.Millisecond}, mostChallenges: 25},
+		"4 a second, unevenly":       {habit: habit{gap: usualGap, uneven: true}, mostChallenges: 31},
+		"20 a second":                {habit: habit{gap: fastGap}, networks: everySize, mostChallenges: 31},
+		"50 a second":                {habit: habit{gap: fastestGap}, mostChallenges: 31},
+		"rounds of 40":               {habit: habit{gap: usualGap, sizes: forty}, mostChallenges: 40},
+		"rounds of 40, fast":         {habit: habit{gap: fastGap, sizes: forty}, networks: everySize, mostChallenges: 62},
+		"mixed sizes":                {habit: habit{gap: fastGap, sizes: []int{1, 8, 20, 40}}, networks: everySize, mostChallenges: 62},
+		"bursts 2 s apart":           {habit: habit{idle: 2 * time.Second}, mostChallenges: 31},
+		"bursts 6 s apart":           {habit: habit{idle: 6 * time.Second}, mostChallenges: 31},
+		"bursts 12 s apart":          {habit: habit{idle: 12 * time.Second}, mostChallenges: 31},
+		"bursts 100 s apart":         {habit: habit{idle: 100 * time.Second}, mostChallenges: 31},
+		"four users":                 {habit: habit{gap: usualGap}, users: 4, mostChallenges: 20},
+		"four fast users":            {habit: habit{gap: fastGap}, users: 4, networks: everySize, mostChallenges: 31},
+		"four fast ones of a caller": {habit: habit{gap: fastGap}, users: 4, kin: new(Kin), mostChallenges: 123},
+		"four fast users of 40":      {habit: habit{gap: fastGap, sizes: forty}, users: 4, mostChallenges: 62},
+		"half missed":                {habit: habit{gap: fastGap, missOneIn: 2}, mostChallenges: 70},
+		"a tenth missed":             {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 27},
+		"a third missed, told late":  {habit: habit{gap: fastGap, missOneIn: 3, lateBy: 4}, mostChallenges: 52},
+		"unstated":                   {habit: habit{gap: usualGap, unstated: true}, networks: everySize, mostChallenges: 90},
+		"a new user each time":       {habit: habit{gap: usualGap, fickle: true}, mostChallenges: 90},
+		"a tenth dead, four users":   {habit: habit{gap: fastGap}, users: 4, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 50},
+		"unstated, slow":             {habit: habit{gap: time.Second, unstated: true}, mostChallenges: 33},
+		"unstated, fast":             {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
+		"30 users":                   {habit: habit{gap: usualGap}, users: 30, mostChallenges: 31},
+		"a tenth dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
+		"a third dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 75},
+		"a third dead, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 110},
+		"a tenth dead, bursts":       {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
+		"a slow link, fast":          {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
 		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, trouble: func(s *siege) {
 			s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
 				if reply.Kind == wire.Answer && s.random.IntN(5) == 0 {
@@ -79,7 +81,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				t.Parallel()
 				s, callers := idleSiege(t, prefixes), make([]*caller, max(c.users, 1))
 				for i := range callers {
-					callers[i] = &caller{habit: c.habit}
+					callers[i] = &caller{habit: c.habit, client: Client{Kin: c.kin}}
 				}
 				if c.trouble != nil {
 					c.trouble(s)
@@ -93,8 +95,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				for _, caller := range callers {
 					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
 				}
-				// A caller that misses at random misses far more than its share in some minutes, and draws more for that.
-				if span = time.Minute; c.missOneIn > 0 {
+				// A caller that misses at random misses far more than its share in some minutes, and draws more for that. So it is with dead prefixes.
+				if span = time.Minute; c.missOneIn > 0 || c.trouble != nil {
 					span = 5 * time.Minute
 				}
 				challenges := s.serve(span, callers...)
@@ -125,15 +127,20 @@ func TestUsualUserNeedsNoExtraDraw(t *testing.T) {
 
 func TestGreedyCallerUsesUpNobodyElsesDraws(t *testing.T) {
 	t.Parallel()
-	for _, unstated := range []bool{false, true} {
-		s, greedy := idleSiege(t, 3000), &caller{habit: habit{gap: fastGap, sizes: []int{MaxCount}, unstated: unstated}}
-		before, after, rare := &caller{habit: habit{gap: usualGap}}, &caller{habit: habit{gap: fastGap}}, &caller{habit: habit{gap: time.Minute}}
+	// Streams without a name are one caller's users.
+	for _, c := range []struct {
+		unstated bool
+		kin      *Kin
+	}{{}, {unstated: true}, {kin: new(Kin)}} {
+		user := func(h habit) *caller { return &caller{habit: h, client: Client{Kin: c.kin}} }
+		s, greedy := idleSiege(t, 3000), user(habit{gap: fastGap, sizes: []int{MaxCount}, unstated: c.unstated})
+		before, after, rare := user(habit{gap: usualGap}), user(habit{gap: fastGap}), &caller{habit: habit{gap: time.Minute}}
 		s.serve(jumpTime, before)
 		if s.serve(time.Minute, greedy, before); before.tooSoon > 0 {
 			t.Errorf("as it begins, %d of another's seats come too soon", before.tooSoon)
 		}
 		// A user's first round is an unstated one, so it shares the lot of an unstated greedy caller.
-		if s.serve(jumpTime, greedy, before, after, rare); rare.tooSoon > 0 && !unstated {
+		if s.serve(jumpTime, greedy, before, after, rare); rare.tooSoon > 0 && !c.unstated {
 			t.Errorf("%d seats of a new user's first round come too soon", rare.tooSoon)
 		}
 		challenges := s.serve(2*time.Minute, greedy, before, after, rare)
@@ -161,18 +168,21 @@ func TestCallersThatShareAUserFallIntoNoRhythm(t *testing.T) {
 }
 
 // Callers of every kind come and go, while peers die, contests pass seats on, and the node is paused and cut off.
-func TestSeatComesAgainOnlyForItsUserAfterItsRestUnlessTheRoundSaysSo(t *testing.T) {
+// The last two users are one caller's.
+func TestSeatComesAgainToACallerOnlyAfterItsRestUnlessTheRoundSaysSo(t *testing.T) {
 	t.Parallel()
 	type seat struct {
 		host       prefix.Host
 		challenged Instant
 		peer       *Peer
+		caller     int
 	}
 	type dealing struct{ user, seen int }
 	for _, prefixes := range []int{200, 3000} {
 		s, last, reused := idleSiege(t, prefixes), map[seat]dealing{}, 0
 		s.haunt(0.1)
-		clients, seen := []*Client{nil, {}, {}, {}}, make([]int, 4)
+		kin := new(Kin)
+		clients, seen := []*Client{nil, {}, {}, {Kin: kin}, {Kin: kin}}, make([]int, 5)
 		for step := range 4000 {
 			s.step()
 			fake := beside(public(s.random.IntN(s.hostile)), step)
@@ -184,6 +194,9 @@ func TestSeatComesAgainOnlyForItsUserAfterItsRestUnlessTheRoundSaysSo(t *testing
 			}
 			for range s.random.IntN(1 + step/100%8) {
 				user := s.random.IntN(1 + step/150%len(clients))
+				if step%2000 > 1000 {
+					user = max(user, 1) // the draws for nameless calls leave the others little need of a seat again
+				}
 				round, _ := s.victim.Sample(s.now, Request{Count: 20, Client: clients[user]}, nil)
 				if s.random.IntN(5) == 0 {
 					s.victim.Discount(clients[user], round.Distinct)
@@ -193,12 +206,12 @@ func TestSeatComesAgainOnlyForItsUserAfterItsRestUnlessTheRoundSaysSo(t *testing
 					continue
 				}
 				for _, p := range round.Peers {
-					if before, again := last[seat{p.Host, p.Challenged, p}]; again {
+					if before, again := last[seat{p.Host, p.Challenged, p, min(user, 3)}]; again {
 						if reused++; user == 0 || before.user != user || seen[user]-before.seen < streakRounds {
 							t.Fatalf("a seat of %+v comes in round %d of user %d", before, seen[user], user)
 						}
 					}
-					if last[seat{p.Host, p.Challenged, p}] = (dealing{user, seen[user]}); s.now >= min(p.Until, p.Challenged+MaxAge) {
+					if last[seat{p.Host, p.Challenged, p, min(user, 3)}] = (dealing{user, seen[user]}); s.now >= min(p.Until, p.Challenged+MaxAge) {
 						t.Fatalf("at %v it deals %+v", s.now, p)
 					}
 				}

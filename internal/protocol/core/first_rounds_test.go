@@ -49,19 +49,22 @@ func TestFirstRoundsOfANewNodeAreIndependent(t *testing.T) {
 	}
 }
 
+// A second user of the same caller needs seats of its own, so it may lack some at first.
 func TestSecondUsersRoundsAreApartFromItsFirstOn(t *testing.T) {
 	t.Parallel()
-	s, first := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}
-	var seen spells
-	for range 20 {
-		s.serve(2*time.Minute+Step, first)
-		second := &caller{habit: first.habit}
-		s.serve(time.Minute, first, second)
-		if seen = append(seen, second.seen); first.tooSoon > 0 || second.tooSoon == 0 {
-			t.Fatalf("%d of the first's seats came too soon, and %d of the second's", first.tooSoon, second.tooSoon)
+	for _, kin := range []*Kin{nil, {}} {
+		s, first := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}, client: Client{Kin: kin}}
+		var seen spells
+		for range 20 {
+			s.serve(2*time.Minute+Step, first)
+			second := &caller{habit: first.habit, client: Client{Kin: kin}}
+			s.serve(time.Minute, first, second)
+			if seen = append(seen, second.seen); first.tooSoon > 0 || second.tooSoon > 0 != (kin != nil) {
+				t.Fatalf("%d of the first's seats came too soon, and %d of the second's", first.tooSoon, second.tooSoon)
+			}
 		}
+		t.Log(seen.wantIndependent(t, s.prefixes))
 	}
-	t.Log(seen.wantIndependent(t, s.prefixes))
 }
 
 // A step falls between their first rounds and their second, when they still look like one hasty unstated caller.

@@ -141,8 +141,8 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 	}{
 		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
 		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 22, halted: 26},
-		"a thin link":        {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
-		"a higher min-reach": {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
+		"a thin link":         {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
+		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -10,7 +10,7 @@ import (
 
 // Kin is all the clients of one caller. The zero value is ready for use with one view.
 type Kin struct {
-	// users has the oldest first, and met the slots whose seat any of them has met.
+	// users has the oldest first, and met the slots whose seat is the own of any.
 	users []*user
 	met   slotBits
 	// claim and forMisses are the sums of theirs, as of the last step.
@@ -51,35 +51,46 @@ func (v *View) adoptFirst(now time.Duration, k *Kin) {
 			u.spend(v.firstTurn(t.slot))
 		}
 	}
-	u.endRound(first.samples, u.meetings)
+	u.endRound(first.samples, u.owned)
 }
 
 // allowance returns how many of so many new seats a user takes before its rested ones, and how many it may take in all.
 // It leaves its elders what they lack of a hand, and so does any user that has one itself.
-func (v *View) allowance(u *user, fresh int) (before, most int) {
-	if len(u.kin.users) == 1 || v.need.pressed {
+func (v *View) allowance(u *user, fresh int) (first, most int) {
+	if len(u.kin.users) == 1 {
 		return fresh, fresh
 	}
 	const hand = fastHand * usualRound
+	var lacked, bequeathed int
+	elder := true
 	for _, other := range u.kin.users {
-		if other == u && u.meetings < hand {
-			break
-		}
-		if other != u && !other.retired {
-			fresh -= max(min(other.claim, hand)-other.meetings, 0)
+		switch {
+		case other == u:
+			elder = false
+		case other.retired:
+			bequeathed += other.claim
+		case elder || u.owned >= hand:
+			lacked += max(min(other.claim, hand)-other.owned, 0)
 		}
 	}
-	claim, _ := u.pace.claim()
-	return min(v.withSurplus(claim)-u.meetings, fresh), fresh
+	if !v.need.pressed {
+		claim, _ := u.pace.claim()
+		return min(v.withSurplus(claim)-u.owned, fresh-lacked), fresh - lacked
+	}
+	// Here a user takes all that it can, but for a start for the successors of those that have retired.
+	if u.owned < standingSlots {
+		return fresh, fresh
+	}
+	return fresh - min(bequeathed, standingSlots), fresh
 }
 
-// newTo returns the slots whose seat neither a user has met, nor any that it may follow on from.
-func (v *View) newTo(u *user) []uint16 {
+// sharedWith returns the slots of its kin that a user may have too. A pressed node's draws are to give
+// every user its margin, so there a user shuns only the seats from before its own time.
+func (v *View) sharedWith(u *user) []uint16 {
 	if !v.need.pressed {
-		return v.pileUp(v.held.bits, u.kin.met)
+		return nil
 	}
-	// A pressed node's draws are to give every user its margin, so there a user shuns only its kin's seats from before its time.
-	return slices.DeleteFunc(v.pileUp(v.held.bits, u.met), func(i uint16) bool { return u.kin.met.has(i) && int32(v.numbers[i]-u.since) <= 0 })
+	return slices.DeleteFunc(v.pileUp(u.kin.met, u.met, nil), func(i uint16) bool { return int32(v.numbers[i]-u.since) <= 0 })
 }
 
 // Retire says that a client will ask no more. It still claims the seats that it has picked, since the next will take as many.

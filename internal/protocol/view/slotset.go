@@ -1,9 +1,6 @@
 package view
 
-import (
-	"math/bits"
-	"math/rand/v2"
-)
+import "math/rand/v2"
 
 // slotSet is a set of slots, from which a random one can be had at once.
 type slotSet struct {
@@ -53,15 +50,8 @@ func (b *slotBits) add(i uint16) {
 	(*b)[i/64] |= 1 << (i % 64)
 }
 
-// remove takes a slot that has once been added.
-func (b *slotBits) remove(i uint16) { (*b)[i/64] &^= 1 << (i % 64) }
-
-// appendWithout appends the members that another set lacks.
-func (b slotBits) appendWithout(list []uint16, other slotBits) []uint16 {
-	for k, word := range b {
-		for word &^= other.word(k); word != 0; word &= word - 1 {
-			list = append(list, uint16(k*64+bits.TrailingZeros64(word)))
-		}
+func (b slotBits) remove(i uint16) {
+	if b.has(i) {
+		b[i/64] &^= 1 << (i % 64)
 	}
-	return list
 }

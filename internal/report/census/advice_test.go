@@ -52,10 +52,13 @@ func TestAdvice(t *testing.T) {
 func TestANodeWithOneFamilySuggestsNoLowerFloor(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
 	w.run(Window, nil)
-	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 190}).Report(); !strings.Contains(r.Advice, "both IPv4 and IPv6") || r.SuggestedMinPrefixes != 190 {
+	node := w.subject()
+	node.OneFamily, node.Published = true, 190
+	if r := w.Snapshot(w.now, node).Report(); !strings.Contains(r.Advice, "both IPv4 and IPv6") || r.SuggestedMinPrefixes != 190 {
 		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
 	}
-	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 100}).Report(); r.SuggestedMinPrefixes != 160 {
+	node.Published = 100
+	if r := w.Snapshot(w.now, node).Report(); r.SuggestedMinPrefixes != 160 {
 		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
 	}
 }

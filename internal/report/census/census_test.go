@@ -80,13 +80,15 @@ func (w *ideal) join(hosts []prefix.Host) {
 	w.live = append(w.live, hosts...)
 }
 
-func (w *ideal) report() Report {
+func (w *ideal) report() Report { return w.Snapshot(w.now, w.subject()).Report() }
+
+func (w *ideal) subject() *Subject {
 	node := &Subject{Status: w.status, Rank: ownRank, Held: 1, Providers: map[uint32]float64{}}
 	for _, host := range slices.Concat(w.live, w.dead) {
 		node.Prefixes = append(node.Prefixes, w.rules.Of(host))
 		node.Providers[w.rules.ASOf(host)]++
 	}
-	return w.Snapshot(w.now, node).Report()
+	return node
 }
 
 // cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.

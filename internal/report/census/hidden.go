@@ -21,14 +21,17 @@ const (
 	returnTime = 30 * time.Second
 )
 
-// hidden returns how many prefixes may be live beyond the count.
-func (s *Snapshot) hidden(p *present) int {
+// doubts returns how many prefixes may be live beyond the count, and how many of those that it has counted one by one may have gone.
+func (s *Snapshot) doubts(p *present) (hidden, forgotten int) {
 	behindDead := s.silentInCaps(p)
 	if node := &s.subject; !s.halted() && node.Relearned != 0 && s.now-node.Relearned < evidence {
 		// It has seen a crowd leave, and can't tell which prefixes that has emptied. A halted node has learned them anew.
 		behindDead = math.MaxInt
 	}
-	return max(min(behindDead, s.highest()-p.live), s.justSilent(p))
+	if p.counted {
+		hidden, forgotten = s.justSilent(p)
+	}
+	return max(min(behindDead, s.highest()-p.live), hidden), forgotten
 }
 
 // halted reports whether the node has refused for long enough to have set its dead aside.
@@ -78,11 +81,9 @@ func (s *Snapshot) silentInCaps(p *present) int {
 	return round(float64(p.live) * float64(silent) / float64(len(p.winners)))
 }
 
-// justSilent counts the prefixes that a count one by one leaves out, and that may only have lost some packets.
-func (s *Snapshot) justSilent(p *present) (prefixes int) {
-	if !p.counted {
-		return 0
-	}
+// justSilent counts the prefixes that may only have lost some packets: those that a count one by one leaves out,
+// and those that it has though the memory has dropped them. Not every challenge is a draw, so no draw need show that.
+func (s *Snapshot) justSilent(p *present) (left, forgotten int) {
 	type record struct {
 		misses int
 		last   core.Instant
@@ -97,19 +98,22 @@ func (s *Snapshot) justSilent(p *present) (prefixes int) {
 			records[key] = record{r.misses + 1, d.began}
 		}
 	}
-	for _, d := range p.winners {
-		delete(records, s.rules.Of(d.host))
-	}
-	remembered := make(map[prefix.Key]bool, len(records))
+	remembered, counted := map[prefix.Key]bool{}, map[prefix.Key]bool{}
 	for _, key := range s.subject.Prefixes {
 		remembered[key] = true
 	}
+	for _, d := range p.winners {
+		counted[s.rules.Of(d.host)] = true
+	}
 	for key, r := range records {
-		if r.misses < goneMisses && (remembered[key] || s.now-r.last < settleTime+returnTime) {
-			prefixes++
+		switch {
+		case counted[key] && !remembered[key]:
+			forgotten++
+		case !counted[key] && r.misses < goneMisses && (remembered[key] || s.now-r.last < settleTime+returnTime):
+			left++
 		}
 	}
-	return prefixes
+	return left, forgotten
 }
 
 // atLeast raises a verdict's suggestion. It reports whether that is then too high for the count, so that no floor can be advised yet.

@@ -53,6 +53,18 @@ func TestACountIsExactAgainSoonAfterAPrefixHasGoneAndAmongGhosts(t *testing.T) {
 	}
 }
 
+// A sounding can make the memory drop a prefix, which no draw then tries.
+func TestAPrefixThatTheMemoryHasDroppedIsNotCountedAsSure(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 200))
+	w.run(Window, nil)
+	w.live = w.live[1:]
+	w.run(Window, func() {
+		if r := w.report(); r.LivePrefixes-r.LiveError > 199 {
+			t.Fatalf("it counts %d ± %d of 199", r.LivePrefixes, r.LiveError)
+		}
+	})
+}
+
 // afterALoss is a node that has served for long among 1,000 prefixes, and of which some have just gone.
 func afterALoss(seed uint64, floor, lost int) *ideal {
 	w := newIdeal(seed, nil, scattered(0, 1000))

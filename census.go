@@ -13,7 +13,8 @@ import (
 type (
 	// Census says who holds the network's live prefixes: LivePrefixes, LiveIPv4 and
 	// LiveIPv6, the floor to publish (SuggestedMinPrefixes), the largest holders (TopAS,
-	// TopBlocks), what has Appeared lately, Signals, who has which of the network's Files,
+	// TopBlocks) and those with the MostHosts, what has Appeared lately and the Newest holders,
+	// Signals, who has which of the network's Files,
 	// and Advice for its publishers. Each estimate has its error.
 	Census = census.Report
 	// Holder is an AS (ASN) or an address Block, with its Prefixes and its Share of samples.

@@ -142,7 +142,7 @@ func agreedFloor(paths []string, network string, live int) (agreed int, counted 
 		return 0, nil, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
 	case comparison.SuggestedMinPrefixes == 0:
 		return 0, nil, errors.New("nothing is published. " + comparison.Advice)
-	case floor.Judge(comparison.SuggestedMinPrefixes, live, live).TooLow:
+	case floor.Judge(comparison.SuggestedMinPrefixes, live).TooLow:
 		// No force gets past this, since a confirmed floor that is too low is never meant.
 		return 0, nil, fmt.Errorf("nothing is published, since these censuses suggest a floor of %d, and this node now reaches %d prefixes: take them again in a minute, with this node's among them",
 			comparison.SuggestedMinPrefixes, live)

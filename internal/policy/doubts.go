@@ -87,7 +87,7 @@ func doubtDate(f *netfile.File, s Sight) error {
 		live = s.Live - s.Stale
 	}
 	alone := !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.Floor() < s.Floor)
-	switch v := floor.Judge(f.Floor(), live, live); {
+	switch v := floor.Judge(f.Floor(), live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
 	case s.takesBack(f.Confirmed, s.Confirmed):
@@ -110,7 +110,7 @@ func (s *Sight) takesBack(date, inForce netfile.Date) bool {
 // lets nodes serve.
 func doubtFloor(f *netfile.File, s Sight) error {
 	next := f.Floor()
-	switch v := floor.Judge(next, s.Live, s.Live); {
+	switch v := floor.Judge(next, s.Live); {
 	case next == s.Floor:
 	case v.Floor > v.Live:
 		return fmt.Errorf("it would halt the network, as this node sees it: %s; %s", v.Finding(), Needs(next))

@@ -58,7 +58,7 @@ func doubtNextFloor(now, next netfile.Unit, nextFloor int, s Sight) error {
 	}
 	mayRise := otherFamily || now.Mapped() && (!next.Mapped() || next.Cap > now.Cap)
 	mayFall := otherFamily && next.Family != 0 || next.Mapped() && (!now.Mapped() || next.Cap < now.Cap)
-	if v := floor.Judge(nextFloor, live, live); v.TooLow && !mayFall || (v.Action == floor.Lower || v.Floor > live) && !mayRise {
+	if v := floor.Judge(nextFloor, live); v.TooLow && !mayFall || (v.Action == floor.Lower || v.Floor > live) && !mayRise {
 		return errors.New(v.Finding())
 	}
 	return nil

@@ -379,6 +379,7 @@ type Refusal struct {
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// The prefixes that the node has and needs: verified ones for too few peers,
 	// live ones when cut off. A node that is catching up gives those it knows.
+	// Just after a cut, have is a rough estimate that can be off by half or more. A census states its error.
 	Have int32 `protobuf:"varint,3,opt,name=have,proto3" json:"have,omitempty"`
 	Need int32 `protobuf:"varint,4,opt,name=need,proto3" json:"need,omitempty"`
 	// Zero unless the node serves under its floor, and refuses only this request, as cut off, since

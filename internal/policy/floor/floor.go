@@ -24,8 +24,6 @@ const (
 	Keep Action = iota
 	// Raise it to Suggested.
 	Raise
-	// Hold it: the network has grown suddenly, and whoever holds the new prefixes could halt it by leaving.
-	Hold
 	// Lower it to Suggested, but only if the prefixes are lost. In a split that would help attackers.
 	Lower
 	// Recruit more nodes: the floor is too high, and no node serves with fewer prefixes.
@@ -40,28 +38,23 @@ type Verdict struct {
 	// TooLow and TooHigh compare those two, and nothing else.
 	TooLow, TooHigh bool
 	Action          Action
-	// Suggested is the right floor for the prefixes that have lasted. A sudden growth never lowers it under Floor.
+	// Suggested is the right floor.
 	Suggested int
 	// IPv4 and IPv6 divide Live, if the network has both. See AmongFamilies.
 	IPv4, IPv6 int
 }
 
-// Judge compares a floor with the live prefixes. Lasting is fewer than live after a sudden growth, and otherwise equal.
-func Judge(floor, live, lasting int) Verdict {
+// Judge compares a floor with the live prefixes.
+func Judge(floor, live int) Verdict {
 	floor = max(floor, core.MinPeers)
-	v := Verdict{
-		Floor: floor, Live: live, TooLow: tooLow(floor, live), TooHigh: tooHigh(floor, live),
-		Suggested: max(core.RightFloor(lasting), min(floor, core.RightFloor(live))),
-	}
+	v := Verdict{Floor: floor, Live: live, TooLow: tooLow(floor, live), TooHigh: tooHigh(floor, live), Suggested: core.RightFloor(live)}
 	switch {
 	case v.TooHigh && floor == core.MinPeers:
 		v.Action = Recruit
 	case v.TooHigh:
 		v.Action = Lower
-	case tooLow(floor, lasting):
+	case v.TooLow:
 		v.Action = Raise
-	case lasting < live:
-		v.Action = Hold
 	}
 	return v
 }

@@ -11,26 +11,23 @@ import (
 
 func TestJudge(t *testing.T) {
 	for _, c := range []struct {
-		what                 string
-		floor, live, lasting int
-		action               Action
-		suggested            int
-		finding              string
+		what        string
+		floor, live int
+		action      Action
+		suggested   int
+		finding     string
 	}{
-		{"the right floor", 800, 1000, 1000, Keep, 800, "suits"},
-		{"a tenth goes silent", 800, 900, 900, Keep, 720, "suits"},
-		{"slow growth by a tenth", 800, 1100, 1100, Keep, 880, "suits"},
-		{"a seventh is lost", 800, 857, 857, Lower, 686, "over 90%"},
-		{"a third is lost", 80, 66, 66, Lower, 53, "nodes refuse"},
-		{"a floor of two thirds", 667, 1000, 1000, Raise, 800, "under 70%"},
-		{"the smallest network", 8, 8, 8, Recruit, 8, "over 90%"},
-		{"under the smallest", 8, 7, 7, Recruit, 8, "nodes refuse"},
-		{"a floor that no node goes by", 3, 8, 8, Recruit, 8, "floor of 8"},
-		{"sudden growth", 16, 100, 20, Hold, 16, "under 70%"},
-		{"sudden growth over a stale floor", 8, 100, 20, Raise, 16, "under 70%"},
-		{"sudden growth that the floor has followed", 80, 100, 20, Hold, 80, "suits"},
+		{"the right floor", 800, 1000, Keep, 800, "suits"},
+		{"a tenth goes silent", 800, 900, Keep, 720, "suits"},
+		{"slow growth by a tenth", 800, 1100, Keep, 880, "suits"},
+		{"a seventh is lost", 800, 857, Lower, 686, "over 90%"},
+		{"a third is lost", 80, 66, Lower, 53, "nodes refuse"},
+		{"a floor of two thirds", 667, 1000, Raise, 800, "under 70%"},
+		{"the smallest network", 8, 8, Recruit, 8, "over 90%"},
+		{"under the smallest", 8, 7, Recruit, 8, "nodes refuse"},
+		{"a floor that no node goes by", 3, 8, Recruit, 8, "floor of 8"},
 	} {
-		v := Judge(c.floor, c.live, c.lasting)
+		v := Judge(c.floor, c.live)
 		if v.Action != c.action || v.Suggested != c.suggested || !strings.Contains(v.Finding(), c.finding) {
 			t.Errorf("%s: %+v: %s", c.what, v, v.Finding())
 		}
@@ -40,9 +37,9 @@ func TestJudge(t *testing.T) {
 func TestFollowingAVerdictEndsIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		live := rapid.IntRange(0, 70_000).Draw(t, "live")
-		lasting, floor := rapid.IntRange(0, live).Draw(t, "lasting"), rapid.IntRange(core.MinPeers, 70_000).Draw(t, "floor")
-		v := Judge(floor, live, lasting)
-		next := Judge(v.Suggested, live, lasting)
+		floor := rapid.IntRange(core.MinPeers, 70_000).Draw(t, "floor")
+		v := Judge(floor, live)
+		next := Judge(v.Suggested, live)
 		switch {
 		case v.Action == Raise && (v.Suggested <= floor || !v.TooLow), v.Action == Lower && v.Suggested >= floor:
 			t.Fatalf("it points the other way: %+v", v)

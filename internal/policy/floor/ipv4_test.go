@@ -11,7 +11,7 @@ func TestNoNewFloorHaltsIPv4OrIsUnderFourFifths(t *testing.T) {
 		for ipv6 := 1; ipv6 < 150; ipv6++ {
 			for inForce := core.MinPeers; inForce < 300; inForce += 7 {
 				live := ipv4 + ipv6
-				v := Judge(inForce, live, live).AmongFamilies(ipv4, ipv6)
+				v := Judge(inForce, live).AmongFamilies(ipv4, ipv6)
 				switch {
 				case v.Action == Choose:
 					if v.Suggested != inForce || 20*ipv6 < live && live > 20 {

@@ -41,14 +41,17 @@ func TestChanceLeavesSomeOfAGreatCrowdUnsampled(t *testing.T) {
 	knownbug.Shows(t, "k15-crowd", starved > 0, "%d of %d hosts are never sampled", starved, crowd)
 }
 
-// The first counts rest on a few tries.
-func TestFirstRefusalsOfACutCanQuoteTooMany(t *testing.T) {
+// The first counts rest on a few tries, so only programs get them.
+func TestFirstRefusalsOfACutQuoteNoCount(t *testing.T) {
 	t.Parallel()
 	if counts, _ := firstCounts(t, 60, 20); slices.Max(counts) > 20*7/5 {
-		t.Errorf("a refusal quotes %d live prefixes of 20", slices.Max(counts))
+		t.Errorf("a refusal has %d live prefixes of 20", slices.Max(counts))
 	}
-	const prefixes, left = 300, 45
-	counts, _ := firstCounts(t, prefixes, left)
-	most := slices.Max(counts)
-	knownbug.Shows(t, "k12-wrong-counts", most > left*7/5, "a refusal quotes %d live prefixes of %d", most, left)
+	s := newSiege(t, 300, 1)
+	s.settle(Config{})
+	s.blocked = 255
+	s.passUntil(false, notice)
+	if r := s.victim.refusal(s.now); r.Error() != "cut_off: too few live prefixes in reach, need 240" || r.Have == 0 {
+		t.Errorf("it has %d, and says %v", r.Have, r)
+	}
 }

@@ -14,6 +14,7 @@ type Refusal struct {
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
 	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
 	// whose peers warn it of a cut can have all that it needs.
+	// Just after a cut Have rests on a few seconds of draws, and can be off by half or more, so no message quotes it.
 	Have, Need int
 	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
 	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
@@ -27,11 +28,11 @@ func (r *Refusal) Error() string {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
-		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Have, r.Pace)
+		return fmt.Sprintf("%v: this caller is too slow: with so few live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Pace)
 	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
-		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
+		return fmt.Sprintf("%v: over a third of the prefixes in reach say that they are cut off", r.Reason)
 	case errors.Is(r.Reason, ErrCutOff):
-		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
+		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
 	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
 }

@@ -142,6 +142,9 @@ func (s *Facts) threats() (advice []string) {
 	if s.Signals.Flood {
 		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))
 	}
+	if s.Signals.SuddenGrowth {
+		advice = append(advice, fmt.Sprintf("The network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, since they could halt it by leaving.", 100*s.Signals.Growth))
+	}
 	if s.Signals.LargeHolder {
 		advice = append(advice, fmt.Sprintf("One holder, %s, gets %.1f%% of the samples, and the promises end at 10%%: run peersample census, and tell the network's operators.", s.Signals.Holder, 100*s.Signals.HolderShare))
 	}

@@ -26,11 +26,11 @@ func TestAdviceNamesTheCause(t *testing.T) {
 	}
 	for want, change := range map[string]func(*Facts){
 		"Nothing to do": func(*Facts) {},
-		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
+		"Too few prefixes answer, and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
 		"filled this host's router":                              func(s *Facts) { cut(s, 750, 800); s.Choked = true },
 		"once more draws have proved":                            func(s *Facts) { cut(s, 750, 800) },
-		"750 prefixes answer and 800 are required":               func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
-		"About 700 of the usual 1500":                            func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
+		"than the 800 that are required":                         func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
+		"Too few of the usual 1500":                              func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
 		"peers say that they are cut off":                        func(s *Facts) { cut(s, 700, 600) },
 		"get IPv4 working":                                       func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
 		"run peersample reset-reach once":                        func(s *Facts) { cut(s, 700, 1200); s.Usual = 1500 },

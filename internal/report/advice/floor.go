@@ -14,9 +14,9 @@ import (
 func (s *Facts) JudgeFloor() floor.Verdict {
 	switch {
 	case s.Refusal == nil:
-		return s.Signals.JudgeFloor(s.Floor, s.Live)
+		return floor.Judge(s.Floor, s.Live)
 	case errors.Is(s.Refusal, core.ErrCutOff) && !s.Refusal.HasNoFloor():
-		return s.Signals.JudgeFloor(s.Floor, s.Refusal.Have)
+		return floor.Judge(s.Floor, s.Refusal.Have)
 	}
 	return floor.Verdict{}
 }
@@ -24,15 +24,13 @@ func (s *Facts) JudgeFloor() floor.Verdict {
 // floorFault advises a node that serves. It names no floor, since the census counts better.
 func (s *Facts) floorFault() string {
 	if s.Pressed {
-		return fmt.Sprintf("About %d prefixes answer and %d are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", min(s.Live, s.Required-1), s.Required)
+		return fmt.Sprintf("Fewer prefixes answer than the %d that are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", s.Required)
 	}
 	v := s.JudgeFloor()
 	finding := "T" + strings.TrimPrefix(v.Finding(), "t")
 	switch v.Action {
 	case floor.Raise:
 		return fmt.Sprintf("%s: fetch the network's newest file, or, if you publish it, raise min-prefixes as peersample census suggests.", finding)
-	case floor.Hold:
-		return fmt.Sprintf("%s, but the network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.", finding, 100*s.Signals.Growth)
 	case floor.Lower:
 		return finding + ": fetch the network's newest file, or, if you publish it, compare peersample census on several nodes."
 	case floor.Recruit:
@@ -47,15 +45,14 @@ func (s *Facts) floorFault() string {
 // whyCutOff advises a node that reaches too few prefixes. One node can't tell a loss from
 // a split, so it never suggests a lower floor: that is for the network's publishers to decide.
 //
-// It goes by the refusal's count. Live may also count the peers that were verified
-// before the cut, until they expire.
+// It quotes no count, since that may rest on a few seconds of draws.
 func (s *Facts) whyCutOff() string {
-	shortfall := fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d", s.Refusal.Have, s.Floor)
+	shortfall := fmt.Sprintf("Too few prefixes answer, and min-prefixes asks for %d", s.Floor)
 	cure := "fetch its newest file and reload"
 	const reset = ", or run peersample reset-reach once its publishers confirm that it has shrunk"
 	switch {
 	case s.Refusal.Need > s.Floor:
-		shortfall = fmt.Sprintf("About %d of the usual %d prefixes answer", s.Refusal.Have, s.Usual)
+		shortfall = fmt.Sprintf("Too few of the usual %d prefixes answer", s.Usual)
 		cure += reset
 	case s.Refusal.Have >= s.Refusal.Need:
 		shortfall = "Over a third of this node's peers say that they are cut off from the rest of the network"

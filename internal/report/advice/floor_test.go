@@ -22,7 +22,7 @@ func TestWarningsAgreeWithTheCountInAHalt(t *testing.T) {
 func TestSuddenGrowthGivesOneAdviceOnTheFloor(t *testing.T) {
 	s := settled()
 	s.Live, s.Signals.SuddenGrowth, s.Signals.Growth = 1500, true, 1
-	if advice := s.Advice(); strings.Count(advice, "raise") != 1 || !strings.Contains(advice, "do not raise") {
+	if advice := s.Advice(); strings.Count(advice, "raise") != 1 || !strings.Contains(advice, "see who holds the new prefixes") {
 		t.Error(advice)
 	}
 }
@@ -44,6 +44,21 @@ func TestHaltAdvisesTheNewestFileAndNoLowerFloor(t *testing.T) {
 		resets, waits := strings.Contains(advice, "reset-reach"), strings.Contains(advice, "once its publishers confirm")
 		if !strings.Contains(advice, "fetch its newest file") || strings.Contains(advice, "lower") || resets != (need > s.Floor) || resets != waits {
 			t.Errorf("needing %d: %s", need, advice)
+		}
+	}
+}
+
+func TestNoCountIsQuotedInACut(t *testing.T) {
+	for _, refusal := range []*core.Refusal{nil, {Need: 600}, {Need: 700}, {Need: 600, Pace: 80}} {
+		s := settled()
+		s.Live, s.Pressed, s.Refusal = 457, refusal == nil, refusal
+		text := ""
+		if refusal != nil {
+			refusal.Reason, refusal.Have = core.ErrCutOff, 457
+			text = refusal.Error()
+		}
+		if text += s.Advice(); strings.Contains(text, "457") || !strings.Contains(strings.ToLower(text), "few") {
+			t.Error(text)
 		}
 	}
 }

@@ -124,6 +124,6 @@ func atLeast(v floor.Verdict, least int, halted bool) (_ floor.Verdict, unsure b
 	}
 	right := core.RightFloor(v.Live)
 	v.Suggested = max(right, least)
-	raised := floor.Judge(v.Suggested, v.Live, v.Live)
+	raised := floor.Judge(v.Suggested, v.Live)
 	return v, least > right && (raised.TooHigh || !halted && floor.ShutsOutIPv4(least, v.IPv4))
 }

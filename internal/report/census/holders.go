@@ -29,7 +29,7 @@ type Holder struct {
 	NewPrefixes int `json:"newPrefixes"`
 	// Hosts is how many have answered the draws. In a large network it has more.
 	Hosts int `json:"hosts"`
-	// UncappedPrefixes is the least that it would count for without a cap. KnownPrefixes is
+	// UncappedPrefixes is how many have answered, and so the least that it would count for without a cap. KnownPrefixes is
 	// how many of an AS's the node has heard of, dead or alive. It is zero unless the node's map caps ASes.
 	UncappedPrefixes int `json:"uncappedPrefixes"`
 	KnownPrefixes    int `json:"knownPrefixes"`
@@ -105,7 +105,7 @@ func (r *Report) holders(holder func(netip.Addr) holderID, room map[holderID]flo
 		h.Share = float64(t.draws) / float64(r.Draws)
 		h.ShareError = z95 * standardError(h.Share, r.Draws)
 		h.Appeared, h.NewPrefixes = min(round(t.appeared), h.Prefixes), min(round(t.inHour), h.Prefixes)
-		h.Hosts, h.UncappedPrefixes = t.hosts, max(round(t.answered), h.Prefixes)
+		h.Hosts, h.UncappedPrefixes = t.hosts, max(round(t.answered), 1)
 		holders = append(holders, h)
 	}
 	return holders

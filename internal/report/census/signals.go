@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/policy/floor"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -37,19 +36,6 @@ type Signals struct {
 	LargeHolder bool    `json:"largeHolder"`
 	Holder      string  `json:"holder"`
 	HolderShare float64 `json:"holderShare"`
-}
-
-// JudgeFloor gives the verdict on a floor, among so many live prefixes as these signals were given for.
-func (s Signals) JudgeFloor(inForce, live int) floor.Verdict {
-	return floor.Judge(inForce, live, s.lasting(live))
-}
-
-// lasting leaves a sudden growth out of the live prefixes.
-func (s Signals) lasting(live int) int {
-	if !s.SuddenGrowth {
-		return live
-	}
-	return min(live, round(float64(live)/(1+s.Growth)))
 }
 
 // Signals takes the node's own count of live prefixes. Finding the largest holder takes a sort of all the draws,

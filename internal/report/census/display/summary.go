@@ -79,7 +79,10 @@ type listing struct {
 
 // listings leaves out those that are empty.
 func listings(r *census.Report) []listing {
-	all := []listing{{"Largest ASes", r.TopAS}, {largestBlocks, r.TopBlocks}, {"Most hosts", r.MostHosts}, {newest, r.Newest}}
+	all := []listing{{"Largest ASes", r.TopAS}, {"Most hosts", r.MostHosts}, {newest, r.Newest}, {largestBlocks, r.TopBlocks}}
+	if len(r.TopAS) == 0 {
+		all[0], all[3] = all[3], all[0]
+	}
 	return slices.DeleteFunc(all, func(l listing) bool { return len(l.holders) == 0 })
 }
 
@@ -90,8 +93,10 @@ var holderColumns = []string{"Prefixes", "Uncapped", "Hosts", "New", "Samples"}
 
 func holderCells(h census.Holder) []string {
 	uncapped := fmt.Sprint(h.UncappedPrefixes)
-	if h.KnownPrefixes > h.UncappedPrefixes+h.PrefixesError {
+	if h.KnownPrefixes > h.UncappedPrefixes {
 		uncapped += fmt.Sprint(" to ", h.KnownPrefixes)
+	} else if h.KnownPrefixes == 0 && h.PrefixesError > 0 {
+		uncapped += "+"
 	}
 	return []string{count(h.Prefixes, h.PrefixesError), uncapped, fmt.Sprint(h.Hosts), fmt.Sprint(h.NewPrefixes), share(h.Share, h.ShareError)}
 }
@@ -99,7 +104,7 @@ func holderCells(h census.Holder) []string {
 const (
 	noMap     = "No holder is known by AS. One holder can span many blocks: give --asmap a map that covers these addresses."
 	hearsay   = "Files are as peers named them in the last minute. Liars in a tenth of the prefixes can move a share by 10 points."
-	columns   = "Hosts are those that answered these draws. Uncapped goes up to all that the node has heard of. New is within the last hour."
+	columns   = "Hosts and Uncapped count those that answered these draws, and a range ends at all that the node has heard of. New is within the last hour."
 	intervals = "Each ± is a 95% interval."
 )
 

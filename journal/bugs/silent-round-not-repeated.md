@@ -1,6 +1,6 @@
 # A silent round was not asked again, though seconds remained
 
-Fixed. Found by a tester of the polls.
+Fixed. Found by a tester of the polls. [A simpler rule](../silent-rounds.md) has since replaced this one.
 
 With the link down for its first 420 ms, a poll of 3 s got no vote. A round that was mostly silent had at most one repeat, at 331 ms.
 

@@ -1,0 +1,64 @@
+# Peers tell a node that it was frozen
+
+It supersedes the leaping clock of [frozen-machine-serves-stale](bugs/frozen-machine-serves-stale.md).
+
+## Problem
+
+A virtual machine's clocks can both stand still while it is frozen. At 9d205b9b such a node dealt stale peers for up to 26.5 s, unless its date was set afterwards. And a date that was set counted as a pause of that length, though it is far more often a mere correction. That guess made the node's clock leap, which bred three more wrong answers.
+
+Nothing on the machine can tell a freeze from a correction, or see a freeze that no date follows. Peers can, so each Answer now states a clock.
+
+## Where the facts go
+
+An Answer may not outgrow its Challenge, 0.8.2 takes only Challenges of 214 bytes, and a service key of 64 bytes leaves an Answer none to spare. These were weighed on paper; only the last was built.
+
+| Place | Why not |
+|---|---|
+| A trailer, where there is room | None beside a long service key or a full path. A flood fills the path, so attackers could silence honest statements |
+| One more step of the signed path | Halves the challenges that share a signature, and fails beside keys of over 48 bytes |
+| Half of the returned token | Leaves 64 bits to guess, which would do. But every checker that matches an Answer to its Challenge would have to change, the lab's judge included |
+| Lists, which have room | One a second is too slow, and their senders are no fair sample |
+| **The header's mark of the network** | 6 bytes that an Answer never needed. Its only cost is that another network's Answer is counted as unrequested |
+
+The facts are not signed, since whoever can change one has the token, and could answer with its own key. So they may differ between callers who share a signature. Any condition on a fact, such as the unit of a size, goes in the Challenge, which has 60 bytes of padding.
+
+## The rule
+
+| Option | Verdict |
+|---|---|
+| The median of peers' *dates*, less the node's steady clock (the study's R10) | Needs most dates to be right. A test network on one host steps all its dates at once, and each node would then stop. And if a leap of the median stops the node, attackers need only be most of one short window |
+| A clock that the network agrees on | Survives steps, but drifts under attack, and a split gives two |
+| Challenge each seated peer again | 420 challenges, and a wait of 4 s so that speed buys nothing: 12% of the rounds, at a step every 32 s |
+| Back-date the proofs by a small step, and ask only after a large one | Costs nothing at small steps, but is two rules, and every holder of a time would have to follow |
+| **Compare each peer's clock with its own earlier statement** | No date has to be right. The median only begins a check, so it may be keen and wrong |
+
+The stated clock starts from the date and never leaps. Starting from the date is what lets first contacts be compared at all.
+
+Two drafts fell to arithmetic before they ran:
+
+- *A third of the witnesses clears the node.* That is about 150 ms sooner, but attackers in 14% of the draws then hide a freeze once in 75 checks. At over half it is once in 230,000, and they fail a check once in 34,000.
+- *Six of the last eight answers begin a check.* A step's draws leave together, so attackers who answer first or last make such a row at will once a node draws 60 a second. Draws are now counted by the second of their challenge.
+
+## Figures
+
+From `go test ./internal/protocol/core -v -run 'WasFrozen|StepOfTheDate|AttackersClocks'`, at 7e2a12a6. The model steps every 250 ms, and its peers hold a challenge for up to 500 ms. Attackers in a tenth state the victim's own clock, which hides a freeze best.
+
+| | 9d205b9b | Now, among 150 and 5,000 prefixes |
+|---|---|---|
+| Stale peers after a freeze that no date follows | 26.5 s | 1.9 and 2.1 s; 3 s at most of 12 seeds |
+| The same where a third of the dates are hours off | 26.5 s | 1.9 and 2.2 s |
+| The same where a fifth of the peers state no clock | 26.5 s | 2.4 and 2.6 s; 3.75 s at most |
+| Stale peers if the date is set at the thaw | None | None |
+| A step of the date by over 8 s | A new proof | 1.0 s, and no proof |
+| A step of 1.5 to 8 s | The clock leaps | 1.0 s |
+| Challenges a second while attackers' clocks leap | 20 and 24 | 20 and 24 |
+| The same where every date is wrong | 20 and 24 | 24 and 28 |
+
+In 200 node-minutes of lying clocks, with an eighth of the network lost, no node was stopped.
+
+## What is left
+
+- Until its peers have answered, a node is in the very state that it would have without the freeze. No rule can end that first moment.
+- A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
+- A node that has drawn for under 3 s has too few witnesses to notice a freeze without a sign.
+- Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof.

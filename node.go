@@ -143,6 +143,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
+	local.LastTag = saved.Usual.Unit
 	p := enforce.New(local, kept, c.WallClock)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())
@@ -154,7 +155,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer, KeySeed: n.disk.Key,
 		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
-		MinPrefixes: p.Floors.All, Confirmed: p.Floors.Confirmed, WallClock: c.WallClock(),
+		MinPrefixes: p.Floors.All, WallClock: c.WallClock(),
 		MinReach: c.MinReach, DrawsPerSecond: c.DrawsPerSecond,
 		Seeds:    n.seeds.First(),
 		Observer: n.census,

@@ -15,7 +15,6 @@ import (
 	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -100,10 +99,7 @@ func DecideAt(local *Local, newest *netfile.File, now time.Time) InForce {
 	if o := local.Override; o.Floor != 0 && o.Under == newest.Version() && o.Tag == f.Rules.Unit {
 		f.Floors.All = o.Floor
 	}
-	if !f.Barred && f.Floors.All >= file.Floor() {
-		f.Floors.Confirmed = file.Confirmed.Time()
-		f.Floors.Word = reach.Word{Floor: int64(cmp.Or(file.Floor(), local.Floor)), ShrunkAt: file.ShrunkAt}
-	}
+	f.Floors.Confirmed, f.Floors.Serial, f.Floors.ShrunkAt = file.Confirmed.Time(), file.Serial, file.ShrunkAt
 	f.Holders = cmp.Or(local.CensusMap, f.Counting.ASMap)
 	// The local file's seeds stay. They are how a node that remembers nobody gets the
 	// next file, if the newest has mistyped ones.

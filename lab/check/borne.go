@@ -18,10 +18,10 @@ const (
 	borneRounds = 0.95
 )
 
-// borne reports whether the side's nodes must mostly serve. Under a stale floor newcomers are told to wait.
+// borne reports whether the side's nodes must mostly serve.
 func (s *stretch) borne() bool {
-	least := borneShare*float64(s.floor)/floorShare + 1
-	return s.required() == float64(s.floor) && float64(s.known) >= least
+	least := borneShare*s.required()/floorShare + 1
+	return float64(s.known) >= least
 }
 
 // bear adds a stretch of a cut to the times that must be borne, if it is shallow enough. After a

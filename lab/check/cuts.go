@@ -18,21 +18,26 @@ const (
 	bearableLoss = 1.0 / 8
 	// backstop is the share of its usual size that a node requires, however stale its floor.
 	backstop = floorShare
+	// A node may go by visitors that have stayed for mayHold, and must by those that have for mustHold.
+	mayHold, mustHold = 45 * time.Second, 3 * time.Minute
 )
 
 // stretch is a time in which nothing changes for the nodes on one side of every cut.
 type stretch struct {
 	Span
-	// usual is the most prefixes that the side has reached, without visitors.
-	reach, floor, usual int
+	// usual is the most prefixes that the side has reached. Most also counts the visitors that its nodes may go by, and need not.
+	reach, floor, usual, most int
 	// known leaves out of reach the nodes that have just started.
 	known int
 	// minReach replaces backstop, if it is set.
 	minReach float64
 }
 
-func (s *stretch) required() float64 {
-	return max(float64(s.floor), cmp.Or(s.minReach, backstop)*float64(s.usual))
+// required returns the most that its nodes may require.
+func (s *stretch) required() float64 { return s.requiredFor(max(s.usual, s.most)) }
+
+func (s *stretch) requiredFor(size int) float64 {
+	return max(float64(s.floor), cmp.Or(s.minReach, backstop)*float64(size))
 }
 
 // short reports whether the side reaches so few prefixes that its nodes may refuse.
@@ -43,7 +48,7 @@ func (s *stretch) short() bool {
 }
 
 // under reports whether it reaches less than a share of what they require.
-func (s *stretch) under(share float64) bool { return float64(s.reach) < share*s.required() }
+func (s *stretch) under(share float64) bool { return float64(s.reach) < share*s.requiredFor(s.usual) }
 
 // share returns how much of the network it reaches. The network is at least as large as its floor implies.
 func (s *stretch) share() float64 {
@@ -121,18 +126,32 @@ func (s *side) findStretches() {
 	}
 	slices.Sort(times)
 	times = append(slices.Compact(times), Forever)
-	usual := 0
+	usual, most := 0, 0
+	visited := slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Join })
 	for i, from := range times[:len(times)-1] {
 		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), known: known.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
 		if now.floor < p.Floors.At(from-1) {
-			usual = 0 // with a lower floor the lab accepts the network as it is
+			usual, most = 0, 0 // with a lower floor the lab accepts the network as it is
 		}
-		usual = min(max(usual, now.reach), p.Size) // visitors do not count
-		if !p.Fresh(from) {
-			now.usual = usual
+		usual = max(usual, min(now.reach, p.Size)) // churn is no growth
+		if visited {
+			usual, most = max(usual, held(reached, from-mustHold, from)), max(most, held(reached, from-mayHold, from))
 		}
+		now.usual, now.most = usual, most
 		s.stretches = append(s.stretches, now)
 	}
+}
+
+// held returns the least of the counts from one time until just before another.
+func held(counts plan.Counts, from, to time.Duration) int {
+	least := counts.At(from)
+	for _, c := range counts.After(from) {
+		if c.From >= to {
+			break
+		}
+		least = min(least, c.Prefixes)
+	}
+	return least
 }
 
 func (s *side) findTruth(seconds int) {
@@ -216,7 +235,7 @@ func (s *side) cause(t time.Duration, window *network.Window) int {
 		if window != nil && window.Bit == 1<<i {
 			return i
 		}
-		able := slices.Contains([]scenario.Kind{scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Floor, scenario.Publish}, f.Kind)
+		able := slices.Contains([]scenario.Kind{scenario.Kill, scenario.Pause, scenario.Isolate, scenario.Join, scenario.Floor, scenario.Publish}, f.Kind)
 		if able && f.At.Duration <= t && (cause == len(faults) || f.At.Duration > faults[cause].At.Duration) {
 			cause = i
 		}

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -96,7 +97,21 @@ func TestBandsForRefusing(t *testing.T) {
 	}
 }
 
-func TestVisitExcusesNothing(t *testing.T) {
+func TestACrowdThatHasStayedMakesItsLeavingACut(t *testing.T) {
+	for stay, deep := range map[int]bool{100: false, 200: true} {
+		w, _ := worldOf(t, fmt.Sprintf(`duration = "10m"
+fault = [{kind = "join", pick = "prefixes", share = 1.0, at = "100s", for = "%ds"}, {kind = "floor", floor = 0.99, at = "400s"}]`, stay))
+		want := Exposure{Span: Span{time.Duration(100+stay) * sec, 400 * sec}, Cut: true}
+		if deep {
+			want.Deep, want.Steep = want.Span, want.Span
+		}
+		if got := afterLaunch(w).Nodes[0].Exposures; !slices.Equal(got, []Exposure{want}) {
+			t.Errorf("after a stay of %d s: %+v", stay, got)
+		}
+	}
+}
+
+func TestShortVisitExcusesNothing(t *testing.T) {
 	w, _ := plannedWorld(t, "visit", scenario.Overrides{}, 1)
 	if n := afterLaunch(w).Nodes[0]; len(n.Exposures) > 0 || n.Truth[170].Low < 0.99 || w.Outside {
 		t.Errorf("%+v, %+v", n.Exposures, n.Truth[170])

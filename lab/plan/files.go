@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -47,13 +48,13 @@ func (p *Plan) Files(network string) (Files, error) {
 	slices.SortStableFunc(faults, func(a, b scenario.Fault) int { return cmp.Compare(a.At.Duration, b.At.Duration) })
 	entropy := rand.NewChaCha8([32]byte{})
 	board := newBoard(entropy, 1)
-	files := Files{Local: board.file(network, localSerial, p.Floors.At(0), p.Confirmed(0))}
+	files := Files{Local: board.file(network, localSerial, p.Word(0))}
 	for i, f := range faults {
 		at, serial, next := f.At.Duration, localSerial+1+i, board
 		if f.NewKeys {
 			next = newBoard(entropy, board.rotation+1)
 		}
-		signed, err := board.sign(next, next.file(network, serial, p.Floors.At(at), p.Confirmed(at)))
+		signed, err := board.sign(next, next.file(network, serial, p.Word(at)))
 		if err != nil {
 			return Files{}, err
 		}
@@ -97,10 +98,14 @@ func newBoard(entropy *rand.ChaCha8, rotation int) board {
 	return b
 }
 
-func (b board) file(network string, serial, floor int, confirmed netfile.Date) []byte {
+func (b board) file(network string, serial int, word reach.Floors) []byte {
+	var confirmed netfile.Date
+	if !word.Confirmed.IsZero() {
+		confirmed = netfile.DateOf(word.Confirmed)
+	}
 	comment := strings.Repeat("# This line stands for a seed, or for a remark.\n", commentLines)
-	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\nrotation = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nconfirmed = %q\nmin-prefixes = %d\n",
-		comment, network, serial, b.rotation, strings.Join(b.keys, `", "`), signers, confirmed, floor)
+	return fmt.Appendf(nil, "%snetwork = %q\nserial = %d\nrotation = %d\npublishers = [\"%s\"]\nmin-signatures = %d\nconfirmed = %q\nshrunk-at = %d\nmin-prefixes = %d\n",
+		comment, network, serial, b.rotation, strings.Join(b.keys, `", "`), signers, confirmed, word.ShrunkAt, word.All)
 }
 
 // sign signs a file that names a board, which may be the next one.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/policy/netfile"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
@@ -64,22 +63,21 @@ func (p *Plan) OverCap() int { return p.startTally.Count(math.Inf(1)) - p.Size }
 // AttackedPrefixes returns how many prefixes hold an attacker under Rules.
 func (p *Plan) AttackedPrefixes() int { return p.fakeTally.Count(p.asCap) }
 
-// Epoch is the date at which every run begins, so that all hosts write the same files. The clocks of
-// real processes are behind it, so those tell the age of a confirmation by the time since they took it.
+// Epoch is the date at which every run begins, so that all hosts write the same files.
 var Epoch = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Confirmed returns when the floor of a time was confirmed. One that is right at
-// the launch is confirmed then. A scenario lowers one to accept a loss, and so confirms that too.
-func (p *Plan) Confirmed(at time.Duration) (date netfile.Date) {
+// Word returns the floors of a time. A floor that is right at the launch is confirmed then.
+// A scenario lowers one to accept a loss, and so confirms that too.
+func (p *Plan) Word(at time.Duration) (f reach.Floors) {
 	for i, floor := range p.Floors[:len(p.Floors)-len(p.Floors.After(at))] {
-		if i == 0 && p.Scenario.Node.Floor >= 1 || i > 0 && floor.Prefixes < p.Floors[i-1].Prefixes {
-			date = netfile.DateOf(Epoch.Add(floor.From))
+		lowers := floor.Prefixes < f.All
+		f.All, f.Serial = floor.Prefixes, int64(localSerial+i)
+		if lowers {
+			f.ShrunkAt = f.Serial
+		}
+		if lowers || i == 0 && p.Scenario.Node.Floor >= 1 {
+			f.Confirmed = Epoch.Add(floor.From)
 		}
 	}
-	return date
-}
-
-// Fresh reports whether the floor counts alone at a time.
-func (p *Plan) Fresh(at time.Duration) bool {
-	return Epoch.Add(at).Sub(p.Confirmed(at).Time()) < reach.FreshFor
+	return f
 }

@@ -30,14 +30,14 @@ func newFiles(p *plan.Plan, o Options) (files, error) {
 }
 
 // openFiles gives a starting node the local file and those on its disk. The chain is nil if the run publishes none.
-func (w *worker) openFiles(config *core.Config) *netfile.Chain {
+func (w *worker) openFiles(config *core.Config, at time.Duration) (*netfile.Chain, core.Floors) {
 	if w.files.local == nil {
-		return nil
+		return nil, w.plan.Word(at)
 	}
 	chain := w.files.local.Chain(w.station.disk.files)
 	floors := policy.Decide(w.files.local, chain.InForce()).Floors
-	config.Files.Chain, config.MinPrefixes, config.Confirmed = chain, floors.All, floors.Confirmed
-	return chain
+	config.Files.Chain, config.MinPrefixes = chain, floors.All
+	return chain, floors
 }
 
 // followFile gives the node a file that is due, and applies a new one.

@@ -58,9 +58,9 @@ func (p *probe) Serving(core.Instant) bool { return true }
 
 var savedHosts = []prefix.Host{prefix.V4(0x01020304, 5), {Hi: 0x2a00 << 48, Lo: 6, Port: 7}, prefix.V4(0xc8090a0b, 0xffff)}
 
-// Snapshot records as served the time for which the probe has run.
+// Snapshot records as a size the time for which the probe has run.
 func (p *probe) Snapshot() core.Snapshot {
-	return core.Snapshot{Hosts: savedHosts, Usual: reach.Usual{Served: p.steps[len(p.steps)-1]}, Met: 7}
+	return core.Snapshot{Hosts: savedHosts, Usual: reach.Usual{Sizes: []reach.Seen{{Prefixes: p.steps[len(p.steps)-1].Seconds()}}}, Met: 7}
 }
 
 // runProbes runs a quiet network with the given faults. It returns the probes in
@@ -162,9 +162,9 @@ func TestRestartFindsTheDiskOfThePlan(t *testing.T) {
 				}
 				return
 			}
-			age := 130 - p.Nodes[0].Start.Seconds() - after.Saved.Usual.Served.Seconds()
+			age := 130 - p.Nodes[0].Start.Seconds() - after.Saved.Usual.Largest()
 			if !slices.Equal(after.Saved.Hosts, savedHosts) || after.Saved.Met != 7 ||
-				after.Saved.Usual.Served.Seconds() < savedAt || after.Saved.Usual.Served.Seconds() > savedAt+1 ||
+				after.Saved.Usual.Largest() < savedAt || after.Saved.Usual.Largest() > savedAt+1 ||
 				(after.Downtime-time.Duration(age*float64(time.Second))).Abs() > time.Millisecond {
 				t.Errorf("found %v, %v old; want the save at %v s", after.Saved, after.Downtime, savedAt)
 			}
@@ -179,9 +179,9 @@ func TestFullDiskKeepsTheEarlierSaveAndClockStepAgesIt(t *testing.T) {
 	{kind = "kill", at = "150s", for = "5s"}]`)
 	runs := probes[p.Nodes[0].Addr]
 	second, third := runs[1].config, runs[2].config
-	if third.Saved.Usual.Served.Seconds() != second.Saved.Usual.Served.Seconds() || third.Downtime != second.Downtime+110*time.Second+time.Hour {
+	if third.Saved.Usual.Largest() != second.Saved.Usual.Largest() || third.Downtime != second.Downtime+110*time.Second+time.Hour {
 		t.Errorf("found the save of %v s, %v old, and then that of %v s, %v old",
-			second.Saved.Usual.Served.Seconds(), second.Downtime, third.Saved.Usual.Served.Seconds(), third.Downtime)
+			second.Saved.Usual.Largest(), second.Downtime, third.Saved.Usual.Largest(), third.Downtime)
 	}
 }
 

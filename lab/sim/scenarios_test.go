@@ -317,7 +317,15 @@ func TestAttackersInAFifthOrMoreStopNodesByGoingSilent(t *testing.T) {
 	}
 }
 
-// The usual size protects every node that has seen the whole network, and those warn the rest.
+func TestOneFileEndsTheHaltAfterACrowd(t *testing.T) {
+	skipUnlessAll(t)
+	s := simulate(t, builtin(t, "testdata/crowd-leaves.toml", gateNodes, 0), Options{})
+	if haltsOnce(t, s); !s.PromisesHeld {
+		t.Errorf("%+v", s.Verdicts)
+	}
+}
+
+// The usual size protects every node that has seen the whole network, and those tell the rest.
 func TestStaleFloorFailsNoNodeInASplit(t *testing.T) {
 	skipUnlessAll(t)
 	s := simulate(t, builtin(t, "floor-half-cut", gateNodes, 0), Options{})

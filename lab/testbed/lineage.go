@@ -192,8 +192,6 @@ func (l *lineage) specFor(steps []step) childSpec {
 	}
 	if l.files.Local != nil {
 		spec.Node.NetworkFile, spec.Node.MinPrefixes = string(l.files.Local), 0
-	} else if date := l.plan.Confirmed(s.At); date != "" {
-		spec.Node.NetworkFile = fmt.Sprintf("confirmed = %q\n", date)
 	}
 	for _, seed := range n.Seeds {
 		spec.Node.Seeds = append(spec.Node.Seeds, seed.String())

@@ -19,6 +19,9 @@ func confirmedAgo(age time.Duration) string {
 	return fmt.Sprintf("confirmed = %q\n", time.Now().Add(-age).Format(time.RFC3339))
 }
 
+// shrunkAt returns the line by which a person accepts a loss.
+func shrunkAt(serial int) string { return fmt.Sprintf("shrunk-at = %d\n", serial) }
+
 func wantRequired(t *testing.T, n *harness.Node, when string, want int) {
 	t.Helper()
 	if s := n.Status(); s.RequiredPrefixes != want {
@@ -34,17 +37,18 @@ func outgrown(m *harness.Network, t *testing.T, config peersample.Config) *harne
 	return n
 }
 
-func TestAConfirmationLapsesWhenTheClockIsSetForward(t *testing.T) {
+func TestEachDaysConfirmationLowersTheSizeByAStepAndNoClockDoes(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		n := outgrown(m, t, peersample.Config{NetworkFile: unsignedFile(1, confirmedAgo(0))})
-		for _, c := range []struct {
-			ahead    time.Duration
-			required int
-		}{{47 * time.Hour, 8}, {48 * time.Hour, 12}, {0, 8}} {
-			n.WallOffset.Store(int64(c.ahead))
+		file, dir := unsignedFile(1, confirmedAgo(72*time.Hour)), t.TempDir()
+		n := outgrown(m, t, peersample.Config{NetworkFile: file, StateDir: dir})
+		m.SetMeddler(func(from, _ *netip.AddrPort, _ []byte) bool { return *from != n.Addr })
+		for _, off := range []time.Duration{-1000 * time.Hour, 1000 * time.Hour, 0} {
+			n = restartWith(m, n, file, dir, off)
 			time.Sleep(10 * time.Second)
-			wantRequired(t, n, fmt.Sprint("with its clock ahead by ", c.ahead), c.required)
+			wantRequired(t, n, fmt.Sprint("with its clock ahead by ", off), 12)
 		}
+		harness.WantNoError(t, n.SetNetworkFile(unsignedFile(4, confirmedAgo(0)), peersample.Floors{}))
+		wantRequired(t, n, "after three steps", 9)
 	})
 }
 
@@ -74,19 +78,6 @@ func TestStatusWarnsOfALapsedConfirmationThatPublishersCouldRenew(t *testing.T) 
 	}
 }
 
-func TestTheTimeSinceAConfirmationOutlastsARestartUnderAClockThatIsBehind(t *testing.T) {
-	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		file, dir := unsignedFile(1, confirmedAgo(-1000*time.Hour)), t.TempDir()
-		n := outgrown(m, t, peersample.Config{NetworkFile: file, StateDir: dir})
-		n = restartWith(m, n, file, dir, 24*time.Hour)
-		n = restartWith(m, n, file, dir, 48*time.Hour-5*time.Minute)
-		time.Sleep(90 * time.Second)
-		wantRequired(t, n, "just before the two days end", 8)
-		time.Sleep(4 * time.Minute)
-		wantRequired(t, n, "just after", 12)
-	})
-}
-
 func TestNeitherAThiefsFileNorALostOneErasesTheUsualSize(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice, bob := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2)
@@ -102,38 +93,18 @@ func TestNeitherAThiefsFileNorALostOneErasesTheUsualSize(t *testing.T) {
 			n = restartWith(m, n, first, dir, 0)
 			wantRequired(t, n, "without it", 12)
 		}
-		harness.WantNoError(t, n.SetNetworkFile(append(bob.File(2, 8, 0), confirmedAgo(0)...), peersample.Floors{}))
-		wantRequired(t, n, "under an honest confirmation with an earlier date", 8)
+		harness.WantNoError(t, n.SetNetworkFile(append(bob.File(2, 8, 0), shrunkAt(2)+confirmedAgo(0)...), peersample.Floors{}))
+		wantRequired(t, n, "under an honest word with an earlier serial", 8)
 	})
 }
 
-func TestALowerFloorOfTheNodesOwnIsNotConfirmed(t *testing.T) {
+func TestAFloorOfTheNodesOwnLowersNoSize(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		n := outgrown(m, t, peersample.Config{NetworkFile: append(harness.NewPublisher(t, 1).File(1, 10, 0), confirmedAgo(0)...)})
-		for floor, required := range map[int]int{9: 12, 10: 10, 11: 11} {
+		for floor, required := range map[int]int{9: 12, 10: 12, 13: 13} {
 			harness.WantNoError(t, n.SetMinPrefixes(peersample.Floors{All: floor}))
 			wantRequired(t, n, fmt.Sprint("with a floor of ", floor), required)
 		}
-	})
-}
-
-func TestAMapThatComesDuringAVisitStopsNobodyWhoseFloorIsConfirmed(t *testing.T) {
-	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		m.Crowd(0, 12)
-		m.Crowd(130, 8) // in one AS
-		n := m.Start(harness.Address(12), peersample.Config{NetworkFile: unsignedFile(1, confirmedAgo(0)), MinPrefixes: 11})
-		harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 20 })
-		m.Crowd(20, 6)
-		harness.Await(t, 40*time.Second, "it counts the visitors", func() bool { return n.Status().LivePrefixes == 26 })
-		harness.WantNoError(t, n.SetASMap(upperLoopback))
-		m.SetMeddler(func(from, _ *netip.AddrPort, _ []byte) bool {
-			return from.Compare(harness.Address(20)) < 0 || from.Compare(harness.Address(25)) > 0
-		})
-		harness.During(3*time.Minute, func() {
-			if s := n.Status(); !s.Serving {
-				t.Fatal(s.Advice)
-			}
-		})
 	})
 }
 
@@ -158,17 +129,17 @@ func TestNoMapOrFloorThatComesInACutLowersTheUsualSize(t *testing.T) {
 	})
 }
 
-func TestAfterAnUpgradeOnlyALaterConfirmationSetsTheSavedSizeAside(t *testing.T) {
-	for format := 1; format <= 5; format++ {
+func TestAfterAnUpgradeOnlyALaterWordSetsTheSavedSizeAside(t *testing.T) {
+	for format := 1; format <= 7; format++ {
 		t.Run(fmt.Sprint("memory format ", format), func(t *testing.T) {
 			harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-				const file = "network = 'fixture'\nprivate = true\nserial = 2\nshrunk-at = 2\nmin-prefixes = 7000\n"
-				config := peersample.Config{Network: "fixture", NetworkFile: []byte(file + confirmedAgo(49*time.Hour)), StateDir: t.TempDir()}
+				const file = "network = 'fixture'\nprivate = true\nserial = 4\nmin-prefixes = 7000\n"
+				config := peersample.Config{Network: "fixture", NetworkFile: []byte(file + shrunkAt(3) + confirmedAgo(49*time.Hour)), StateDir: t.TempDir()}
 				harness.WantNoError(t, os.CopyFS(config.StateDir, os.DirFS(fmt.Sprint("../../internal/host/store/testdata/format", format))))
 				n := m.Start(harness.Address(0), config)
 				wantRequired(t, n, "at the start", 8801)
-				harness.WantNoError(t, n.SetNetworkFile([]byte(file+confirmedAgo(0)), peersample.Floors{}))
-				wantRequired(t, n, "once the same floor is confirmed", 7000)
+				harness.WantNoError(t, n.SetNetworkFile([]byte(file+shrunkAt(4)+confirmedAgo(0)), peersample.Floors{}))
+				wantRequired(t, n, "once the same floor is accepted", 7000)
 			})
 		})
 	}
@@ -185,7 +156,7 @@ func TestARunThatIgnoresPublishersLeavesTheKeptFiles(t *testing.T) {
 			harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 				config := peersample.Config{NetworkFile: alice.File(1, 8, 0), StateDir: t.TempDir()}
 				n := outgrown(m, t, config)
-				harness.WantNoError(t, n.Publish(alice.Sign(t, append(alice.File(1000, 8, 0), confirmedAgo(time.Hour)...)), peersample.PublishOptions{Force: true}))
+				harness.WantNoError(t, n.Publish(alice.Sign(t, alice.File(1000, 8, 0)), peersample.PublishOptions{Force: true}))
 				harness.CloseNode(t, n.Node)
 				config.IgnorePublishers = true
 				harness.CloseNode(t, m.Start(n.Addr, config).Node)
@@ -200,14 +171,14 @@ func TestARunThatIgnoresPublishersLeavesTheKeptFiles(t *testing.T) {
 }
 
 // By that size `network rotate` tells a thief's floor from a cut.
-func TestANodeThatAConfirmedFloorHaltsStillStatesItsLargestSize(t *testing.T) {
+func TestANodeThatAThiefsFloorHaltsStillStatesItsLargestSize(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		m.Crowd(0, 12)
 		alice := harness.NewPublisher(t, 1)
 		n := m.Start(harness.Address(12), peersample.Config{NetworkFile: alice.File(1, 10, 0)})
 		harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 12 })
 		time.Sleep(5 * time.Second)
-		theft := alice.Sign(t, append(alice.File(2, 1000, 0), confirmedAgo(0)...))
+		theft := alice.Sign(t, append(alice.File(2, 1000, 0), shrunkAt(2)...))
 		harness.WantNoError(t, n.Publish(theft, peersample.PublishOptions{Force: true}))
 		time.Sleep(time.Minute)
 		if s := n.Status(); s.Serving || s.UsualPrefixes != 0 || s.LargestPrefixes != 12 {

@@ -115,7 +115,7 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		harness.CloseNode(t, away.Node)
 
 		long := append(carol.File(4, 8, 5), strings.Repeat("# a file of several packets\n", 200)...)
-		long = append(long, "confirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
+		long = append(long, "shrunk-at = 4\nconfirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
 		for _, signed := range [][]byte{alice.Sign(t, bob.File(2, 14, 0)), bob.Sign(t, carol.File(3, 14, 0)), carol.Sign(t, long)} {
 			harness.WantNoError(t, nodes[5].Publish(signed, peersample.PublishOptions{Force: true}))
 		}

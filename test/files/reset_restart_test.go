@@ -16,7 +16,7 @@ func unsignedFile(serial int, more string) []byte {
 	return fmt.Appendf(nil, "network = 'test'\nprivate = true\nserial = %d\n%sseeds = [%q]\nmin-prefixes = 8\n", serial, more, harness.Address(0))
 }
 
-// halted starts 17 nodes from a file, and stops 6 once all know that size. The rest refuse, and warn.
+// halted starts 17 nodes from a file, and stops 6 once all know that size. The rest refuse.
 func halted(m *harness.Network, t *testing.T, file []byte) (left []*harness.Node) {
 	if testing.Short() {
 		t.Skip("needs many nodes")
@@ -42,7 +42,7 @@ func restartWith(m *harness.Network, n *harness.Node, file []byte, dir string, o
 
 func TestANewcomersWordOutlastsARestart(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		file, cure := unsignedFile(1, ""), unsignedFile(2, confirmedAgo(0))
+		file, cure := unsignedFile(1, ""), unsignedFile(2, shrunkAt(2))
 		// With the two newcomers, all eleven could serve under their floor.
 		harness.CloseNode(t, halted(m, t, file)[10].Node)
 		newcomer := func(i int) *harness.Node {
@@ -51,7 +51,7 @@ func TestANewcomersWordOutlastsARestart(t *testing.T) {
 		reset, reloaded := newcomer(20), newcomer(21)
 		time.Sleep(30 * time.Second)
 		if reset.Status().Serving || reloaded.Status().Serving {
-			t.Fatal("a newcomer heeds no warning")
+			t.Fatal("a newcomer does not go by its peers")
 		}
 
 		repair := obstruct(t, reset.Config.StateDir, "memory")
@@ -75,22 +75,22 @@ func TestAnInstalledCureMeansTheSameAfterARestartAsAfterAReload(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		old := confirmedAgo(49 * time.Hour)
 		left := halted(m, t, unsignedFile(2, old))
-		cure := unsignedFile(3, confirmedAgo(0))
+		cure := unsignedFile(3, shrunkAt(3)+confirmedAgo(0))
 		restart := func(i int, file []byte, off time.Duration) *harness.Node {
 			return restartWith(m, left[i], file, left[i].Config.StateDir, off)
 		}
 		harness.WantNoError(t, left[1].SetNetworkFile(cure, peersample.Floors{}))
 		newcomer := m.Start(harness.Address(20), peersample.Config{NetworkFile: cure, StateDir: t.TempDir()})
-		told := []*harness.Node{left[1], restart(2, cure, 0), restart(3, cure, 47*time.Hour), newcomer}
+		told := []*harness.Node{left[1], restart(2, cure, 0), restart(3, cure, 1000*time.Hour), newcomer}
 		untold := map[string]*harness.Node{
 			"a later file with the old date": restart(4, unsignedFile(3, old), 0),
-			"a long time off":                restart(5, cure, 49*time.Hour),
+			"the timer's file":               restart(5, unsignedFile(3, confirmedAgo(0)), 0),
 		}
 		harness.AwaitAll(t, told, "those that were told serve", func(s peersample.Status) bool { return s.Serving })
 		harness.During(time.Minute, func() {
 			for name, n := range untold {
 				if n.Status().Serving {
-					t.Fatalf("%s: it serves among warnings", name)
+					t.Fatalf("%s: it serves", name)
 				}
 			}
 		})

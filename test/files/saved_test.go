@@ -112,8 +112,8 @@ func TestTheResetOfAYoungNodeIsSavedAsSuch(t *testing.T) {
 		wantSaved := func(dir string) {
 			disk, err := store.Open(dir, slog.New(slog.DiscardHandler))
 			harness.WantNoError(t, err)
-			if saved, _ := disk.LoadMemory("test"); !saved.Usual.Accepted || saved.Usual.Served > 10*time.Second {
-				t.Errorf("it has served for %v, and was reset: %v", saved.Usual.Served, saved.Usual.Accepted)
+			if saved, _ := disk.LoadMemory("test"); !saved.Usual.Accepted {
+				t.Errorf("it has saved %+v", saved.Usual)
 			}
 			harness.WantNoError(t, disk.Close())
 		}

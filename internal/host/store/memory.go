@@ -26,7 +26,7 @@ const (
 )
 
 // The body of the memory file is a memoryStart, a memoryHead, so many of reach.Seen, and the hosts.
-// Dates are in Unix seconds, and durations in nanoseconds. Earlier formats differ between the start and the hosts.
+// Dates are in Unix seconds. Earlier formats differ between the start and the hosts.
 type (
 	memoryStart struct {
 		// Network is the SHA-256 of its name.
@@ -34,13 +34,8 @@ type (
 		SavedAt int64
 	}
 	memoryHead struct {
-		Served    time.Duration
 		Accepted  bool
-		Met       uint32
-		Confirmed int64
-		Taken     reach.Moment
-		DayLong   reach.DayLong
-		Shrunk    int64
+		Met, Unit uint32
 		Sizes     uint8
 	}
 )
@@ -89,7 +84,7 @@ func memoryParts(m Memory) [][]byte {
 	b, u := startFrame(memoryMagic, memoryFormat, mostBeforeHosts), m.Usual
 	for _, part := range []any{
 		memoryStart{sha256.Sum256([]byte(m.Network)), m.SavedAt.Unix()},
-		memoryHead{u.Served, u.Accepted, m.Met, u.Confirmation.Date.Unix(), u.Confirmation.Taken, u.DayLong, u.Shrunk, uint8(len(u.Sizes))},
+		memoryHead{u.Accepted, m.Met, u.Unit, uint8(len(u.Sizes))},
 		u.Sizes,
 	} {
 		b, _ = binary.Append(b, order, part) // it fails only for a type without a fixed size
@@ -113,8 +108,8 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	switch format {
 	case memoryFormat:
 		err = m.readHead(body)
-	case agedFormat:
-		err = m.readAgedHead(body)
+	case agedFormat, datedFormat:
+		err = m.readAgedHead(body, format)
 	default:
 		err = m.readFormerHead(body, format)
 	}
@@ -139,20 +134,13 @@ func (m *Memory) readHead(body io.Reader) error {
 	if err := readFields(body, &h); err != nil {
 		return err
 	}
-	m.Met, m.Usual = h.Met, reach.Usual{
-		Served: h.Served, Accepted: h.Accepted, DayLong: h.DayLong, Shrunk: h.Shrunk,
-		Confirmation: reach.Confirmation{Date: time.Unix(h.Confirmed, 0).UTC(), Taken: h.Taken},
-	}
+	m.Met, m.Usual = h.Met, reach.Usual{Accepted: h.Accepted, Unit: h.Unit}
 	m.Usual.Sizes = append(m.Usual.Sizes, make([]reach.Seen, h.Sizes)...)
 	return readFields(body, m.Usual.Sizes)
 }
 
 func checkUsual(u reach.Usual) error {
-	isCount := func(n float64) bool { return n >= 0 && n <= math.MaxInt32 }
-	day := &u.DayLong
-	if min(u.Confirmation.Taken.Ago, day.Length, day.Missed) < 0 || !isCount(day.Prefixes) || !isCount(day.Sum/time.Hour.Seconds()) ||
-		slices.ContainsFunc(day.Hours[:], func(n float32) bool { return !isCount(float64(n)) }) ||
-		slices.ContainsFunc(u.Sizes, func(s reach.Seen) bool { return !isCount(s.Prefixes) || s.Ago < 0 }) {
+	if len(u.Sizes) > math.MaxUint8 || slices.ContainsFunc(u.Sizes, func(s reach.Seen) bool { return !(s.Prefixes >= 0 && s.Prefixes <= math.MaxInt32) }) {
 		return fmt.Errorf("%w: no node can have seen %+v", errDamaged, u)
 	}
 	return nil

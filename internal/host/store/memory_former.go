@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -26,37 +27,59 @@ func (m *Memory) readFormerHead(body *bytes.Buffer, format byte) error {
 	}
 	fields := []any{&usual, unused, &seconds, &m.Usual.Accepted, &m.Met}
 	err := readFields(body, fields[:[...]int{1: 1, 2: 3, 3: 3, 4: 4, 5: 5}[format]]...)
-	m.Usual.Served = time.Duration(seconds) * time.Second
 	if format < 4 {
 		m.Usual.Accepted = usual == 0 && seconds >= resetSeconds
 	}
 	if usual != 0 {
-		m.Usual.Sizes, m.Met = []reach.Seen{{Prefixes: usual}}, max(m.Met, uint32(usual))
+		m.Usual.Sizes, m.Met = []reach.Seen{formerSize(usual, m.SavedAt.Unix(), 0)}, max(m.Met, uint32(usual))
 	}
 	return err
 }
 
-// agedFormat has several sizes, with their ages but no dates.
-const agedFormat = 6
+// formerSize is one that was last seen at a date, under a file with at least this shrunk-at.
+func formerSize(prefixes float64, date, shrunkAt int64) reach.Seen {
+	return reach.Seen{Prefixes: prefixes, Word: reach.Word{Serial: reach.NoSerial, ShrunkAt: shrunkAt, Confirmed: date}}
+}
 
-func (m *Memory) readAgedHead(body *bytes.Buffer) error {
+// agedFormat has several sizes with their ages, and datedFormat has their dates too.
+const agedFormat, datedFormat = 6, 7
+
+// datedHead is what only that format has before the sizes.
+type datedHead struct {
+	_ int64
+	// DayLong has held for a day. No timer's confirmation set it aside, but only another ShrunkAt.
+	DayLong  float64
+	_        int64
+	ShrunkAt int64
+	_        [128]byte
+}
+
+func (m *Memory) readAgedHead(body *bytes.Buffer, format byte) error {
 	var (
-		u         = &m.Usual
-		confirmed int64
-		held      time.Duration
-		count     uint8
+		u     = &m.Usual
+		dated datedHead
+		count uint8
 	)
-	if err := readFields(body, &u.Served, &u.Accepted, &m.Met, &confirmed, &held, &count); err != nil {
+	fields := []any{make([]byte, 8), &u.Accepted, &m.Met, make([]byte, 16)}
+	if format == datedFormat {
+		fields = append(fields, &dated)
+	}
+	if err := readFields(body, append(fields, &count)...); err != nil {
 		return err
 	}
-	moment := func(ago time.Duration) reach.Moment { return reach.Moment{Ago: ago, Date: m.SavedAt.Add(-ago).Unix()} }
-	u.Confirmation = reach.Confirmation{Date: time.Unix(confirmed, 0).UTC(), Taken: moment(held)}
+	if dated.DayLong != 0 {
+		u.Sizes = append(u.Sizes, formerSize(dated.DayLong, 0, dated.ShrunkAt))
+	}
 	for range count {
-		var seen reach.Seen
-		if err := readFields(body, &seen.Prefixes, &seen.Ago); err != nil {
+		var (
+			prefixes float64
+			ago      time.Duration
+			date     int64
+		)
+		if err := readFields(body, []any{&prefixes, &ago, &date}[:format-agedFormat+2]...); err != nil {
 			return err
 		}
-		u.Sizes = append(u.Sizes, reach.Seen{Prefixes: seen.Prefixes, Moment: moment(seen.Ago)})
+		u.Sizes = append(u.Sizes, formerSize(prefixes, cmp.Or(date, m.SavedAt.Add(-ago).Unix()), 0))
 	}
 	return nil
 }

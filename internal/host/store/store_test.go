@@ -19,7 +19,7 @@ import (
 var sampleMemory = Memory{
 	Network: "fixture",
 	SavedAt: time.Unix(1_800_000_000, 0),
-	Usual:   reach.Usual{Sizes: []reach.Seen{{Prefixes: 11000.5}}},
+	Usual:   reach.Usual{Sizes: []reach.Seen{formerSize(11000.5, 1_800_000_000, 0)}},
 	Met:     11000,
 	Hosts:   Hosts{}.Append(prefix.V4(0x7f090001, 7946)).Append(prefix.Host{Hi: 0xfd00 << 48, Lo: 1, Port: 9651}).Append(prefix.V4(0x7f010203, 1)),
 }
@@ -189,7 +189,7 @@ func FuzzSavedState(f *testing.F) {
 		framed := func(magic string, format byte) []byte {
 			return endFrame(append(startFrame(magic, format, len(data)), data...))
 		}
-		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4), framed(memoryMagic, 5), framed(memoryMagic, 6)} {
+		for _, file := range [][]byte{data, framed(keyMagic, 1), framed(memoryMagic, 1), framed(memoryMagic, 2), framed(memoryMagic, 3), framed(memoryMagic, 4), framed(memoryMagic, 5), framed(memoryMagic, 6), framed(memoryMagic, 7), framed(memoryMagic, 8)} {
 			if key, err := decodeKey(file); err == nil && !bytes.Equal(encodeKey(key), file) {
 				t.Fatalf("key %x is not what its file holds", key)
 			}
@@ -218,38 +218,31 @@ func BenchmarkSaveMemory(b *testing.B) {
 	b.ReportMetric(float64(len(encodeMemory(m))), "file-bytes")
 }
 
-// memoryOfFormat6 has all that its format can hold.
-func memoryOfFormat6() Memory {
-	m := sampleMemory
-	ago := func(d time.Duration) reach.Moment { return reach.Moment{Ago: d, Date: m.SavedAt.Add(-d).Unix()} }
-	m.Met, m.Usual = 9000, reach.Usual{
-		Sizes:  []reach.Seen{{Prefixes: 11000.5, Moment: ago(50 * time.Hour)}, {Prefixes: 7000, Moment: ago(time.Minute)}},
-		Served: 3 * time.Hour, Accepted: true,
-		Confirmation: reach.Confirmation{Date: time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC), Taken: ago(20 * time.Hour)},
-	}
-	return m
-}
-
-func TestFormat6OpensWhole(t *testing.T) {
-	if m, err := decodeMemory(must(os.ReadFile("testdata/format6/memory")), "fixture"); err != nil || !reflect.DeepEqual(m, memoryOfFormat6()) {
-		t.Errorf("memory %+v, error %v", m, err)
+func TestFormats6And7OpenWhole(t *testing.T) {
+	saved := sampleMemory.SavedAt.Unix()
+	sizes := []reach.Seen{formerSize(6900, 0, 3), formerSize(11000.5, saved-50*60*60, 0), formerSize(7000, saved-60, 0)}
+	for format, sizes := range map[string][]reach.Seen{"format6": sizes[1:], "format7": sizes} {
+		want := sampleMemory
+		want.Met, want.Usual = 9000, reach.Usual{Sizes: sizes, Accepted: true}
+		if m, err := decodeMemory(must(os.ReadFile(filepath.Join("testdata", format, "memory"))), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+			t.Errorf("%s: memory %+v, error %v", format, m, err)
+		}
 	}
 }
 
-func TestFormat7KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormat8KeepsEachSizesWordAndLeavesTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
-	want := memoryOfFormat6()
-	want.Usual.Shrunk = want.Usual.Confirmation.Date.Unix()
-	want.Usual.DayLong = reach.DayLong{
-		Prefixes: 6900, Under: reach.Word{Floor: 5000, ShrunkAt: 3}, Hours: [24]float32{7000, 6900}, Sum: 420_000, Length: time.Minute, Missed: time.Second,
-	}
+	want := sampleMemory
+	want.Met, want.Usual = 9000, reach.Usual{Accepted: true, Unit: 0xabcdef01, Sizes: []reach.Seen{
+		{Prefixes: 11000.5, Word: reach.Word{Serial: 4, Confirmed: 1_799_000_000}}, {Prefixes: 7000, Word: reach.Word{Serial: 9, ShrunkAt: 7, Confirmed: 1_799_900_000}},
+	}}
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format7/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format8/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}
@@ -259,7 +252,7 @@ func TestFormat7KeepsDatedSizesAndLeavesTheKeyAsItWas(t *testing.T) {
 func TestFormats2To5OpenWhole(t *testing.T) {
 	for format, accepted := range map[string]bool{"format2": false, "format3": false, "format3-short": false, "format4": true, "format5": true} {
 		want := sampleMemory
-		want.Usual.Served, want.Usual.Accepted = 3*time.Hour, accepted
+		want.Usual.Accepted = accepted
 		if m, err := decodeMemory(must(os.ReadFile(filepath.Join("testdata", format, "memory"))), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
 			t.Errorf("%s: memory %+v, error %v", format, m, err)
 		}

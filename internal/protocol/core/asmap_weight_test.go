@@ -36,7 +36,7 @@ func (p providers) due(honest int) float64 {
 func (p providers) serve(t *testing.T, seed uint64) *siege {
 	s := newSiege(t, p.hostile*p.hostileEach+p.honest*p.honestEach, seed)
 	s.hostile, s.floor = p.hostile*p.hostileEach, p.floor
-	s.join(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Rules: prefix.Rules{AS: byIndex(func(i int) int {
+	s.join(Config{MinReach: floorAlone, Rules: prefix.Rules{AS: byIndex(func(i int) int {
 		if i < s.hostile {
 			return i / p.hostileEach
 		}

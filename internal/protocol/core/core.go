@@ -74,9 +74,10 @@ func New(cfg Config, now Instant) *Core {
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
-	floors := Floors{All: cfg.MinPrefixes, Confirmed: cfg.Confirmed}
+	floors := Floors{All: cfg.MinPrefixes}
 	c.past = past{met: float64(cfg.Saved.Met), replied: now}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
+	c.gate.Size.SetUnit(cfg.Rules.Unit)
 	c.SetWallClock(cfg.WallClock)
 	c.useMap()
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{

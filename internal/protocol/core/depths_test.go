@@ -183,7 +183,7 @@ func TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand(t *te
 					o.round(&o.victim.client)
 				}
 			}
-			o.settle(Config{Confirmed: today, WallClock: today})
+			o.settle(Config{})
 			o.lose(depth)
 			o.during(30 * time.Second)
 			o.steps = nil
@@ -282,7 +282,7 @@ func suffer(t *testing.T, prefixes, nodes int, percent float64, at func(*outage,
 				t.Parallel()
 				o := newOutage(t, prefixes, *sweepSeed+seed+1000*uint64(percent*10))
 				o.crowd()
-				o.settle(Config{Confirmed: time.Unix(1, 0), WallClock: time.Unix(1, 0)})
+				o.settle(Config{})
 				var served odds
 				o.packets, o.challenges = 0, 0
 				for since := time.Duration(0); since < lossTime; since += Step {

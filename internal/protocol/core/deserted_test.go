@@ -15,7 +15,7 @@ func amongClouds(t *testing.T, size, clouds, crowd int, seed uint64) *siege {
 	lone := size - clouds*size/50
 	s := newSiege(t, size+clouds*size/500+crowd, seed)
 	s.hostile, s.floor = size/10, RightFloor(size)
-	s.settle(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Rules: prefix.Rules{AS: byIndex(func(i int) int {
+	s.settle(Config{MinReach: floorAlone, Rules: prefix.Rules{AS: byIndex(func(i int) int {
 		if i < lone {
 			return clouds + i
 		}

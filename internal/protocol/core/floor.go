@@ -22,5 +22,5 @@ func (c *Core) SetWallClock(now time.Time) { c.gate.Size.SetWallClock(now) }
 // WallClock returns the date that the node goes by.
 func (c *Core) WallClock() time.Time { return c.gate.Size.WallClock() }
 
-// Lapsed reports whether the floor was confirmed, but too long ago to count alone.
+// Lapsed reports whether the floor was confirmed, but not lately.
 func (c *Core) Lapsed() bool { return c.gate.Size.Lapsed() }

@@ -11,19 +11,24 @@ import (
 
 var today = time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC)
 
-func usualOf(prefixes float64, served time.Duration) reach.Usual {
-	return reach.Usual{Sizes: []reach.Seen{{Prefixes: prefixes}}, Served: served}
+// floorAlone is the MinReach of a network that would rather go on.
+const floorAlone = 0.01
+
+func usualOf(prefixes float64) reach.Usual {
+	return reach.Usual{Sizes: []reach.Seen{{Prefixes: prefixes}}}
 }
 
-// acceptLoss gives the victim a confirmed floor, as a signed file does.
-func (s *siege) acceptLoss(floor int) {
-	s.victim.SetFloors(s.now, Floors{All: floor, Confirmed: today})
+// acceptLoss gives a node a person's word, as a signed file does.
+func (n *node) acceptLoss(now Instant, floor int) {
+	n.SetFloors(now, Floors{All: floor, Serial: 2, ShrunkAt: 2})
 }
 
-// restartAfterLoss is restart with a file whose floor is confirmed.
+func (s *siege) acceptLoss(floor int) { s.victim.acceptLoss(s.now, floor) }
+
+// restartAfterLoss is restart with such a file.
 func (s *siege) restartAfterLoss(floor int) {
-	s.victim.cfg.Confirmed = today
 	s.restart(time.Second, floor)
+	s.acceptLoss(floor)
 }
 
 func TestNoFloorAloneLetsANodeServeInACut(t *testing.T) {
@@ -129,28 +134,22 @@ func TestResetReachAcceptsASmallerNetworkButNotOneUnderTheFloor(t *testing.T) {
 	}
 }
 
-// One that lasts for over half of a node's life so far can be told from growth only if the floor is confirmed.
-func TestVisitStopsNobody(t *testing.T) {
+// One that is longer and larger can't be told from a growth.
+func TestAVisitThatIsShortOrSmallStopsNobody(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
 		visitors      int
 		after, length time.Duration
-		confirmed     bool
 	}{
-		{40, 3 * time.Minute, 30 * time.Second, false},
-		{200, 25 * time.Minute, 10 * time.Minute, false},
-		{40, 3 * time.Minute, 2 * time.Minute, false},
-		{40, 0, 30 * time.Second, false},
-		{200, 0, 30 * time.Second, false},
-		{40, 0, 2 * time.Minute, true},
-		{40, 3 * time.Minute, 10 * time.Minute, true},
+		{40, 3 * time.Minute, 30 * time.Second},
+		{40, 0, 30 * time.Second},
+		{200, 0, 30 * time.Second},
+		{7, 0, 10 * time.Minute},
+		{17, 3 * time.Minute, 10 * time.Minute},
 	} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
-			s, config := newSiege(t, 60, 1), Config{Seeds: []prefix.Host{public(30)}}
-			if c.confirmed {
-				config.Confirmed, config.WallClock = today, today
-			}
-			s.join(config)
+			s := newSiege(t, 60, 1)
+			s.join(Config{Seeds: []prefix.Host{public(30)}})
 			s.passUntil(true, time.Minute)
 			s.pass(c.after)
 			s.prefixes += c.visitors
@@ -182,39 +181,6 @@ func TestLowerFloorAcceptsADeepLoss(t *testing.T) {
 				s.passUntil(true, time.Minute)
 			})
 		}
-	}
-}
-
-func TestVisitJustAfterARestartStopsNobody(t *testing.T) {
-	t.Parallel()
-	s := newSiege(t, 60, 1)
-	s.settle(Config{})
-	s.pass(time.Hour)
-	s.restart(time.Second, 0)
-	s.passUntil(true, time.Minute)
-	s.pass(10 * time.Second)
-	s.prefixes = 100
-	s.passWhile(true, 90*time.Second)
-	s.prefixes = 60
-	s.passWhile(true, 5*time.Minute)
-}
-
-func TestVisitJustAfterTheUsualSizeIsForgottenStopsNobody(t *testing.T) {
-	t.Parallel()
-	for name, forget := range map[string]func(*siege){
-		"a loss":  func(s *siege) { s.acceptLoss(s.floor - 1) },
-		"a reset": func(s *siege) { s.victim.ResetReach(s.now) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := newSiege(t, 60, 1)
-			s.settle(Config{})
-			s.pass(10 * time.Minute)
-			forget(s)
-			s.prefixes = 120
-			s.pass(2 * time.Minute)
-			s.prefixes = 60
-			s.passWhile(true, 5*time.Minute)
-		})
 	}
 }
 

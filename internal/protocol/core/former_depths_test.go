@@ -21,8 +21,7 @@ func TestLossesOfJustOverAQuarterCanStopANode(t *testing.T) {
 			return o.during(6 * time.Minute)
 		}},
 		"26% under an outgrown floor": {"chance-stops-at-a-quarter", 3000, func(o *outage) odds {
-			o.settle(Config{MinPrefixes: 2250, Confirmed: today.Add(-24 * time.Hour), WallClock: today})
-			o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: o.victim.gate.Size.WallClock()})
+			o.settle(Config{MinPrefixes: 2250})
 			o.lose(26)
 			return o.during(6 * time.Minute)
 		}},

@@ -38,7 +38,7 @@ func TestTheDeadHideTheLivingForUnderAMinute(t *testing.T) {
 					t.Parallel()
 					s := newSiege(t, size, uint64(seed))
 					s.hostile = 0
-					test(s, Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(size - 1)}})
+					test(s, Config{MinReach: floorAlone, Seeds: []prefix.Host{s.host(size - 1)}})
 					s.wantBackInAMinute()
 				})
 			}
@@ -134,7 +134,7 @@ func TestThreeDeadHostsDoNotMakeALivePrefixCountAsLost(t *testing.T) {
 func afterACrowd(t *testing.T, prefixes, guests int) *siege {
 	s := newSiege(t, prefixes, 1)
 	s.neighbours = func(int) int { return guests }
-	s.join(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)})
+	s.join(Config{MinReach: floorAlone})
 	s.passUntil(true, time.Minute)
 	s.pass(30 * time.Second)
 	s.neighbours = nil
@@ -161,12 +161,12 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *test
 	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
 }
 
-func TestACrowdOfUnderADayRaisesNoRequirementOverAConfirmedFloor(t *testing.T) {
+func TestACrowdRaisesNoRequirementAtANodeThatGoesByItsFloorAlone(t *testing.T) {
 	t.Parallel()
 	for _, left := range []int{MinPeers, 70, 875} {
 		s := newSiege(t, 2*left, 1)
 		s.hostile, s.floor = 0, RightFloor(left*8/7)
-		s.settle(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0), Seeds: []prefix.Host{s.host(0)}})
+		s.settle(Config{MinReach: floorAlone, Seeds: []prefix.Host{s.host(0)}})
 		s.prefixes = left
 		for end := s.now + 2*time.Minute; s.now < end; {
 			s.step()
@@ -181,9 +181,9 @@ func TestAHigherFloorRaisesNoCapAndStopsAMappedNodeOnlyIfTooFewAreLeft(t *testin
 		for _, live := range []int{50, 25} {
 			s := providers{floor: 400, hostileEach: 1, honest: 50, honestEach: 40}.serve(t, uint64(seed))
 			s.blocked = (50 - live) * 40
-			if s.victim.SetFloors(s.now, Floors{All: floor, Confirmed: time.Unix(1e9, 0)}); s.blocked == 0 {
+			if s.victim.SetFloors(s.now, Floors{All: floor}); s.blocked == 0 {
 				s.passWhile(true, time.Minute)
-				s.victim.SetFloors(s.now, Floors{All: 800, Confirmed: time.Unix(1e9, 0)})
+				s.victim.SetFloors(s.now, Floors{All: 800})
 				s.passUntil(false, time.Second)
 			} else {
 				s.passUntil(false, notice)

@@ -173,7 +173,7 @@ func TestNeighboursObeyTheCapOfAnAS(t *testing.T) {
 	t.Parallel()
 	s := besideACloud(t, 1000, *hoodSeed)
 	s.hidden = 0
-	s.keepNeighbours(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)}, MaxNeighbours)
+	s.keepNeighbours(Config{MinReach: floorAlone}, MaxNeighbours)
 	if got := s.watchNeighbours(time.Minute); got.percent() < 50 {
 		t.Fatalf("without a map the cloud has only %.0f%%", got.percent())
 	}
@@ -269,7 +269,7 @@ func TestACloudThatShowsItsPrefixesInTurnHasAtMostFourNeighbours(t *testing.T) {
 		i := indexOf(fake)
 		return silentIf((i < first || i >= first+shown) && !slices.Contains(hood, fake))
 	}
-	s.keepNeighbours(Config{Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0)}, slots)
+	s.keepNeighbours(Config{MinReach: floorAlone}, slots)
 	s.setMap(oneCloud(s.isHostile))
 	most, sum := 0, 0
 	for range turns {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // wantServed fails the test unless so many percent of the requests were served, at least and at most.
@@ -163,8 +162,8 @@ func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 	t.Parallel()
 	for _, depth := range []float64{22, 24, 25.5} {
 		o := newOutage(t, 3000, 1)
-		o.settle(Config{MinPrefixes: 2250, Confirmed: today.Add(-24 * time.Hour), WallClock: today})
-		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: o.victim.gate.Size.WallClock()})
+		o.settle(Config{MinPrefixes: 2250})
+		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: today})
 		o.lose(30)
 		o.during(time.Minute)
 		o.during(5*time.Minute).wantServed(t, 0, 0)
@@ -310,27 +309,21 @@ func TestMostNodesThatRestartInALossServeWithinAMinute(t *testing.T) {
 	}
 }
 
-// The first confirmation may be a timer's, and the second is a person's word that the network has shrunk.
 func TestSecondLossIsBorneSoonAfterTheFirstIsAccepted(t *testing.T) {
 	t.Parallel()
-	for shrunkAt, want := range []float64{0, 100} {
-		o := newOutage(t, 3000, *sweepSeed)
-		o.settle(Config{Confirmed: today.Add(-time.Hour), WallClock: today})
-		o.lose(40)
-		o.during(time.Minute)
-		floors := Floors{All: 1440, Confirmed: o.victim.WallClock(), Word: reach.Word{Floor: 1440, ShrunkAt: int64(shrunkAt)}}
-		o.victim.SetFloors(o.now, floors)
-		o.passUntil(true, time.Minute)
-		o.passWhile(true, 5*time.Minute)
-		o.lose(40 + 0.22*60)
-		o.during(time.Minute)
-		o.during(time.Minute).wantServed(t, want, want)
-		o.victim.cfg.WallClock, o.victim.cfg.Confirmed = o.victim.WallClock(), floors.Confirmed
-		o.restart(time.Second, floors.All)
-		o.victim.SetFloors(o.now, floors)
-		o.during(time.Minute)
-		o.during(time.Minute).wantServed(t, want, want)
-	}
+	o := newOutage(t, 3000, *sweepSeed)
+	o.settle(Config{})
+	o.lose(40)
+	o.during(time.Minute)
+	o.acceptLoss(1440)
+	o.passUntil(true, time.Minute)
+	o.passWhile(true, 5*time.Minute)
+	o.lose(40 + 0.22*60)
+	o.during(time.Minute)
+	o.during(time.Minute).wantServed(t, 100, 100)
+	o.restartAfterLoss(1440)
+	o.during(time.Minute)
+	o.during(time.Minute).wantServed(t, 100, 100)
 }
 
 func TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst(t *testing.T) {
@@ -339,7 +332,7 @@ func TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst(t *testing.T) {
 		var sum odds
 		for seed := range uint64(4) {
 			o := newOutage(t, 2250, seed)
-			o.settle(Config{MinPrefixes: 1600, Confirmed: today, WallClock: today})
+			o.settle(Config{MinPrefixes: 1600, MinReach: floorAlone})
 			o.police(packets)
 			o.blocked = 250
 			o.during(40 * time.Second)

@@ -9,7 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// The floor is unconfirmed and outgrown, so those that serve through the loss warn of it.
+// The floor is outgrown, so only its peers tell a newcomer of the loss.
 func TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ floor, waves int }{{78, 4}, {78, 1}, {60, 2}} {
@@ -47,7 +47,7 @@ func TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute(t *testing.T) {
 			for i := 78; i < 100; i++ {
 				w.start(public(i), cfg)
 			}
-			w.await("the warnings end with the loss", 3*time.Minute, func() bool { return newcomer.Serving(w.now) && !newcomer.status().Pressed })
+			w.await("its draws end with the loss", 3*time.Minute, func() bool { return newcomer.Serving(w.now) && !newcomer.status().Pressed })
 		})
 	}
 }
@@ -73,34 +73,24 @@ func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 	}
 }
 
-// Peers of release 0.7 warn a braced node too. Only their lists say whether they serve.
-func TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo(t *testing.T) {
+// Peers of release 0.8 state no size. They warn while they lack a fifth of theirs.
+func TestNewcomerAmongOlderPeersWaitsWhileTheyWarn(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(8) {
-		o, refuse, listless := newOutage(t, 1000, *sweepSeed+seed), false, seed%2 == 0
+		o, warn := newOutage(t, 1000, *sweepSeed+seed), true
 		o.lag = Step * time.Duration(seed/2)
 		o.honest = func(_ int, _, reply *wire.Packet) time.Duration {
-			switch {
-			case reply.Kind == wire.Answer:
+			if reply.Kind == wire.Answer && warn {
 				reply.Flags |= wire.Warning
-			case reply.Kind == wire.Peers && refuse && listless:
-				return never
-			case reply.Kind == wire.Peers && refuse:
-				reply.Flags |= wire.CatchingUp
 			}
 			return 0
 		}
 		o.lose(22)
-		o.join(Config{MinPrefixes: 600 + o.random.IntN(200)})
-		for range 2 {
-			o.passUntil(true, time.Minute)
-			o.passWhile(true, 2*time.Minute)
-			refuse = true
-			o.passUntil(false, notice)
-			o.restart(time.Second, 0)
-			o.passWhile(false, 2*time.Minute)
-			refuse = false
-		}
+		o.join(Config{MinPrefixes: 600 + o.random.IntN(100)})
+		o.passWhile(false, 2*time.Minute)
+		warn = false
+		o.passUntil(true, time.Minute)
+		o.passWhile(true, 2*time.Minute)
 	}
 }
 

@@ -15,7 +15,7 @@ func amongACrowd(t *testing.T, crowd int, seed uint64) *siege {
 	s.hostile, s.prefixes = 0, 1000+crowd
 	s.settle(Config{
 		Rules: prefix.Rules{AS: byIndex(func(i int) int { return i % 50 })}, Seeds: []prefix.Host{s.host(999)},
-		Confirmed: time.Unix(1e9, 0), WallClock: time.Unix(1e9, 0),
+		MinReach: floorAlone,
 	})
 	s.pass(time.Minute)
 	return s

@@ -48,10 +48,10 @@ func TestOutdatedMemoryIsRenewedBeforeServing(t *testing.T) {
 func TestNoDiskGivesAnUnfairView(t *testing.T) {
 	t.Parallel()
 	lowSize := func(saved Snapshot) Snapshot {
-		saved.Usual = usualOf(saved.Usual.Largest()/16, saved.Usual.Served)
+		saved.Usual = usualOf(saved.Usual.Largest() / 16)
 		return saved
 	}
-	tiny := Snapshot{Usual: usualOf(300, 0), Hosts: []prefix.Host{public(0)}}
+	tiny := Snapshot{Usual: usualOf(300), Hosts: []prefix.Host{public(0)}}
 	for name, disk := range map[string]func(*siege) Config{
 		"of a far smaller network":   func(*siege) Config { return Config{Saved: tiny, Downtime: 1000 * time.Hour} },
 		"with the clock set back":    func(*siege) Config { return Config{Saved: tiny, Downtime: -time.Hour} },

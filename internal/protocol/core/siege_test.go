@@ -284,7 +284,7 @@ func (s *siege) tellEveryLie() {
 
 // decayedDisk is a memory of the whole network, in which one honest host in so many still lives.
 func (s *siege) decayedDisk(liveOneIn int) Snapshot {
-	saved := Snapshot{Usual: usualOf(float64(s.prefixes), 0)}
+	saved := Snapshot{Usual: usualOf(float64(s.prefixes))}
 	for i := range s.prefixes {
 		host := s.host(i)
 		if i >= s.hostile && i%liveOneIn != 0 {

@@ -52,17 +52,15 @@ func TestFirstRoundsAmongPeersOnStandbyAreFair(t *testing.T) {
 }
 
 // The floor is outgrown, so only the warnings tell the newcomer that a fifth is lost already.
-func TestNewcomerThatIsWarnedOfALossPassesOverNobody(t *testing.T) {
+func TestNewcomerThatIsToldOfALossPassesOverNobody(t *testing.T) {
 	t.Parallel()
 	var first, later share
 	for seed := range uint64(10) {
 		s := newSiege(t, 2000, seed)
-		s.honest = func(_ int, request, reply *wire.Packet) time.Duration {
+		s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
 			if reply.Kind == wire.Answer {
 				reply.Flags |= wire.Standby
-				if request.Flags&wire.Braced == 0 {
-					reply.Flags |= wire.Warning
-				}
+				reply.Facts.Size = 2000
 			}
 			return 0
 		}

@@ -19,7 +19,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	}
 	if rules.Unit != before.Unit {
 		c.past.met = 0
-		c.gate.Size.Reset()
+		c.gate.Size.SetUnit(rules.Unit)
 	}
 	// A proof's winners are the first view, so none may be from before.
 	if rules.Unit != before.Unit || !c.gate.Open() {

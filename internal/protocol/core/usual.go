@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // past is what a node keeps of the network that it has served in.
@@ -36,6 +37,7 @@ func (c *Core) noteListed(families prefix.Family) { c.past.families |= families 
 
 func (c *Core) notePast() {
 	size := &c.gate.Size
+	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(math.Round(size.Usual())))
 	c.past.met = max(c.past.met, math.Round(size.Usual()))
 	if c.serving {
 		c.past.met = max(c.past.met, float64(size.Floor()))

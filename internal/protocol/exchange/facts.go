@@ -11,14 +11,14 @@ import (
 type stated struct {
 	// epoch is the date, as of the start, at which the node's clock was zero. No later step of the date moves it.
 	epoch time.Duration
-	unit  wire.Unit
+	terms wire.Terms
 	size  uint16
 }
 
-// StateSize says how the node counts prefixes, and the most that it has seen hold. Only a challenger that
-// counts alike is told that size, and so the sizes in the node's own Replies are all in its unit.
-func (x *Exchange) StateSize(unit wire.Unit, prefixes int) {
-	x.stated.unit, x.stated.size = unit, uint16(min(prefixes, math.MaxUint16))
+// StateSize says on what terms the node counts prefixes, and the most that it has seen hold. A challenger is told that
+// size only if it counts alike and knows of no later loss. So the sizes in the node's own Replies all meet its terms.
+func (x *Exchange) StateSize(terms wire.Terms, prefixes int) {
+	x.stated.terms, x.stated.size = terms, uint16(min(prefixes, math.MaxUint16))
 }
 
 // Clock returns what the node states for a time, as the Clock of wire.Facts.
@@ -30,7 +30,7 @@ func (x *Exchange) factsFor(challenge *wire.Packet) (facts wire.Facts) {
 	if challenge.Flags&wire.WantsFacts == 0 {
 		return facts
 	}
-	if facts.Clock = x.Clock(x.now); challenge.Unit == x.stated.unit {
+	if facts.Clock = x.Clock(x.now); challenge.Terms.Unit == x.stated.terms.Unit && challenge.Terms.ShrunkAt <= x.stated.terms.ShrunkAt {
 		facts.Size = x.stated.size
 	}
 	return facts

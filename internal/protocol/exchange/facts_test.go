@@ -10,8 +10,8 @@ import (
 func TestEveryFormOfAnswerStatesTheFacts(t *testing.T) {
 	for name, ends := range map[string][2]*end{"shared signatures": {newEnd(1), newEnd(2)}, "alone, and then boxed": {smallEnd(1, 1), smallEnd(2, 2)}} {
 		asker, peer := ends[0], ends[1]
-		asker.StateSize(7, 0)
-		peer.StateSize(7, 900)
+		asker.StateSize(wire.Terms{Unit: 7}, 0)
+		peer.StateSize(wire.Terms{Unit: 7}, 900)
 		start := peer.Clock(0)
 		for second := range uint32(4) {
 			asked := []*outcome{asker.challenge(peer), asker.challenge(peer)}
@@ -26,21 +26,21 @@ func TestEveryFormOfAnswerStatesTheFacts(t *testing.T) {
 	}
 }
 
-func TestASizeIsStatedOnlyInTheChallengersUnit(t *testing.T) {
-	for unit, want := range map[wire.Unit]uint16{7: 65535, 8: 0} {
+func TestASizeIsStatedOnlyOnTheChallengersTerms(t *testing.T) {
+	for terms, want := range map[wire.Terms]uint16{{Unit: 7, ShrunkAt: 2}: 65535, {Unit: 7, ShrunkAt: 3}: 65535, {Unit: 7, ShrunkAt: 4}: 0, {Unit: 8, ShrunkAt: 3}: 0} {
 		asker, peer := newEnd(1), newEnd(2)
-		asker.StateSize(unit, 0)
-		peer.StateSize(7, 70000)
+		asker.StateSize(terms, 0)
+		peer.StateSize(wire.Terms{Unit: 7, ShrunkAt: 3}, 70000)
 		got := asker.challenge(peer)
 		if asker.receive(peer.receive(asker.take()...)...); got.reply.Facts != (wire.Facts{Clock: peer.Clock(0), Size: want}) {
-			t.Errorf("unit %d: %+v", unit, got.reply.Facts)
+			t.Errorf("%+v: %+v", terms, got.reply.Facts)
 		}
 	}
 }
 
 func TestAChallengerThatCannotReadFactsGetsThePlainMark(t *testing.T) {
 	asker, peer := newEnd(1), newEnd(2)
-	peer.StateSize(0, 900)
+	peer.StateSize(wire.Terms{}, 900)
 	asker.challenge(peer)
 	challenge := altered(t, asker.take()[0], func(p *wire.Packet) { p.Flags &^= wire.WantsFacts })
 	if answer := peer.receive(challenge)[0]; [6]byte(answer.bytes[2:]) != [6]byte(challenge.bytes[2:]) {

@@ -156,7 +156,7 @@ func (x *Exchange) transmit(r *request) {
 	if x.offer = x.offer[:0]; r.offer != nil {
 		x.offer = wire.AppendOffer(x.offer, r.offer.id, new(r.query()))
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Unit: x.stated.unit, Body: r.Body})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body})
 }
 
 // AbandonPing gives up a ping at once, and reports whether the node had it open. No other

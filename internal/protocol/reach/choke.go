@@ -21,8 +21,6 @@ const (
 	BeforeFrom, BeforeTo = 15 * time.Second, 5 * time.Second
 	// An answer is prompt if the first host gives it within PromptTime, and without a repeat. At promptAge ticks, it has been checked too.
 	PromptTime, promptAge = 1750 * time.Millisecond, 9
-	// For narrowTime, a node that has had no room for more draws is not pressed over its floor.
-	narrowTime = time.Hour
 	// latestTicks have the tries of two rests.
 	latestTicks = 6
 )
@@ -103,7 +101,6 @@ func (t tally) promptly() tally { return tally{tries: t.tries, tried: t.tried, a
 // Choke holds the node to its usual draws for a time.
 func (g *Gate) Choke(lasts time.Duration) {
 	if g.chokedUntil = g.advanced + lasts; lasts > 0 {
-		g.narrowUntil = g.advanced + narrowTime
 		// It may now draw with its soundings' seeds, which must not count twice in a proof.
 		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
 		// If the router is still small, its haste is to show that before it serves.

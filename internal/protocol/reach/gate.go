@@ -15,8 +15,8 @@
 //
 // Where more independent samples leave less to luck, less is required: need.go has that derivation.
 //
-// [Meter] keeps the draws and [Size] the requirement. Seeds, lists and peers' warnings can only
-// make a node wait. Only the usual size moves the requirement, and only to over the floor.
+// [Meter] keeps the draws and [Size] the requirement. Seeds and lists can only make a node wait.
+// Only a size that the node or its peers have seen moves the requirement, and only to over the floor.
 package reach
 
 import "time"
@@ -63,8 +63,6 @@ type Gate struct {
 	joining time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
 	chokedUntil time.Duration
-	// narrowUntil is narrowTime after more draws last seemed to fill its link or router.
-	narrowUntil time.Duration
 	// soundings are due at this step, and spent is how many have yet to be earned back.
 	soundings int
 	spent     float64
@@ -75,14 +73,11 @@ type Gate struct {
 	hopeful bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
-	// warned is set while a newcomer's peers tell it of a cut.
-	warned bool
-	heard  heard
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, narrowUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
 	g.Meter.moveTo(now)
 	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)
@@ -102,11 +97,10 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.Restart(now)
 		g.Size.rest(elapsed)
 	}
-	m, needed := &g.Meter, g.Needed()
-	wasOpen := g.Open()
+	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
+	g.listen()
 	g.judge()
-	g.heedWarnings()
 	if wasOpen {
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}
@@ -119,14 +113,13 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	g.aim()
 	g.planSoundings(elapsed)
-	m.estimate(needed)
+	m.estimate(g.Needed())
 	if !g.isNear() {
 		g.far = now
 	}
-	g.hopeful = g.Open() || (!g.warned || !g.heard.sure) && m.seemsEnough(g.neededToStart())
+	g.hopeful = g.Open() || m.seemsEnough(g.neededToStart())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
-	// A node that is warned has counted no cut itself, so it passes no warning on.
-	g.cutOff = !g.Open() && !g.warned && (g.cutOff || fallsShort)
+	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 
 	if recent := m.latest(m.patience, recentTicks); m.verdict == enough && recent.tries > 0 {
 		g.Size.see(elapsed, recent.count().all)
@@ -165,11 +158,4 @@ func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToSta
 func (g *Gate) CutOff() bool { return g.cutOff }
 
 // Reach returns the live prefixes as a share of the network, at most 1.
-// A warned node does not know the network's size, but its peers lack over a fifth of it.
-func (g *Gate) Reach() float64 {
-	most := 1.0
-	if g.warned {
-		most = FloorShare
-	}
-	return min(most, g.Meter.Stated()/g.Size.Whole())
-}
+func (g *Gate) Reach() float64 { return min(1, g.Meter.Stated()/g.Size.Whole()) }

@@ -15,7 +15,7 @@ const (
 
 // Close reports whether a start under the floor may lack only tries.
 func (g *Gate) Close() bool {
-	return g.advanced-g.far >= nearTime && !g.warned && g.Meter.Live() < g.Needed()
+	return g.advanced-g.far >= nearTime && g.Meter.Live() < g.Needed()
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start.

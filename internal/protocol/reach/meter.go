@@ -40,10 +40,7 @@ type Meter struct {
 	// answers counts all but those of extra draws, so that demand does not shorten a short spell.
 	answers uint64
 
-	// While bracing, every other try is braced, and braced says whether the latest was.
-	bracing, braced bool
-	// upheld is how many more of the latest warnings to those were upheld than taken back.
-	upheld int
+	statements statements
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
@@ -64,15 +61,13 @@ type Meter struct {
 type count struct{ all, ipv6 float64 }
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-// Plain and braced are the answers that could hold a warning, and warned and bracedWarned those that did.
 // Unseated counts the soundings among the tries.
-type tally struct{ tries, unseated, tried, answered, answered6, plain, warned, braced, bracedWarned, prompt float32 }
+type tally struct{ tries, unseated, tried, answered, answered6, prompt float32 }
 
 func (t tally) plus(u tally, times float32) tally {
 	return tally{
 		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.plain + times*u.plain, t.warned + times*u.warned,
-		t.braced + times*u.braced, t.bracedWarned + times*u.bracedWarned, t.prompt + times*u.prompt,
+		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.prompt + times*u.prompt,
 	}
 }
 
@@ -96,8 +91,8 @@ type Try struct {
 	population float32
 	// At most one of these is set.
 	sounding, extra bool
-	// Braced says that its challenges must have that flag: see warning.go.
-	Braced bool
+	// nth numbers it among the statements, unless one of those is set.
+	nth uint64
 }
 
 // Try records a draw from the given number of prefixes.
@@ -121,8 +116,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 		m.barred = try.tick
 	}
 	if !try.extra && !try.sounding {
-		m.braced = m.bracing && !m.braced
-		try.Braced = m.braced
+		try.nth = m.statements.draw(try.tick)
 	}
 	made := tally{tries: 1, tried: try.population}
 	if try.sounding {

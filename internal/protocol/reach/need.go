@@ -79,8 +79,6 @@ type need struct {
 	pace          requiredPace
 	// reach is what it provides for.
 	reach float64
-	// short is set while a pressed node's own count is why it is pressed.
-	short bool
 	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
 	learning time.Duration
 	// falling is when the latest fallTime ends.
@@ -137,7 +135,6 @@ func (g *Gate) judge() {
 		}
 		found, short := m.findShortfall(bar{g.Needed(), bearable, disproofOdds, mayLack, 0})
 		if !short {
-			g.pressIfOutgrown()
 			return
 		}
 		if !g.Open() || g.least() >= g.Needed() || g.isHopeless(found) || !found.ofMemory && g.startedInVain() {
@@ -181,27 +178,6 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 		least < needed && !m.seemsEnough(needed) && m.seekProof(claim{least, pressedMiss * least, pressedDoubt, pressed}, stock)
 }
 
-// fair returns the fewest live prefixes with which the usual draws will do. That is over the requirement if the node has clearly known a network
-// that has outgrown it. Such a size may have been a crowd's, so it presses no node that is well over its floor, or that more draws would stop.
-func (g *Gate) fair() float64 {
-	required, right := g.Size.Required(), FloorShare*g.Size.known()
-	if g.advanced < g.narrowUntil || right < required*(1+aimUnder/FloorShare) {
-		return required
-	}
-	return min(right, required*FloorShare/LeastShare)
-}
-
-func (g *Gate) pressIfOutgrown() {
-	m, fair := &g.Meter, g.fair()
-	// A node that is about to stop at its floor would only be kept from that.
-	if !g.Open() || fair <= g.Size.Required() || g.isHopeless(finding{}) || g.startedInVain() {
-		return
-	}
-	if found, short := m.findShortfall(bar{fair, bearable, pressedOdds, math.Inf(1), 0}); short {
-		g.press(found)
-	}
-}
-
 func (g *Gate) press(found finding) {
 	m := &g.Meter
 	m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
@@ -225,13 +201,10 @@ func (g *Gate) aim() {
 	n.reach = min(live/g.Size.known(), 1)
 	n.wanted = min(samplesFor(max(n.reach-aimUnder, reachFor(mostSamples))), mostSamples)
 	pace := samplesFor(max(n.reach, reachFor(mostSamples)))
-	switch n.short = live < g.fair()*(1+aimUnder/FloorShare); {
-	case g.hearsOfLoss():
-		// Its own size may be stale, so it knows only that its peers can bear the loss.
-		m.verdict, n.wanted, pace = pressed, mostSamples, mostSamples
+	switch short := live < g.Size.Required()*(1+aimUnder/FloorShare); {
 	case !g.Pressed():
 		n.wanted = min(n.wanted, samplesFor(FloorShare-aimUnder))
-	case !n.short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
+	case !short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
 	n.pace.follow(g.advanced, pace, n.wanted)

@@ -1,138 +1,235 @@
 package reach
 
 import (
-	"fmt"
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
-// usualShare is the part of the usual size that these tests require.
+// usualShare is the part of the usual size that the tests of the gate require.
 const usualShare = 2.0 / 3
 
-// watch has a node serve among so many prefixes.
-func (s *Size) watch(duration time.Duration, live float64) {
-	for range duration / time.Second {
-		s.pass(time.Second)
-		s.see(time.Second, live)
+const day = 24 * time.Hour
+
+var launch = time.Date(2027, time.January, 4, 3, 0, 0, 0, time.UTC)
+
+// A counter is a node that counts exactly, and serves whenever it meets its requirement.
+type counter struct {
+	Size
+	// now is the true time, and skew the error of the node's clock.
+	now  time.Time
+	skew time.Duration
+}
+
+// newCounter has seen 1,000 prefixes under a floor of 400, which was confirmed at the launch.
+func newCounter() *counter {
+	c := &counter{now: launch}
+	c.floors = Floors{All: 400, Confirmed: launch, Serial: 5, ShrunkAt: 3}
+	c.restart(0)
+	c.among(1000, time.Minute)
+	return c
+}
+
+func (c *counter) restart(off time.Duration) {
+	c.now, c.Size = c.now.Add(off), NewSize(c.floors, FloorShare, c.Lasting(), off)
+	c.SetWallClock(c.now.Add(c.skew))
+}
+
+// confirm is a run of the timer, and accept a person's word.
+func (c *counter) confirm() {
+	c.SetFloors(Floors{c.floors.All, c.now, c.floors.Serial + 1, c.floors.ShrunkAt})
+}
+
+func (c *counter) accept(floor int) {
+	c.SetFloors(Floors{floor, c.now, c.floors.Serial + 1, c.floors.Serial + 1})
+}
+
+func (c *counter) among(live float64, length time.Duration) {
+	for range length / countTime {
+		c.now = c.now.Add(countTime)
+		if c.pass(countTime); live >= c.Required() {
+			c.see(countTime, live)
+		}
 	}
 }
 
-func settled(floors Floors) *Size {
-	s := NewSize(floors, usualShare, Usual{}, 0)
-	s.watch(3*time.Hour, 1200)
-	return &s
-}
-
-func wantRequired(t *testing.T, s *Size, when string, low, high float64) {
+func (c *counter) wantUsual(t *testing.T, when string, want float64) {
 	t.Helper()
-	if got := s.Required(); !(got >= low && got <= high) {
-		t.Errorf("%s it requires %.1f, want %v to %v", when, got, low, high)
+	if got := c.Usual(); math.Abs(got-want) > 0.5 || c.Required() != max(float64(c.Floor()), FloorShare*math.Round(got)) {
+		t.Fatalf("%s its usual size is %.1f, want %.1f, and it requires %.1f; it keeps %+v", when, got, want, c.Required(), c.Lasting())
 	}
 }
 
-func TestUsualSizeRisesInHoursAndFadesInDays(t *testing.T) {
-	s := settled(Floors{All: 100})
-	wantRequired(t, s, "at first", 790, 800)
-	s.watch(20*time.Minute, 2400)
-	s.watch(time.Hour, 1200)
-	wantRequired(t, s, "after a visit", 790, 830)
-	s.watch(5*time.Hour, 2400) // a little over half of the time served by then
-	wantRequired(t, s, "after lasting growth", 1500, 1600)
-	s.watch(3*time.Hour, 1600)
-	wantRequired(t, s, "after hours of less", 1480, 1600)
-	s.watch(72*time.Hour, 1600)
-	wantRequired(t, s, "after days of less", 1060, 1070)
-}
-
-// Growth lasts once it has held for half of the time served, of which 48 minutes count after a restart, or for a day.
-func TestGrowthIsAdoptedNeitherSoonerNorLaterThanIsDue(t *testing.T) {
-	floors := Floors{All: 100}
-	for _, c := range []struct {
-		served, notBy, by time.Duration
-		restart           bool
-	}{
-		{time.Hour, 45 * time.Minute, 75 * time.Minute, false},
-		{4*time.Hour + 20*time.Minute, 3*time.Hour + 15*time.Minute, 5 * time.Hour, false},
-		{4*time.Hour + 20*time.Minute, 40 * time.Minute, time.Hour, true},
-		{96 * time.Hour, 21 * time.Hour, 27 * time.Hour, false},
-	} {
-		s := NewSize(floors, usualShare, Usual{}, 0)
-		if s.watch(c.served, 1200); c.restart {
-			s = NewSize(floors, usualShare, s.Lasting(), 0)
-		}
-		s.watch(c.notBy, 2400)
-		wantRequired(t, &s, fmt.Sprintf("%+v: too soon", c), 790, 800)
-		s.watch(c.by-c.notBy, 2400)
-		wantRequired(t, &s, fmt.Sprintf("%+v: when it is due", c), 1590, 1600)
-	}
-}
-
-func TestUsualSizeOutlastsARestartAfterAnyTime(t *testing.T) {
-	floors := Floors{All: 100}
-	saved := settled(floors).Lasting()
-	for ago, want := range map[time.Duration]float64{-1000 * time.Hour: 800, time.Second: 800, halfLife: 800, 100 * halfLife: 800} {
-		s := NewSize(floors, usualShare, saved, ago)
-		wantRequired(t, &s, ago.String()+" later", 0.98*want, want)
-	}
-}
-
-func TestAGrowthThatWasMissedIsLearnedAtANewcomersPace(t *testing.T) {
-	floors := Floors{All: 100}
-	for _, off := range []time.Duration{4 * time.Hour, 3 * 24 * time.Hour, 30 * 24 * time.Hour} {
-		restarted, paused := NewSize(floors, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}, Served: 30 * 24 * time.Hour}, off), settled(floors)
-		paused.rest(off)
-		for _, s := range []*Size{&restarted, paused} {
-			s.watch(time.Minute, 2400)
-			wantRequired(t, s, fmt.Sprint("a minute after ", off, " off"), 1600, 1600)
-		}
-	}
-}
-
-func TestANodeThatRestartsDailyLearnsGrowthAndLosesNothing(t *testing.T) {
-	floors := Floors{All: 100}
-	s := NewSize(floors, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}, Served: 30 * 24 * time.Hour}, time.Second)
-	for range 24 {
-		s.watch(time.Hour, 2400)
-		wantRequired(t, &s, "during the day", 800, 1600)
-	}
-	wantRequired(t, &s, "after a day", 1600, 1600)
-}
-
-func TestTheBusyHoursOfADayAreNotLasting(t *testing.T) {
-	s := settled(Floors{All: 100})
-	s.watch(48*time.Hour, 1200)
+func TestASizeCountsOnceItHasHeldFor50Seconds(t *testing.T) {
+	c := newCounter()
+	c.among(1000, 3*day)
 	for range 3 {
-		s.watch(16*time.Hour, 2400)
-		wantRequired(t, s, "at the end of the busy hours", 800, 810)
-		s.watch(8*time.Hour, 1200)
+		c.among(9000, 45*time.Second)
+		c.among(1000, countTime)
+	}
+	c.wantUsual(t, "after short visits", 1000)
+	c.among(1400, 50*time.Second)
+	c.wantUsual(t, "after a growth", 1400)
+}
+
+func TestNeitherTimeNorARestartNorAFloorLowersASize(t *testing.T) {
+	c := newCounter()
+	c.among(820, 9*day)
+	for i, off := range []time.Duration{-1000 * time.Hour, time.Second, 400 * day} {
+		c.skew = off
+		c.restart(off)
+		c.SetFloors(Floors{All: 8 + 2000*(i%2), Confirmed: launch, Serial: int64(100 + i), ShrunkAt: 3})
+		c.among(820, time.Hour)
+		c.wantUsual(t, "with "+off.String()+" off", 1000)
 	}
 }
 
-func TestVisitJustAfterAResetIsNotLasting(t *testing.T) {
-	running := settled(Floors{All: 900})
-	running.SetFloors(Floors{All: 960})
-	running.Reset()
-	restarted := NewSize(Floors{All: 960}, usualShare, running.Lasting(), 0)
-	for _, s := range []*Size{running, &restarted} {
-		s.watch(20*time.Minute, 2400)
-		s.watch(time.Hour, 1200)
-		wantRequired(t, s, "after the visit", 960, 960)
-		if usual := s.Usual(); usual < 1190 {
-			t.Errorf("its usual size is %.0f", usual)
+func TestTheTimerLowersASizeByOneStepADay(t *testing.T) {
+	for name, c := range map[string]struct {
+		runs  int
+		apart time.Duration
+		want  float64
+	}{
+		"daily":           {5, day, 904},
+		"every minute":    {50, time.Minute, 1000},
+		"every hour":      {48, time.Hour, 960.4},
+		"once, very late": {1, 30 * day, 980},
+	} {
+		// It is the same to a node that has taken every file, and to one that has missed all but the last.
+		running, returning := newCounter(), newCounter()
+		for range c.runs {
+			running.now = running.now.Add(c.apart)
+			running.confirm()
+		}
+		running.wantUsual(t, name, c.want)
+		returning.SetFloors(running.floors)
+		returning.wantUsual(t, name, c.want)
+	}
+}
+
+func TestAFirstConfirmationIsOneStepWhateverItsSerial(t *testing.T) {
+	s := NewSize(Floors{}, FloorShare, Usual{Sizes: []Seen{{Prefixes: 1000}}}, 0)
+	if s.SetFloors(Floors{Confirmed: launch, Serial: 2027010400}); s.Usual() != 980 {
+		t.Errorf("it is %v", s.Usual())
+	}
+}
+
+func TestASmallSizeFallsAsFastAsTheTimerMovesItsFloor(t *testing.T) {
+	if got := (Seen{Prefixes: 25}).under(Word{Serial: 4, Confirmed: 4 * secondsPerDay}); RightFloor(int(got)) != RightFloor(25)-4*TimerStep(20) {
+		t.Errorf("after four steps it is %v", got)
+	}
+}
+
+func TestAPersonsWordEndsAHaltForGoodAndACutStillStopsTheNode(t *testing.T) {
+	for _, left := range []float64{750, 300, 20} {
+		c := newCounter()
+		c.among(left, day)
+		c.accept(RightFloor(int(left)))
+		c.wantUsual(t, "at the word", 0)
+		c.among(left, 3*day)
+		c.restart(9 * day)
+		c.wantUsual(t, "after it", left)
+		c.among(2*left, time.Minute)
+		c.SetFloors(c.floors)
+		c.wantUsual(t, "when the same word is taken again after a growth", 2*left)
+	}
+}
+
+func TestNoCountFromBeforeAWordIsEnteredAfterIt(t *testing.T) {
+	for name, word := range map[string]func(*counter){
+		"a person's": func(c *counter) { c.accept(400) }, "an operator's": (*counter).Reset, "another unit": func(c *counter) { c.SetUnit(2) },
+	} {
+		c := newCounter()
+		c.SetUnit(1)
+		c.wantUsual(t, "in its first unit", 1000)
+		word(c)
+		c.among(900, 2*countTime)
+		c.among(600, time.Minute)
+		c.wantUsual(t, "after "+name, 600)
+	}
+}
+
+// Meanwhile the node is in a cut, and attackers choose the size that it sees.
+func TestTheNextFileUndoesAllThatAnyFilesHaveDone(t *testing.T) {
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		c := newCounter()
+		honest := c.floors
+		for i := range random.IntN(3 * MostSizes) {
+			serial := c.floors.Serial + 1 + random.Int64N(1000)
+			dates := []time.Time{{}, launch, c.now, c.now.AddDate(70, 0, 0)}
+			c.SetFloors(Floors{1 + random.IntN(500), dates[random.IntN(len(dates))], serial, []int64{0, 3, serial}[random.IntN(3)]})
+			if c.among(700-float64(i), time.Minute); random.IntN(4) == 0 {
+				c.restart(0)
+			}
+		}
+		honest.Serial = c.floors.Serial + 1
+		c.SetFloors(honest)
+		c.wantUsual(t, "under the honest file", 1000)
+		if kept := len(c.Lasting().Sizes); kept > MostSizes {
+			t.Fatalf("it keeps %d sizes", kept)
 		}
 	}
 }
 
-func TestSizeSavedWithoutItsFloorsIsKept(t *testing.T) {
-	s := NewSize(Floors{All: 100}, usualShare, Usual{Sizes: []Seen{{Prefixes: 1200}}}, 0)
-	wantRequired(t, &s, "after an upgrade", 799, 801)
+func TestNoFileMakesASizeThatLaterOnesCannotLower(t *testing.T) {
+	for name, stolen := range map[string]Floors{
+		"a date to come":   {400, launch.AddDate(70, 0, 0), 6, 3},
+		"the last serials": {400, launch, math.MaxUint32, math.MaxUint32},
+	} {
+		for _, byTimer := range []bool{false, true} {
+			c := newCounter()
+			c.SetFloors(stolen)
+			c.among(1200, time.Minute)
+			c.SetFloors(Floors{All: 400, Confirmed: launch, Serial: 7})
+			if byTimer {
+				c.among(1000, day)
+				c.confirm()
+				c.wantUsual(t, "after "+name+" and a step", 1176)
+			}
+			c.accept(400)
+			c.wantUsual(t, "after "+name+" and a person's word", 0)
+		}
+	}
+}
+
+func TestAFileThatIsLostAndFetchedAgainLowersNothing(t *testing.T) {
+	c := newCounter()
+	newest := c.floors
+	for _, earlier := range []Floors{{All: 400, Serial: 1}, {All: 400, Serial: 2, ShrunkAt: 2}, newest} {
+		c.SetFloors(earlier)
+		c.among(300, time.Hour)
+		c.restart(0)
+	}
+	c.wantUsual(t, "with the newest file", 1000)
+}
+
+func TestTheSizeOfAnEarlierReleaseIsSetAsideOnlyByALossThatMayBeLater(t *testing.T) {
+	seen := launch.Unix()
+	for _, c := range []struct {
+		saved Word
+		file  Floors
+		want  float64
+	}{
+		{Word{NoSerial, 0, seen}, Floors{Serial: 90, ShrunkAt: 7, Confirmed: launch.Add(-time.Hour)}, 1000},
+		{Word{NoSerial, 0, seen}, Floors{Serial: 90, ShrunkAt: 7, Confirmed: launch.Add(time.Hour)}, 0},
+		{Word{NoSerial, 0, seen}, Floors{Serial: 90, Confirmed: launch.AddDate(1, 0, 0)}, 1000},
+		{Word{NoSerial, 7, 0}, Floors{Serial: 90, ShrunkAt: 7, Confirmed: launch}, 1000},
+		{Word{NoSerial, 7, 0}, Floors{Serial: 90, ShrunkAt: 8, Confirmed: launch}, 0},
+	} {
+		s := NewSize(Floors{}, FloorShare, Usual{Sizes: []Seen{{1000, c.saved}}}, 0)
+		if s.SetFloors(c.file); s.Usual() != c.want {
+			t.Errorf("%+v: it is %v", c, s.Usual())
+		}
+	}
 }
 
 func TestReachIsStatedAgainstTheFloorsNetworkOrTheUsualSize(t *testing.T) {
-	for floor, want := range map[int]float64{100: 1200, 1200: 1500} {
-		if got := settled(Floors{All: floor}).Whole(); math.Abs(got/want-1) > 0.02 {
-			t.Errorf("with a floor of %d the whole is %.0f", floor, got)
+	c := newCounter()
+	for floor, want := range map[int]float64{100: 1000, 1200: 1500} {
+		if c.floors.All = floor; c.Whole() != want {
+			t.Errorf("with a floor of %d the whole is %.0f", floor, c.Whole())
 		}
 	}
 }
@@ -145,38 +242,22 @@ func TestNoSavedSizeUndoesTheFloor(t *testing.T) {
 	}
 }
 
-func TestALongCutWearsNothingDown(t *testing.T) {
-	g := NewGate(0, *settled(Floors{All: 100}))
-	for now := time.Duration(0); now < 24*time.Hour; now += longestStall {
-		g.Advance(now, 700, false, Stock{})
-	}
-	wantRequired(t, &g.Size, "after a day of refusing", 800, 800)
-}
-
-func TestAResetIsKeptAsSuchUntilThereIsAUsualSize(t *testing.T) {
-	floors := Floors{All: 8}
-	s := NewSize(floors, 0.8, Usual{}, 0)
-	s.watch(10*time.Second, 100)
-	if s.Reset(); s.Usual() != 0 || s.Lasting().Served != 10*time.Second || !s.Lasting().Accepted {
-		t.Errorf("it keeps %+v", s.Lasting())
-	}
-	for off, isNew := range map[time.Duration]bool{23 * time.Hour: false, 25 * time.Hour: true} {
-		if back := NewSize(floors, 0.8, s.Lasting(), off); back.isNew() != isNew {
-			t.Errorf("after a reset and %v off it is new: %v", off, !isNew)
+func TestAResetOutranksPeersUntilTheyAgreeOrTheNodeHasBeenOffForADay(t *testing.T) {
+	c := newCounter()
+	c.Reset()
+	for off, accepted := range map[time.Duration]bool{23 * time.Hour: true, 25 * time.Hour: false} {
+		if back := NewSize(c.floors, FloorShare, c.Lasting(), off); back.kept.Accepted != accepted {
+			t.Errorf("after %v off it holds: %v", off, !accepted)
 		}
 	}
-	s.watch(time.Hour, 100)
-	restarted, paused, napped := NewSize(floors, 0.8, s.Lasting(), time.Second), s, s
-	paused.rest(3 * time.Hour)
-	if napped.rest(time.Minute); napped.isNew() {
-		t.Error("a short pause has made it new")
+	for _, stated := range []float64{1000, 0, 1000} {
+		c.stated = stated
+		c.among(600, calmTime-time.Minute)
+		c.wantUsual(t, "while peers state more, or are away", 600)
 	}
-	for name, back := range map[string]*Size{"restart": &restarted, "long pause": &paused} {
-		if back.watch(10*time.Second, 100); !back.isNew() {
-			t.Errorf("after a %s it heeds no warning", name)
-		}
-		if back.watch(newFor, 100); back.isNew() {
-			t.Errorf("after a %s it stays new", name)
-		}
+	c.stated = 620
+	c.among(600, calmTime+time.Minute)
+	if c.stated = 1000; c.Required() != 800 {
+		t.Errorf("once they have agreed, it requires %v of their next size", c.Required())
 	}
 }

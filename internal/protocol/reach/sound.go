@@ -82,9 +82,6 @@ func (g *Gate) Soundings() int { return g.soundings }
 // are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
-	if g.Pressed() {
-		g.narrowUntil = g.advanced + narrowTime
-	}
 	if g.Open() {
 		g.spent -= float64(g.soundings) / g.soundingPace()
 	}

@@ -32,10 +32,10 @@ const (
 // verdict is what the tries have last shown, and the gate's one state:
 //
 //	undecided, tooFew -> enough, pressed   a proof (seekStart)
-//	enough -> pressed                      a shortfall that more draws can make up for, or peers' word of one (judge)
+//	enough -> pressed                      a shortfall that more draws can make up for (judge)
 //	pressed -> enough                      the count is back over the requirement (aim)
 //	enough, pressed -> tooFew              any other shortfall (judge)
-//	any -> undecided                       a stall, a fresh memory, or peers' word of a cut
+//	any -> undecided                       a stall, or a fresh memory
 //
 // Nothing that a caller does is among the causes, and a stop leaves no ban behind.
 type verdict uint8

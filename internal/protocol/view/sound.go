@@ -42,7 +42,7 @@ func (v *View) soundHost(s *sounding) {
 	s.alarm = alarm
 	nth, asked := s.asked, v.x.Now()
 	moot := func() bool { return s.answered || asked <= v.calledOff || s.asked > nth && !v.gate.Hopeful() }
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Flags: s.flags(), Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 && !s.answered {
 			s.answered = true
 			v.noteAnswer(&s.attempt, r)

@@ -17,7 +17,7 @@ import (
 // A try finds a given prefix once in as many times as the memory has prefixes. So the bound holds if
 // each try owes required/remembered of a seat. The node keeps that account, so no estimate can weaken it.
 // But a network outgrows its floor, and the estimate then raises what is owed to what the right floor would ask.
-// A pressed node has nothing to spare, though it may know so only from its peers' warnings.
+// A pressed node has nothing to spare.
 
 // allowedDebt is how many seats of a usual view the draws may be short. It outlasts chance, and is a small part of one view.
 const allowedDebt = 32

@@ -58,8 +58,8 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		return appendHost(b, p.Host)
 	case Challenge:
 		b = append(append(appendHost(b, p.Host), p.Token[:]...), p.Offer...)
-		b = append(b, zeros[:start+ChallengeSize-unitSize-editionSize-len(b)]...)
-		return appendEdition(order.AppendUint64(b, uint64(p.Unit)), p.Edition)
+		b = append(b, zeros[:start+ChallengeSize-termsSize-editionSize-len(b)]...)
+		return appendEdition(order.AppendUint32(order.AppendUint32(b, p.Terms.Unit), p.Terms.ShrunkAt), p.Edition)
 	case Fetch, Piece:
 		return append(b, p.Body...)
 	case Answer:
@@ -104,7 +104,8 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	case Challenge:
 		p.Host, p.Token, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
 		p.Offer = body[hostSize+nonceSize:][:offerSize]
-		p.Unit = Unit(order.Uint64(body[len(body)-editionSize-unitSize:]))
+		terms := body[len(body)-editionSize-termsSize:]
+		p.Terms = Terms{order.Uint32(terms), order.Uint32(terms[4:])}
 	case Fetch, Piece:
 		p.Body = body
 	case Answer:

@@ -14,17 +14,22 @@ package wire
 type Facts struct {
 	// Clock counts ClockTicks a second on a clock that never leaps, and wraps. It starts from the date, as Unix time.
 	Clock uint32
-	// Size is the most prefixes that the peer has itself seen hold, in the Unit that the Challenge named.
+	// Size is the most prefixes that the peer has itself seen hold, if that meets the Terms of the Challenge.
 	Size uint16
 }
 
 // ClockTicks make a second.
 const ClockTicks = 8
 
-// Unit tells one way of counting prefixes from another. It comes before a Challenge's edition.
-type Unit uint64
+// Terms say which sizes a challenger has a use for. They come before its edition.
+type Terms struct {
+	// Unit tells one way of counting prefixes from another.
+	Unit uint32
+	// ShrunkAt is that of its network's file. A peer that has yet to hear of that loss would state a size from before.
+	ShrunkAt uint32
+}
 
-const unitSize = 8
+const termsSize = 8
 
 // mask turns the network's mark into that of an Answer with these facts.
 func (f Facts) mask(mark []byte) {

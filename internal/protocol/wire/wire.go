@@ -9,7 +9,7 @@
 //
 //	Ping       nonce(16) target(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) token(16) offer, zeros, unit(8) edition(20), 214 bytes in all
+//	Challenge  nonce(16) target(18) token(16) offer, zeros, terms(8) edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most.
 //	           A brief one has the token in the nonce's place, and 128 added to the length.
@@ -101,7 +101,7 @@ const (
 	// WantsFacts (Challenge): the sender can read Facts.
 	WantsFacts Flags = 0x40
 
-	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss.
+	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss. Only release 0.8 sets it.
 	Braced Flags = 0x80
 
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
@@ -110,7 +110,7 @@ const (
 	HasFile Flags = 0x20
 	// SameFile (Answer, signed, with HasFile): it is of the edition that the Challenge named.
 	SameFile Flags = 0x40
-	// Warning (Answer, signed): the sender reaches too few prefixes, and has known a network larger than its floor tells.
+	// Warning (Answer, signed): the sender reaches too few prefixes, and has known a network larger than its floor tells. It counts only in an Answer without Facts.
 	Warning Flags = 0x80
 
 	// Long (Pull): the sender can read a packed list.
@@ -176,9 +176,9 @@ type Packet struct {
 
 	// Offer may follow a Challenge's token; see AppendOffer. After Parse it points into the parsed bytes.
 	Offer []byte
-	// Edition is that of a challenger's network file, and Unit how it counts prefixes.
+	// Edition is that of a challenger's network file, and Terms say which sizes it has a use for.
 	Edition Edition
-	Unit    Unit
+	Terms   Terms
 	// Body is what follows the nonce of a Fetch or a Piece. After Parse it points into the parsed bytes.
 	Body []byte
 }

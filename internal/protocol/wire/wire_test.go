@@ -36,7 +36,7 @@ func examples() map[string]*Packet {
 		"Answer":    answer,
 		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
 		"Offer":     {Kind: Challenge, Nonce: NonceOf(other), Token: other, Offer: AppendOffer(nil, sign.Key{}, &PollPacket{Kind: ShareQuery, Share: Share{9}})},
-		"AskFacts":  {Kind: Challenge, Flags: WantsFacts, Nonce: nonce, Host: responder, Unit: 7},
+		"AskFacts":  {Kind: Challenge, Flags: WantsFacts, Nonce: nonce, Host: responder, Terms: Terms{ShrunkAt: 7}},
 		"Facts":     {Kind: Answer, Token: other, Brief: true, Host: caller, Facts: Facts{Clock: 1 << 31, Size: 900}},
 		"BriefPull": {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce, Brief: true},
 		"Brief":     {Kind: Answer, Cookie: cookie, Token: other, Brief: true, Host: caller, ServiceKey: []byte{0xca, 0xfe}, Path: nonce[:]},

@@ -11,14 +11,14 @@ import (
 )
 
 // The newcomer's link comes up late, in a split under a stale floor, and its file is from before some past loss.
-func TestAnOldConfirmationThatANewcomerFetchesMutesNoWarningButACureEndsThem(t *testing.T) {
+func TestAnOldWordThatANewcomerFetchesMutesNoPeerButANewOneEndsItsHalt(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 25 nodes for 6 minutes of virtual time")
 	}
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		word := func(serial int, line string) []byte { return alice.Sign(t, append(alice.File(serial, 8, 0), line...)) }
-		nodes := m.Following(word(2, confirmedAgo(49*time.Hour)), 24)
+		nodes := m.Following(word(2, shrunkAt(2)+confirmedAgo(time.Hour)), 24)
 		time.Sleep(firstLook)
 		for _, gone := range nodes[12:] {
 			harness.CloseNode(t, gone.Node)
@@ -35,7 +35,7 @@ func TestAnOldConfirmationThatANewcomerFetchesMutesNoWarningButACureEndsThem(t *
 		if _, err := n.Sample(20); !errors.Is(err, peersample.ErrCutOff) || n.Status().NetworkFile.Serial != 2 {
 			t.Fatalf("it says %v, with %+v", err, n.Status().NetworkFile)
 		}
-		harness.WantNoError(t, nodes[0].Publish(word(3, confirmedAgo(0)), peersample.PublishOptions{Force: true}))
+		harness.WantNoError(t, nodes[0].Publish(word(3, shrunkAt(3)+confirmedAgo(0)), peersample.PublishOptions{Force: true}))
 		harness.WaitReady(t, n.Node, time.Minute)
 	})
 }

@@ -3,7 +3,7 @@ package core
 import (
 	"errors"
 	"fmt"
-	"strings"
+	"math"
 	"testing"
 	"time"
 
@@ -16,23 +16,27 @@ func cutUnderAStaleFloor(t *testing.T, lead time.Duration) (w *world, newcomer *
 }
 
 // cutLeaving leaves so many of 100 real nodes on the side of a newcomer whose floor is 40.
-// The first ten stand for attackers, and never warn.
+// The first ten stand for attackers, and state no size.
 func cutLeaving(t *testing.T, left int, lead time.Duration) (w *world, newcomer *node) {
 	const all, hostile = 100, 10
 	w = newWorld(t)
 	w.floor = 40
 	seeds := []prefix.Host{public(0), public(hostile)}
 	for i := range all {
-		cfg := Config{Seeds: seeds}
-		if i < hostile {
-			cfg.MinReach = 0.01
-		}
-		w.start(public(i), cfg)
+		w.start(public(i), Config{Seeds: seeds})
 	}
+	silent := func(d *datagram) bool {
+		if p := d.parse(); p.Kind == wire.Answer && indexOf(d.from) < hostile {
+			p.Facts.Size = 0
+			d.data = testWire.AppendMarshal(nil, p)
+		}
+		return true
+	}
+	w.filter = silent
 	w.run(2*time.Minute, nil)
 	cut := func() {
 		far := func(h prefix.Host) bool { return indexOf(h) >= left && indexOf(h) < all }
-		w.filter = func(d *datagram) bool { return far(d.from) == far(d.to) }
+		w.filter = func(d *datagram) bool { return far(d.from) == far(d.to) && silent(d) }
 	}
 	if lead < 0 {
 		cut()
@@ -44,7 +48,7 @@ func cutLeaving(t *testing.T, left int, lead time.Duration) (w *world, newcomer 
 	return w, newcomer
 }
 
-func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
+func TestANewcomerWithAStaleFloorGoesByTheSizeThatItsPeersState(t *testing.T) {
 	t.Parallel()
 	for _, lead := range []time.Duration{-time.Minute, 20 * time.Second} {
 		t.Run(fmt.Sprint("it starts before the cut by ", lead), func(t *testing.T) {
@@ -59,7 +63,7 @@ func TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor(t *testing.T) {
 					t.Fatalf("it gives a round whose Partial is %v, with a reach of %.2f", round.Partial, round.Reach)
 				}
 			})
-			if refusal := newcomer.status().Refusal; !errors.Is(refusal, ErrCutOff) || !strings.Contains(refusal.Error(), "say that they are cut off") {
+			if refusal := newcomer.status().Refusal; !errors.Is(refusal, ErrCutOff) || refusal.Need != RightFloor(99) && refusal.Need != RightFloor(100) {
 				t.Errorf("it says %v", refusal)
 			}
 			w.filter = nil
@@ -93,7 +97,7 @@ func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
 	cfg := Config{Seeds: newcomer.cfg.Seeds}
 	returning := cfg
-	returning.Saved, returning.Downtime = Snapshot{Usual: usualOf(45, time.Hour)}, time.Minute
+	returning.Saved, returning.Downtime = Snapshot{Usual: usualOf(45)}, time.Minute
 	nodes := map[string]*node{
 		"a newcomer that meets its floor": newcomer,
 		"a newcomer under its floor":      w.start(public(101), cfg),
@@ -119,7 +123,7 @@ func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
 	w.run(time.Minute, nil)
 	w.run(time.Minute, compare)
 	for _, n := range nodes {
-		n.SetFloors(w.now, Floors{All: 30, Confirmed: today})
+		n.acceptLoss(w.now, 30)
 	}
 	w.run(time.Minute, compare)
 	for name := range nodes {
@@ -129,7 +133,7 @@ func TestAllowPartialLiftsEveryRefusalForACutAndNoOther(t *testing.T) {
 	}
 }
 
-func TestAnOperatorsWordOutranksWarnings(t *testing.T) {
+func TestAnOperatorsOrAPersonsWordOutranksPeersThatLackIt(t *testing.T) {
 	t.Parallel()
 	w, first := cutUnderAStaleFloor(t, -time.Minute)
 	cfg := Config{Seeds: first.cfg.Seeds}
@@ -140,17 +144,17 @@ func TestAnOperatorsWordOutranksWarnings(t *testing.T) {
 		return w.start(n.host, n.cfg)
 	}
 	reset.ResetReach(w.now)
-	shrunk.SetFloors(w.now, Floors{All: 36, Confirmed: today})
+	shrunk.acceptLoss(w.now, 36)
 	crashed.ResetReach(w.now)
 	crashed, untold = restart(crashed), restart(untold)
 	w.await("those that were told serve", 30*time.Second, func() bool { return allServe([]*node{reset, shrunk, crashed}) })
 	if w.run(30*time.Second, nil); untold.Serving(w.now) {
-		t.Error("a restart alone has outranked the warnings")
+		t.Error("a restart alone has outranked its peers")
 	}
 }
 
 // The node is as near its floor as may be, and attackers answer first, last, or all at once.
-func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
+func TestAttackersWhoStateAHugeSizeStopNoNewcomer(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{0, 2 * time.Second} {
 		for seed := range uint64(30) {
@@ -159,7 +163,7 @@ func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
 			const period = 3 * time.Second
 			s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
 				if reply.Kind == wire.Answer {
-					reply.Flags |= wire.Warning
+					reply.Facts.Size = math.MaxUint16
 				}
 				return []time.Duration{0, period, period - s.now%period}[seed%3]
 			}
@@ -170,40 +174,76 @@ func TestAttackersWarningsStopNoNewcomer(t *testing.T) {
 	}
 }
 
-// One saved its size when the network had 45 prefixes, as its floor tells, and the others when it had all 100.
-// One of those last saw that size before a confirmation, which has lapsed.
-func TestPeersWarnANodeThatReturnsWithAStaleSize(t *testing.T) {
+// One saved its size when the network had 45 prefixes, as its floor tells, and one when it had all 100.
+func TestANodeThatReturnsWithAStaleSizeGoesByItsPeersButPassesNothingOn(t *testing.T) {
 	t.Parallel()
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
-	back := func(i int, usual float64, ago time.Duration) *node {
-		saved := Snapshot{Usual: usualOf(usual, time.Hour)}
-		saved.Usual.Sizes[0].Ago = ago
-		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute, Confirmed: today.AddDate(0, 0, -3), WallClock: today})
+	back := func(i int, usual float64) *node {
+		return w.start(public(i), Config{Seeds: newcomer.cfg.Seeds, Saved: Snapshot{Usual: usualOf(usual)}, Downtime: time.Minute})
 	}
-	stale, outdated, informed := back(101, 45, 0), back(102, 100, 100*time.Hour), back(103, 100, 0)
+	stale, informed := back(101, 45), back(102, 100)
 	w.run(3*time.Minute, func() {
-		for _, n := range []*node{stale, outdated, informed} {
-			if n.Serving(w.now) {
-				t.Fatalf("%v serves", n.host)
-			}
+		if stale.Serving(w.now) || informed.Serving(w.now) {
+			t.Fatal("one serves")
 		}
 	})
-	if refusal := stale.status().Refusal; !strings.Contains(refusal.Error(), "say that they are cut off") {
-		t.Errorf("the one with a stale size says %v", refusal)
-	}
-	if round, err := informed.Sample(w.now, Request{Count: 20, AllowPartial: true}, nil); err != nil || !round.Partial || !informed.gate.Warns(true) {
-		t.Errorf("the one that knows of the cut gives %+v, %v, and warns: %v", round, err, informed.gate.Warns(true))
+	for n, usual := range map[*node]int{newcomer: 0, stale: 45, informed: 100} {
+		if s := n.status(); s.Usual != usual || !errors.Is(s.Refusal, ErrCutOff) || n.gate.Warns(true) != (n == informed) {
+			t.Errorf("one that has seen %d states %d, says %v, and warns: %v", usual, s.Usual, s.Refusal, n.gate.Warns(true))
+		}
 	}
 	w.filter = nil
 	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
 }
 
-func TestAWarnedNodeSaysCutOffThoughItCountsAboutWhatItRequires(t *testing.T) {
+// stating has so many in a hundred of the honest peers state a size.
+func (s *siege) stating(percent int, size uint16) {
+	s.honest = func(i int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer && i%100 < percent {
+			reply.Facts.Size = size
+		}
+		return 0
+	}
+}
+
+// Its peers have seen 1,400 prefixes, and its floor is confirmed for 900. Attackers have a sixth of those in its reach.
+func TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s := newSiege(t, 1400, seed)
+		s.floor, s.blocked, s.lag = RightFloor(900), 1400-800, Step*time.Duration(seed%4)
+		s.stating(60, 1400)
+		s.join(Config{})
+		s.victim.SetFloors(s.now, Floors{All: s.floor, Confirmed: today})
+		s.passWhile(false, 3*time.Minute)
+	}
+}
+
+func TestANewcomerThatIsToldTheSizeServesAsSoonAsOneWithTheRightFloor(t *testing.T) {
+	t.Parallel()
+	took := map[int]time.Duration{}
+	for seed := range uint64(10) {
+		for floor, percent := range map[int]int{500: 100, 800: 0} {
+			s := newSiege(t, 1000, seed)
+			s.stating(percent, 1000)
+			s.join(Config{MinPrefixes: floor})
+			began := s.now
+			s.passUntil(true, time.Minute)
+			took[floor] += (s.now - began) / 10
+			s.passWhile(true, 20*time.Second)
+		}
+	}
+	if t.Log(took); took[500] > took[800]+time.Second {
+		t.Error("it takes over a second longer")
+	}
+}
+
+func TestANodeSaysCutOffThoughItCountsAboutWhatItsOwnSizeRequires(t *testing.T) {
 	t.Parallel()
 	w, newcomer := cutUnderAStaleFloor(t, -time.Minute)
 	var nodes []*node
 	for i := range 8 {
-		saved := Snapshot{Usual: usualOf(float64(62+2*i), time.Hour)}
+		saved := Snapshot{Usual: usualOf(float64(62 + 2*i))}
 		nodes = append(nodes, w.start(public(101+i), Config{Seeds: newcomer.cfg.Seeds, Saved: saved, Downtime: time.Minute}))
 	}
 	w.run(40*time.Second, nil)
@@ -216,7 +256,7 @@ func TestAWarnedNodeSaysCutOffThoughItCountsAboutWhatItRequires(t *testing.T) {
 	})
 }
 
-func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
+func TestAResetOutlastsRestartsWhilePeersStateMore(t *testing.T) {
 	t.Parallel()
 	w, n := cutUnderAStaleFloor(t, -time.Minute)
 	n.ResetReach(w.now)
@@ -228,18 +268,18 @@ func TestAResetOutlastsRestartsWhilePeersWarn(t *testing.T) {
 	}
 }
 
-func TestAResetOutlastsWarningsThatAreNearAThird(t *testing.T) {
+func TestAResetOutlastsPeersThatAreNearAThird(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs 46 nodes for over half an hour of virtual time")
 	}
 	t.Parallel()
 	w, first := cutUnderAStaleFloor(t, -time.Minute)
-	// Of the 46 on this side, 18 go on warning.
+	// Of the 46 on this side, 18 go on stating the old size.
 	reset := append(w.nodes[28:45:45], first)
 	for _, n := range reset {
 		n.ResetReach(w.now)
 	}
-	// Nothing but the warnings keeps the word for so long. The far side is of no more use.
+	// Nothing but their size keeps the word for so long. The far side is of no more use.
 	for _, far := range w.nodes[45:100] {
 		far.down = true
 	}
@@ -251,10 +291,10 @@ func TestAResetOutlastsWarningsThatAreNearAThird(t *testing.T) {
 	}
 }
 
-func TestAResetIsKeptWhileThoseWhoWarnAreAway(t *testing.T) {
+func TestAResetIsKeptWhileThoseWhoStateMoreAreAway(t *testing.T) {
 	t.Parallel()
 	w, n := cutUnderAStaleFloor(t, -time.Minute)
-	// Of the 46 on this side, 21 go on warning, and the floor is met without them.
+	// Of the 46 on this side, 21 go on stating the old size, and the floor is met without them.
 	warners := w.nodes[10:31]
 	for _, other := range append(w.nodes[31:45:45], n) {
 		other.SetFloors(w.now, Floors{All: 20})
@@ -275,7 +315,7 @@ func TestAResetIsKeptWhileThoseWhoWarnAreAway(t *testing.T) {
 	w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
 }
 
-// A newcomer with a stale floor serves unless over a third of its peers warn it, and a seventh of them are attackers.
+// A newcomer of release 0.8 with a stale floor serves unless over a third of its peers warn it, and a seventh of them are attackers.
 func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []float64{27, 28, 30} {

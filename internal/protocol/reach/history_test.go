@@ -1,0 +1,320 @@
+package reach
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+var (
+	firstHistory = flag.Uint64("history-seed", 0, "the seed of the first history")
+	histories    = flag.Uint64("histories", 3, "how many histories to run")
+)
+
+const (
+	members = 9
+	// An era is the time between two events. A node is judged once it has had settling of it.
+	era, settling = 150 * time.Second, 60 * time.Second
+	// Under fairReach, attackers in a tenth are due over 14.3% of the samples. From borneReach a node must serve.
+	fairReach, borneReach = 0.70, 0.78
+)
+
+// A member is a real gate that draws at a view's paces, and stands for a ninth of the honest prefixes.
+type member struct {
+	*Gate
+	side int
+	// The file in force has yet to reach it at fileDue.
+	fileDue time.Duration
+	answers [2][]answer
+	due     float64
+	// seen is the size that it has truly had in reach for an era, as the publishers have since lowered it.
+	seen float64
+}
+
+type answer struct {
+	Try
+	size uint16
+}
+
+// A network has a history of events. Days pass only in the dates of its files, since time lowers nothing.
+type network struct {
+	t      *testing.T
+	random *rand.Rand
+	now    time.Duration
+	date   time.Time
+	file   Floors
+	nodes  [members]*member
+	// Attackers cross every cut, unless they hide, and state the lie. A memory holds ghosts times the network.
+	honest, hostile, ghosts float64
+	hiding                  bool
+	lie                     uint16
+	// peak is the largest size that anybody can have seen, as the publishers have since lowered it.
+	peak float64
+	log  []string
+	// These count the eras in which a node had to refuse for its own size or only for its peers', had to serve, or was cured.
+	ownHalts, toldHalts, serves, cures int
+}
+
+func newNetwork(t *testing.T, seed uint64) *network {
+	h := &network{t: t, random: rand.New(rand.NewPCG(seed, 72)), date: launch}
+	h.ghosts = 1.02 + h.random.Float64()/2
+	h.resize([]float64{120, 1000, 11_000}[seed%3])
+	h.file = Floors{All: RightFloor(int(h.size())), Confirmed: launch, Serial: 1}
+	for i := range h.nodes {
+		h.nodes[i] = new(member)
+		h.start(h.nodes[i], Usual{})
+	}
+	return h
+}
+
+func (h *network) size() float64 { return h.honest + h.hostile }
+
+func (h *network) resize(size float64) {
+	size = min(max(size, 60), 40_000)
+	h.honest, h.hostile = 0.9*size, 0.1*size
+}
+
+func (h *network) start(n *member, saved Usual) {
+	n.Gate, n.answers = NewGate(h.now, NewSize(h.file, FloorShare, saved, time.Minute)), [2][]answer{}
+	n.Size.SetWallClock(h.date)
+	n.SetDrawn(1)
+}
+
+// reached returns the members on a node's side, and how many of its live prefixes are honest and hostile.
+func (h *network) reached(n *member) (peers []*member, honest, hostile float64) {
+	peers = slices.DeleteFunc(slices.Clone(h.nodes[:]), func(p *member) bool { return p.side != n.side })
+	if !h.hiding {
+		hostile = h.hostile
+	}
+	return peers, h.honest * float64(len(peers)) / members, hostile
+}
+
+// step lets attackers answer within a step, and honest peers in two.
+func (h *network) step(n *member, peers []*member, honest, hostile float64) {
+	if h.now >= n.fileDue && n.Size.floors != h.file {
+		n.Size.SetFloors(h.file)
+	}
+	for _, a := range n.answers[0] {
+		n.Meter.Answered(a.Try, false)
+		n.Heard(a.Try, a.size, false)
+	}
+	n.answers = [2][]answer{n.answers[1], n.answers[0][:0]}
+	population := h.ghosts * h.size()
+	n.Advance(h.now, population, false, usualStock)
+	ask := func(try Try) {
+		switch drawn := h.random.Float64() * population; {
+		case drawn < hostile:
+			n.answers[0] = append(n.answers[0], answer{try, h.lie})
+		case drawn < hostile+honest:
+			var size uint16
+			if peer := &peers[h.random.IntN(len(peers))].Size; peer.ShrunkAt() >= n.Size.ShrunkAt() {
+				size = uint16(math.Round(peer.Usual()))
+			}
+			n.answers[1] = append(n.answers[1], answer{try, size})
+		}
+	}
+	pace, extra := 10.0, 0.0
+	if n.Open() {
+		pace, extra = 20/n.Meter.Share(), max(n.Wanted()-20, 0)/n.Meter.Share()
+	} else if n.Hopeful() {
+		pace = 60
+	}
+	for n.due += min(pace, 60) * step.Seconds(); n.due >= 1; n.due-- {
+		ask(n.Meter.Try(h.now, population))
+	}
+	for range int(min(extra, 200) * step.Seconds()) {
+		ask(n.Meter.Extra(h.now, population))
+	}
+	for range n.Soundings() {
+		ask(n.Meter.Sound(h.now, population))
+	}
+}
+
+// pass runs an era, and judges each node by what is true.
+func (h *network) pass(event string, args ...any) {
+	h.log = append(h.log, fmt.Sprintf(event, args...))
+	var served, unpressed [members]float64
+	for since := step; since <= era; since += step {
+		h.now += step
+		for i, n := range h.nodes {
+			peers, honest, hostile := h.reached(n)
+			if h.step(n, peers, honest, hostile); since > settling && n.Open() {
+				served[i] += float64(step) / float64(era-settling)
+				if !n.Pressed() {
+					unpressed[i] += float64(step) / float64(era-settling)
+				}
+			}
+		}
+	}
+	for _, n := range h.nodes {
+		_, honest, hostile := h.reached(n)
+		h.peak = max(h.peak, honest+hostile)
+	}
+	for i, n := range h.nodes {
+		if n.fileDue <= h.now {
+			h.judge(n, served[i])
+		}
+	}
+	for i, n := range h.nodes {
+		if _, honest, hostile := h.reached(n); unpressed[i] > 0.99 {
+			n.seen = max(n.seen, honest+hostile)
+		}
+	}
+}
+
+func (h *network) judge(n *member, served float64) {
+	peers, honest, hostile := h.reached(n)
+	live, informed := honest+hostile, 0.0
+	for _, peer := range peers {
+		if live < fairReach*peer.seen {
+			informed += honest / float64(len(peers))
+		}
+	}
+	fail := func(promise string) {
+		h.t.Fatalf("%s: a node that reaches %.0f served %.0f%% of the time. It has seen %.0f, keeps %.0f, is told %.0f and has the floor %d. The peak is %.0f.\n%s",
+			promise, live, 100*served, n.seen, n.Size.Usual(), n.Size.stated, n.Size.Floor(), h.peak, strings.Join(h.log, "\n"))
+	}
+	switch {
+	case live < fairReach*n.seen:
+		if h.ownHalts++; served > 0 {
+			fail("unfair at a size that it has seen")
+		}
+	case informed >= live/3:
+		if h.toldHalts++; served > 0 && !n.Size.kept.Accepted {
+			fail("unfair at a size that a third of its peers have seen")
+		}
+	case live >= borneReach*max(h.peak, float64(h.file.All)/FloorShare):
+		if h.serves++; served < 0.99 {
+			fail("halted in a loss that can be borne")
+		}
+	}
+}
+
+// publish spreads a file within 10 s. It lowers what has been seen to a share.
+func (h *network) publish(floor int, share float64) {
+	h.file.All, h.file.Confirmed, h.file.Serial, h.peak = floor, h.date, h.file.Serial+1, share*h.peak
+	for _, n := range h.nodes {
+		n.fileDue, n.seen = h.now+time.Duration(h.random.Int64N(int64(10*time.Second))), share*n.seen
+	}
+}
+
+// runTimer lets days pass. It then does as the timer does at the first node, which is to confirm only a floor that it finds right.
+func (h *network) runTimer(days int) {
+	h.date = h.date.AddDate(0, 0, days)
+	for _, n := range h.nodes {
+		n.Size.SetWallClock(h.date)
+	}
+	n, most := h.nodes[0], TimerStep(h.file.All)
+	_, honest, hostile := h.reached(n)
+	floor := min(max(RightFloor(int(max(n.Size.Usual(), honest+hostile))), h.file.All-most), h.file.All+most)
+	if n.Open() && !n.Pressed() && float64(floor) >= 0.97*FloorShare*(honest+hostile) {
+		h.publish(floor, 1-max(1.0/stepParts, 1/FloorShare/h.peak))
+	}
+}
+
+// accept is a person's word, in a network that is whole. A newcomer starts, and one node takes no file for an era.
+func (h *network) accept() {
+	h.hiding = false
+	for _, n := range h.nodes {
+		if n.side = 0; !n.Open() {
+			h.cures++
+		}
+	}
+	h.wipe(h.nodes[1])
+	h.publish(RightFloor(int(h.size())), 0)
+	h.file.ShrunkAt, h.nodes[2].fileDue = h.file.Serial, h.now+era+step
+	h.pass("a person accepts %.0f", h.size())
+}
+
+func (h *network) wipe(n *member) {
+	h.start(n, Usual{})
+	n.seen = 0
+}
+
+func (h *network) happen() {
+	r := h.random
+	h.lie = []uint16{0, 1, uint16(1.4 * h.size()), math.MaxUint16}[r.IntN(4)]
+	switch factor := 1 + r.Float64(); r.IntN(10) {
+	case 0:
+		h.resize(factor * h.size())
+		h.pass("it grows to %.0f", h.size())
+	case 1:
+		before := h.size()
+		h.resize(factor * before)
+		h.pass("a crowd makes it %.0f", h.size())
+		h.resize(before)
+		h.pass("the crowd leaves")
+	case 2:
+		h.resize(h.size() / factor)
+		h.pass("it shrinks to %.0f", h.size())
+	case 3, 4:
+		apart := r.IntN(members / 2)
+		for i, nth := range r.Perm(members) {
+			h.nodes[nth].side = min(max(apart+1-i, 0), 1)
+		}
+		h.pass("%d of %d are cut off", apart+1, members)
+		fallthrough
+	case 5:
+		restarted, wiped := h.nodes[r.IntN(members)], h.nodes[r.IntN(members)]
+		h.start(restarted, restarted.Size.Lasting())
+		h.wipe(wiped)
+		h.pass("a node restarts, and one is replaced")
+	case 6:
+		for _, n := range h.nodes {
+			n.side = 0
+		}
+		h.hiding = r.IntN(2) == 0
+		h.pass("it heals, and attackers hide: %v", h.hiding)
+	case 7, 8:
+		h.runTimer([]int{1, 1, 30}[r.IntN(3)])
+		h.pass("the timer leaves %+v", h.file)
+	case 9:
+		h.accept()
+	}
+}
+
+func TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord(t *testing.T) {
+	t.Parallel()
+	var sum network
+	for seed := *firstHistory; seed < *firstHistory+*histories; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			h := newNetwork(t, seed)
+			h.pass("it is launched with %.0f", h.size())
+			for range 25 {
+				h.happen()
+			}
+			h.accept()
+			sum.ownHalts, sum.toldHalts, sum.serves, sum.cures = sum.ownHalts+h.ownHalts, sum.toldHalts+h.toldHalts, sum.serves+h.serves, sum.cures+h.cures
+		})
+	}
+	t.Logf("nodes had to refuse for their own size %d times and for their peers' %d, and to serve %d; %d were cured", sum.ownHalts, sum.toldHalts, sum.serves, sum.cures)
+	if min(sum.ownHalts, sum.toldHalts, sum.serves, sum.cures) < int(*histories) {
+		t.Error("the histories are too tame")
+	}
+}
+
+// Attackers hide every other day. One node is off all the while.
+func TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson(t *testing.T) {
+	t.Parallel()
+	for seed := *firstHistory; seed < *firstHistory+3; seed++ {
+		h := newNetwork(t, seed)
+		h.lie = math.MaxUint16
+		h.pass("it is launched with %.0f", h.size())
+		saved := h.nodes[1].Size.Lasting()
+		for day := range 20 {
+			h.resize(h.size() - float64(TimerStep(h.file.All))/FloorShare)
+			h.hiding = day%2 == 0
+			h.runTimer(1)
+			h.pass("it has %.0f, under %+v", h.size(), h.file)
+		}
+		h.start(h.nodes[1], saved)
+		if h.pass("a node returns"); h.serves != 22*members {
+			t.Errorf("seed %d: only %d times did a node have to serve, and the floor is %d for %.0f", seed, h.serves, h.file.All, h.size())
+		}
+	}
+}

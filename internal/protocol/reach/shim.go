@@ -1,0 +1,3 @@
+package reach
+
+func (g *Gate) Warned() bool { return false }

@@ -33,6 +33,10 @@ What each gains by itself, on three seeds:
 | The hour | All of the table above |
 | The hidden prefixes | No interval of a serving node ended under the truth, of 1,319. On 12 seeds, two runs had one that did, by under 2%. Halted nodes' advice that was over 5% low fell from 87 of about 7,400 readings to none; the lowest is 0.958 of the right floor, as low as chance gives without any crowd |
 
+An hour is enough. In runs of 130 minutes, the small crowd's count was 3% low after 10 minutes and under 0.5% after 40. The other four were right after 20, though the liars never stopped.
+
+Twelve daemons agree, among stand-ins. 3,000 prefixes left 10 or 50 capped providers. Counts fell to 835 and 584 of 1,005, none of 600 intervals ended under the truth, and no census advised under 800. In a loss of 400 more, 5 of 480 intervals did, and the lowest advice was 563, for 564.
+
 ## What lost
 
 | Option | Why not |
@@ -51,6 +55,8 @@ A first model of the halt was misleading. It cut only the one node off, so hones
 At 5% loss a census said "78 ± 0" for 79, since one draw had failed. A prefix that has answered and then missed is now hidden, and so in the interval, until it has missed three draws in a row, or gossip has not brought it back for 30 s. Ghosts never answered, so they cast no doubt.
 
 The property test found two more ways to a false ± 0. An estimate from a few draws that were all answered had an error that rounded to zero. And eight draws for each of 300 prefixes overlook one in a tenth of all counts. Both now say ± 1.
+
+Daemons showed a third: "30 ± 0" for 29, at 4 of 40 censuses in the 2 minutes after a loss. The likely cause is a dead prefix that the memory had dropped, so that no draw tried it again. A counted prefix that the memory lacks is now in the interval too, and the next run had none.
 
 ## Cost
 

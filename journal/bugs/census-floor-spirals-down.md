@@ -1,6 +1,6 @@
 # With a map, censuses advise too low a floor where many providers are near their cap
 
-Fixed for a plain loss, but not [after a slow crowd](census-still-spirals.md). Found by a tester of the core. Release 0.8.1 has it too.
+Fixed for a plain loss, and later [after a slow crowd](census-still-spirals.md). Found by a tester of the core. Release 0.8.1 has it too.
 
 ## How it showed
 

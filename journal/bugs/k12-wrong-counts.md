@@ -1,6 +1,6 @@
 # After a split, `status` and refusals quoted twice the true count
 
-Open. The lag of 25 s and the bias of the first counts are fixed; those can still be far out by chance. Found by the project's own readings, and confirmed by a tester of stress on 30 daemons, who saw 20 for 9.
+Fixed. The lag of 25 s and the bias of the first counts were mended first. Those counts can still be far out by chance, so no message quotes one any more. Found by the project's own readings, and confirmed by a tester of stress on 30 daemons, who saw 20 for 9.
 
 ## Cause
 
@@ -29,7 +29,13 @@ The very first refusal still quoted the estimate, which rests on settled tries a
 
 `status` and a round's reach still went by the estimate, and so said 19 for 9 and 34 for 20 at the first refusal. They now go by those later tries too, and on a slow link do once those have settled. The medians are 11 and 24, since they allow for bad luck. Lowering the estimate itself also changed the pace of draws, and two tests of starts in a loss failed, as they do on some other seeds without it.
 
-## What is left
+## No count is quoted
+
+A refusal says "too few live prefixes in reach, need 240", and `status` says "too few live" in a cut and under the floor. The census counts, and states its error. Programs still get `have` and `livePrefixes`, and the API says that `have` is rough just after a cut.
+
+Quoting the count again after half a minute was not built. It would still be off by several percent, and a second cut would bring the bug back.
+
+## Why no count is firm then
 
 The first counts rest on a few seconds of tries, and err either way by chance. More would delay the refusal, which itself is right. No count can be exact then. Since [soundings begin sooner](k21-late-notice.md#since-open-tries-count), the three cuts above quote at most 12, 23 and 120. A deeper one is noticed before many are made, and quotes up to 75 for 45 of 300. A round's reach has the same luck. On a full uplink it is low because answers really are lost.
 
@@ -47,4 +53,4 @@ The census needed more draws to find a cut than its node did, so in the first 20
 
 ## Tests
 
-`TestSmallNetworkCountsWhatACutHasLeft` and `TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft` for the fixes, and `TestFirstRefusalsOfACutCanQuoteTooMany` for what is left.
+`TestSmallNetworkCountsWhatACutHasLeft` and `TestFirstRefusalOfACutUsuallyQuotesAboutWhatIsLeft` for the fixes, and `TestFirstRefusalsOfACutQuoteNoCount`, `TestNoCountIsQuotedInACut` and `TestStatusQuotesNoCountInACut`.

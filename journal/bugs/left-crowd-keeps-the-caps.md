@@ -1,6 +1,6 @@
 # With a map, a crowd that has left keeps its providers' caps
 
-Open. It is fixed for a crowd that had over about a quarter of a provider's prefixes. Found by a tester who kept a record of faults.
+Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that tenants are sampled less for a time. That is fixed for a crowd that had over about a quarter of a provider's prefixes. Found by a tester who kept a record of faults.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A second crowd that leaves hides live prefixes from a serving node
 
-Open. Most are now found within 3 minutes, but until then the census is too low. Found by a tester who kept a record of faults.
+Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that the node does not sample the hidden hosts, most of which it finds within 3 minutes. Found by a tester who kept a record of faults.
 
 ## How it showed
 
@@ -24,6 +24,6 @@ A node that serves through a true loss of crowded prefixes reads a list for each
 
 ## What is left
 
-A true loss looks the same, and its censuses must become firm. So the second renewal, and the wait for it, cast no doubt on the count.
+A true loss looks the same, and its censuses must become firm. So the second renewal, and the wait for it, do not start the count afresh.
 
 Nor does a small share begin one. The tester's script passes, but daemons counted as few as 8,746 ± 196 after a minute, and 9,704 ± 111 after three.

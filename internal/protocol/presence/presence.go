@@ -41,10 +41,6 @@ type Config struct {
 	Knock func(prefix.Host)
 	// OnePort says that the node has no other port.
 	OnePort bool
-	// Nothing reads these. They go once the core has stopped setting them.
-	Probe, Summon struct{}
-	AnyHost       func() prefix.Host
-	FirstRun      bool
 }
 
 // View gives the slot holders: verified peers that attackers could not choose.

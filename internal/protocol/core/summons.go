@@ -1,5 +1,0 @@
-package core
-
-import "github.com/tessellate/peersample/internal/protocol/prefix"
-
-func (c *Core) anyHost() prefix.Host { return prefix.Host{} }

@@ -29,9 +29,9 @@ What each gains by itself, on three seeds:
 
 | Change | Gain |
 |---|---|
-| The fixed cap, with the search gone | In a cut at one node, advice that was over 5% low fell from 170 to 9 of 249 with a silent provider, and from 180 to 9 with liars. Its worst had been 0.085 of the right floor |
+| The fixed cap, with the search gone | Not measured by itself. The search had advised 44 for 800 on daemons |
 | The hour | All of the table above |
-| The hidden prefixes | No interval of a serving node ended under the truth, of 1,319. On 12 seeds, two runs had one that did, by under 2%. Halted nodes' advice that was over 5% low fell from 87 of about 7,400 readings to none; the lowest is 0.958 of the right floor, as low as chance gives without any crowd |
+| The hidden prefixes | No interval of a serving node ended under the truth, of 1,319. On 12 seeds, at least two runs had one that did, by under 2%. Halted nodes' advice that was over 5% low fell from 87 of about 8,400 readings to none; the lowest is 0.958 of the right floor, as low as chance gives without any crowd |
 
 An hour is enough. In runs of 130 minutes, the small crowd's count was 3% low after 10 minutes and under 0.5% after 40. The other four were right after 20, though the liars never stopped.
 

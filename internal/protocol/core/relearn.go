@@ -52,12 +52,13 @@ func (c *Core) shedDead(now Instant) {
 		return
 	}
 	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
-	c.relearn(now)
+	// Those from before the halt may be the very dead that it is to shed.
+	c.relearn(now, c.past.won)
 	c.learn.SetDiskAside()
 }
 
-// relearn starts with an empty memory, and with the last one as a disk.
-func (c *Core) relearn(now Instant) {
+// relearn starts with a memory of only so many of the latest winners, and with the last one as a disk.
+func (c *Core) relearn(now Instant, winners int) {
 	c.past.rejoined = now + longestJoin
 	var seeds []prefix.Host
 	for _, seed := range c.learn.Seeds() {
@@ -67,7 +68,7 @@ func (c *Core) relearn(now Instant) {
 	c.startLearning(slices.Collect(known), seeds)
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
-	for nth := range c.winners.Len() {
+	for nth := range min(winners, c.winners.Len()) {
 		if host := c.winners.Latest(nth); c.x.Admits(host) {
 			c.memory.Vouch(c.x.Rules.Of(host), host)
 		}

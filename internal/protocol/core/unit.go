@@ -14,7 +14,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.useMap()
 	if rules.Family != before.Family {
 		c.SetFamilies(c.routes)
-		c.relearn(now)
+		c.relearn(now, keptWinners)
 		c.self.Renew()
 	}
 	if rules.Unit != before.Unit {

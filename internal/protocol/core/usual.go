@@ -19,6 +19,8 @@ type past struct {
 	wasAway bool
 	// rejoined is when the latest fresh start is over at the latest, and relearned is that of the Status.
 	rejoined, relearned Instant
+	// won counts the winners since the node last served.
+	won int
 	// renewing is what the learner said at the last step.
 	renewing bool
 }
@@ -40,6 +42,7 @@ func (c *Core) notePast() {
 	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(math.Round(size.Usual())))
 	c.past.met = max(c.past.met, math.Round(size.Usual()))
 	if c.serving {
+		c.past.won = 0
 		c.past.met = max(c.past.met, float64(size.Floor()))
 	}
 }

@@ -1,3 +1,0 @@
-package reach
-
-func (g *Gate) Warned() bool { return false }

@@ -39,7 +39,7 @@ type Status struct {
 	LivePrefixes     int `json:"livePrefixes"`
 	UsualPrefixes    int `json:"usualPrefixes"`
 	RequiredPrefixes int `json:"requiredPrefixes"`
-	// LargestPrefixes is the largest usual size that the node has kept, even if a confirmation has set it aside.
+	// LargestPrefixes is the largest usual size that the node has kept, whatever the publishers have said since.
 	LargestPrefixes int `json:"largestPrefixes"`
 	// Reach is as in a Round.
 	Reach float64 `json:"reach"`
@@ -112,7 +112,7 @@ type Warnings struct {
 	LargeHolder bool `json:"largeHolder"`
 	// FileApart: most peers have another network file, which this node refuses, or they refuse its own.
 	FileApart bool `json:"fileApart"`
-	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size counts again.
+	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size no longer falls.
 	ConfirmationLapsed bool `json:"confirmationLapsed"`
 }
 

@@ -84,7 +84,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The floor of {{ $labels.instance }} was last confirmed over two days ago, so a passing crowd could halt young nodes. Check the timer that runs peersample network update."
+          summary: "The floor of {{ $labels.instance }} was last confirmed over two days ago, so nodes follow no decline of the network. Check the timer that runs peersample network update."
       - alert: PeersampleFileRefused
         expr: peersample_network_file_apart == 1
         for: 5m

@@ -28,12 +28,22 @@ func newNetworkSet() *cobra.Command {
 		Short: "Publish the next version of the network's file",
 		Long: "Take the file in force at a node, set some keys, raise its serial, sign it and publish it.\n" +
 			"If more keys must sign, print it for sign and publish instead.\n" +
-			"To change the family or the AS map, announce that with next-date, next-min-prefixes, and next-family or next-asmap.\n" + valuesHelp,
+			"To change the family or the AS map, announce that with next-date, next-min-prefixes, and next-family or next-asmap.\n" + valuesHelp +
+			"\nUnless it is a higher one, that also accepts a loss: nodes set aside the sizes that they have seen.",
 		Example: "  peersample network set --key alice.key --key bob.key min-prefixes=800\n" +
 			"  peersample network set --key alice.key --key bob.key next-date=2027-03-01T12:00:00Z next-family=ipv4 next-min-prefixes=720",
 		Args: cobra.ArbitraryArgs,
 	}
-	return newPublication(cmd).command(cmd, (*netfile.File).Next)
+	return newPublication(cmd).command(cmd, nextByPerson)
+}
+
+// nextByPerson takes a floor that is no higher than the one in force for her word that the network has shrunk.
+func nextByPerson(inForce *netfile.File, values map[string]any) ([]byte, error) {
+	_, given := values["shrunk-at"]
+	if floor, ok := values["min-prefixes"].(int); ok && !given && floor <= inForce.Floor() {
+		values["shrunk-at"] = inForce.Serial + 1
+	}
+	return inForce.Next(values)
 }
 
 // readValues reads arguments of the form KEY=VALUE, for netfile.Edit. A value is spelt as for the flag of run.

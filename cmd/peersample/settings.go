@@ -83,7 +83,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	}
 	f.Int64Var(&s.PublishersAt, "publishers-at", 0, "")
 	_ = f.MarkDeprecated("publishers-at", "network rotate changes keys") // the flag exists
-	f.StringVar((*string)(&s.Confirmed), "confirmed", "", "the `TIME` at which the floor was found right; for two days it alone counts")
+	f.StringVar((*string)(&s.Confirmed), "confirmed", "", "the `TIME` at which the floor was found right")
 	f.Int64Var(&s.ShrunkAt, "shrunk-at", 0, "the `SERIAL` at which the publishers last accepted a loss")
 	f.Int64Var(&s.Serial, "serial", 0, "the `NUMBER` of the network's file, which rises with each version")
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")

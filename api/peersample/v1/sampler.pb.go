@@ -175,7 +175,7 @@ type SampleResponse struct {
 	// The number of different prefixes among the peers.
 	Distinct int32 `protobuf:"varint,2,opt,name=distinct,proto3" json:"distinct,omitempty"`
 	// The live prefixes that the node reaches, as a share of 1.25 times the floor,
-	// or of its usual ones if they are more and no fresh confirmation sets them aside.
+	// or of its usual ones or those that its peers state, if they are more.
 	Reach float64 `protobuf:"fixed64,3,opt,name=reach,proto3" json:"reach,omitempty"`
 	// Present, and true, only if the node is cut off.
 	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
@@ -2099,10 +2099,10 @@ type StatusResponse struct {
 	LivePrefixes     int32 `protobuf:"varint,10,opt,name=live_prefixes,json=livePrefixes,proto3" json:"live_prefixes,omitempty"`
 	UsualPrefixes    int32 `protobuf:"varint,11,opt,name=usual_prefixes,json=usualPrefixes,proto3" json:"usual_prefixes,omitempty"`
 	RequiredPrefixes int32 `protobuf:"varint,12,opt,name=required_prefixes,json=requiredPrefixes,proto3" json:"required_prefixes,omitempty"`
-	// The largest usual size that the node has kept, even if a confirmation has set it aside.
+	// The largest usual size that the node has kept, whatever the publishers have said since.
 	LargestPrefixes int32 `protobuf:"varint,63,opt,name=largest_prefixes,json=largestPrefixes,proto3" json:"largest_prefixes,omitempty"`
 	// The live prefixes that the node reaches, as a share of 1.25 times the floor,
-	// or of its usual ones if they are more and no fresh confirmation sets them aside.
+	// or of its usual ones or those that its peers state, if they are more.
 	Reach float64 `protobuf:"fixed64,13,opt,name=reach,proto3" json:"reach,omitempty"`
 	Seeds []*Seed `protobuf:"bytes,14,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The UDP address that the node has bound.
@@ -2579,7 +2579,7 @@ type Warnings struct {
 	LargeHolder bool `protobuf:"varint,5,opt,name=large_holder,json=largeHolder,proto3" json:"large_holder,omitempty"`
 	// Most peers have another network file, which this node refuses, or they refuse its own.
 	FileApart bool `protobuf:"varint,6,opt,name=file_apart,json=fileApart,proto3" json:"file_apart,omitempty"`
-	// The floor was last confirmed over two days ago, so the usual size counts again.
+	// The floor was last confirmed over two days ago, so the usual size no longer falls.
 	ConfirmationLapsed bool `protobuf:"varint,7,opt,name=confirmation_lapsed,json=confirmationLapsed,proto3" json:"confirmation_lapsed,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache

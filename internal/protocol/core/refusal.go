@@ -12,8 +12,7 @@ type Refusal struct {
 	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
 	Reason error
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
-	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
-	// whose peers warn it of a cut can have all that it needs.
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
 	// Just after a cut Have rests on a few seconds of draws, and can be off by half or more, so no message quotes it.
 	Have, Need int
 	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
@@ -29,8 +28,6 @@ func (r *Refusal) Error() string {
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
 		return fmt.Sprintf("%v: this caller is too slow: with so few live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Pace)
-	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
-		return fmt.Sprintf("%v: over a third of the prefixes in reach say that they are cut off", r.Reason)
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
@@ -52,10 +49,10 @@ func (r *Refusal) MarshalJSON() ([]byte, error) {
 	return json.Marshal(fields)
 }
 
-// cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
+// cutOff reports whether the node refuses for a cut.
 // If the requirement has been lowered since the node fell short, it is only catching up.
 func (c *Core) cutOff() bool {
-	return c.barred || c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+	return c.barred || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
 // leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
@@ -77,8 +74,6 @@ func (c *Core) refusal(now Instant) *Refusal {
 	switch {
 	case c.barred:
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live())}
-	case c.gate.Warned():
-		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: required}
 	case cutOff && required > MinPeers:
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Short()), Need: required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:

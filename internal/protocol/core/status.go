@@ -19,6 +19,7 @@ func (c *Core) Status(now Instant) Status {
 		Live:           int(math.Round(c.gate.Meter.Stated())),
 		Usual:          int(math.Round(c.gate.Size.Usual())),
 		Largest:        int(math.Round(c.gate.Size.Largest())),
+		Stated:         int(c.gate.Size.Stated()),
 		Required:       int(math.Ceil(c.gate.Size.Required())),
 		Reach:          c.gate.Reach(),
 		Floor:          c.gate.Size.Floor(),

@@ -32,6 +32,8 @@ type member struct {
 	fileDue time.Duration
 	answers [2][]answer
 	due     float64
+	// known is the most prefixes that it has reached in this run.
+	known float64
 	// seen is the size that it has truly had in reach for an era, as the publishers have since lowered it.
 	seen float64
 }
@@ -49,7 +51,7 @@ type network struct {
 	date   time.Time
 	file   Floors
 	nodes  [members]*member
-	// Attackers cross every cut, unless they hide, and state the lie. A memory holds ghosts times the network.
+	// Attackers cross every cut, unless they hide, and state the lie. A memory holds ghosts times what is known.
 	honest, hostile, ghosts float64
 	hiding                  bool
 	lie                     uint16
@@ -83,6 +85,7 @@ func (h *network) start(n *member, saved Usual) {
 	n.Gate, n.answers = NewGate(h.now, NewSize(h.file, FloorShare, saved, time.Minute)), [2][]answer{}
 	n.Size.SetWallClock(h.date)
 	n.SetDrawn(1)
+	n.known = 0
 }
 
 // reached returns the members on a node's side, and how many of its live prefixes are honest and hostile.
@@ -104,7 +107,8 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 		n.Heard(a.Try, a.size, false)
 	}
 	n.answers = [2][]answer{n.answers[1], n.answers[0][:0]}
-	population := h.ghosts * h.size()
+	n.known = min(max(n.known, honest+hostile), h.size())
+	population := h.ghosts * n.known
 	n.Advance(h.now, population, false, usualStock)
 	ask := func(try Try) {
 		switch drawn := h.random.Float64() * population; {

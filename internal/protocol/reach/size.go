@@ -89,13 +89,16 @@ func (s *Size) Largest() float64 { return s.kept.Largest() }
 // ShrunkAt is that of the floors in force.
 func (s *Size) ShrunkAt() int64 { return s.floors.ShrunkAt }
 
-// counted returns the size of which a share is required.
-func (s *Size) counted() float64 {
+// Stated returns the size that the node believes of its peers, or zero.
+func (s *Size) Stated() float64 {
 	if s.kept.Accepted {
-		return math.Round(s.usual)
+		return 0
 	}
-	return max(math.Round(s.usual), s.stated)
+	return s.stated
 }
+
+// counted returns the size of which a share is required.
+func (s *Size) counted() float64 { return max(math.Round(s.usual), s.Stated()) }
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }

@@ -31,7 +31,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"once more draws have proved":                            func(s *Facts) { cut(s, 750, 800) },
 		"than the 800 that are required":                         func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
 		"Too few of the usual 1500":                              func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
-		"peers say that they are cut off":                        func(s *Facts) { cut(s, 700, 600) },
+		"700 prefixes that this node's peers have seen":          func(s *Facts) { cut(s, 400, s.Floor+1); s.Usual, s.Stated = 0, 700 },
 		"get IPv4 working":                                       func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
 		"run peersample reset-reach once":                        func(s *Facts) { cut(s, 700, 1200); s.Usual = 1500 },
 		"shown that 600 prefixes answer":                         func(s *Facts) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },

@@ -37,7 +37,7 @@ func (s *Facts) floorFault() string {
 		return finding + ", and there is no lower floor: start nodes in more prefixes."
 	}
 	if s.Lapsed {
-		return "The floor was last confirmed over two days ago, so a crowd that comes and goes could halt this node: check this host's clock, or, if you publish the network's file, the timer that runs peersample network update."
+		return "The floor was last confirmed over two days ago, so this node forgets no crowd, and would halt if the network slowly shrank: check this host's clock, or, if you publish the network's file, the timer that runs peersample network update."
 	}
 	return ""
 }
@@ -49,14 +49,12 @@ func (s *Facts) floorFault() string {
 func (s *Facts) whyCutOff() string {
 	shortfall := fmt.Sprintf("Too few prefixes answer, and min-prefixes asks for %d", s.Floor)
 	cure := "fetch its newest file and reload"
-	const reset = ", or run peersample reset-reach once its publishers confirm that it has shrunk"
-	switch {
-	case s.Refusal.Need > s.Floor:
+	if s.Refusal.Need > s.Floor {
 		shortfall = fmt.Sprintf("Too few of the usual %d prefixes answer", s.Usual)
-		cure += reset
-	case s.Refusal.Have >= s.Refusal.Need:
-		shortfall = "Over a third of this node's peers say that they are cut off from the rest of the network"
-		cure += reset
+		if s.Stated > s.Usual {
+			shortfall = fmt.Sprintf("Too few answer of the %d prefixes that this node's peers have seen", s.Stated)
+		}
+		cure += ", or run peersample reset-reach once its publishers confirm that it has shrunk"
 	}
 	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, " + cure + s.missingFamily() + "." + s.mayBear()
 }

@@ -28,10 +28,8 @@ const hungAfter = 5 * time.Second
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
-// so late that the next is due, and 250 ms at least. The source is told of each round that is dropped, also of
-// those still held when the loop ends, so the rounds that a slow reader does get are independent too.
-// A reader's first stall in a minute also spoils the rounds that were drawn before it: they say
-// TooSoon, and are dropped if it has missed over three.
+// so late that the next is due, and 250 ms at least. The source is told how many rounds are held, and of each that is dropped,
+// also as the loop ends. So the rounds that a slow reader does get are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
@@ -40,7 +38,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{count: request.Count, interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -76,7 +74,6 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 // held keeps the events of a stream that have not been yielded.
 type held struct {
-	count    int
 	interval time.Duration
 	changed  chan struct{}
 	dropped  missed.Rounds
@@ -84,10 +81,7 @@ type held struct {
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
-	rounds  []heldRound
-	// missedAt is when the reader last missed a round, and owed the part of a miss that has yet to be reported.
-	missedAt time.Time
-	owed     float64
+	rounds  []Event
 	// busySince is when the loop was given its last event, or zero while it waits.
 	busySince time.Time
 	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
@@ -103,19 +97,21 @@ func (h *held) add(event Event) {
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		now := time.Now()
-		h.rounds = append(h.rounds, heldRound{Event: event, wary: h.wary(now)})
+		h.rounds = append(h.rounds, event)
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
-		h.dropMissed(now)
+		h.dropMissed(time.Now())
 	})
 }
 
-// dropWhile drops the oldest rounds, and tells their source.
+// dropWhile drops the oldest rounds, and tells their source of those and of the rest.
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
 		h.dropped.Add(1)
 	}
+	h.dropped.SetOpen(len(h.rounds))
 }
+
+func (h *held) dropMissed(now time.Time) { h.dropWhile(func() bool { return h.missed(now) }) }
 
 // missed reports whether the oldest round is due, and of no more use.
 func (h *held) missed(now time.Time) bool {
@@ -126,7 +122,7 @@ func (h *held) missed(now time.Time) bool {
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(then) || !then.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || h.tooEarly(oldest) || len(oldest.Peers) == 0 || oldest.Expired(now)
+	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -203,7 +199,7 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
-	h.prolongRests(now)
+	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
+	h.dropped.SetOpen(len(h.rounds))
 	return event, 0, nil
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -150,28 +149,6 @@ func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
 	}
 }
 
-func TestRoundsDrawnBeforeAReadersFirstStallSayTooSoon(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var tooSoon []uint64
-		for event, err := range peersample.WhenDue(t.Context(), steady{}, peersample.StreamRequest{Request: peersample.Request{Count: 20}, Ahead: 1499 * time.Millisecond}, nil) {
-			if err != nil {
-				t.Fatal(err)
-			}
-			if event.TooSoon > 0 {
-				tooSoon = append(tooSoon, event.Number)
-			}
-			if event.Number == 10 || event.Number == 40 {
-				time.Sleep(1100 * time.Millisecond)
-			} else if event.Number > 60 {
-				break
-			}
-		}
-		if want := []uint64{14, 15, 16, 17, 18}; !slices.Equal(tooSoon, want) {
-			t.Errorf("rounds %v say so, want %v", tooSoon, want)
-		}
-	})
-}
-
 func TestReaderOfWhenDueThatKeepsUpOnAverageLosesOnlyTheRoundsThatItMisses(t *testing.T) {
 	const stall, missed, stalls = 1100 * time.Millisecond, 3, 30
 	for _, c := range []struct {
@@ -275,22 +252,29 @@ func (l *listener) Stream(ctx context.Context, request peersample.StreamRequest)
 	return l.script.Stream(ctx, request)
 }
 
-// A node under its floor takes misses off the reader's pace.
-func TestWhenDueReportsNoRoundThatItYieldsAsMissed(t *testing.T) {
+// A round may count as rest only once the loop has had it.
+func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		source, used := &listener{script: script(strings.Repeat("r", 40))}, 0
-		for _, err := range peersample.WhenDue(ctx, source, peersample.StreamRequest{Interval: time.Second}, nil) {
-			if err != nil {
+		source, came, reported := &listener{script: script(strings.Repeat("r", 40))}, 0, 0
+		var used atomic.Int64
+		early := func(peersample.Round) {
+			synctest.Wait()
+			dropped, open := source.heard.Report()
+			if reported += dropped; came-reported-open != int(used.Load()) {
+				t.Errorf("of %d rounds it has used %d, and reports %d as dropped and %d as open", came, used.Load(), reported, open)
+			}
+			came++
+		}
+		for _, err := range peersample.WhenDue(t.Context(), source, peersample.StreamRequest{Interval: time.Second}, early) {
+			if err != nil || used.Add(1) == 20 {
 				break
 			}
-			if used++; used == 3 {
+			if used.Load()%7 == 3 {
 				time.Sleep(2500 * time.Millisecond)
 			}
 		}
-		if misses, rests := source.heard.Take(), source.heard.TakeRests(); misses != 40-used || rests == 0 {
-			t.Errorf("it uses %d of 40, and reports %d misses and %d more rests", used, misses, rests)
+		if reported == 0 {
+			t.Error("it has dropped none")
 		}
 	})
 }

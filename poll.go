@@ -208,12 +208,8 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 }
 
 // end cancels the poll unless it is done. Used says whether its caller has had an outcome to act on,
-// however many votes were in by then. If not, the round is missed. The result is final only after this.
-func (p *openPoll) end(used bool) {
-	if p.running.End(used) {
-		p.result.TooSoon = p.result.Distinct
-	}
-}
+// however many votes were in by then. If not, the round is missed.
+func (p *openPoll) end(used bool) { p.running.End(used) }
 
 // collect fills in the votes that have been settled since the last call, and passes each to arrived, unless that is nil.
 func (p *openPoll) collect(arrived func(Vote)) {

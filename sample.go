@@ -62,6 +62,10 @@ type Request struct {
 	// Its later rounds are independent only if the node knows. A stream or a schedule counts it once, as it
 	// starts. Leave out polls that a context has ended, and whatever a schedule, [WhenDue] or a daemon's client drops.
 	Missed int
+	// Open is how many earlier rounds of the same method the caller holds or awaits, and may yet drop. Peers rest as if those will
+	// be dropped, so that this round stays independent if they are. In a stream or a schedule it holds for every round.
+	// Leave out polls that are under way, and whatever [WhenDue] or a daemon's client holds.
+	Open int
 }
 
 // Validate reports why no node would serve the request.
@@ -72,11 +76,8 @@ func (r Request) Validate() error {
 	if r.MinDistinct < 0 || r.MinDistinct > r.Count {
 		return fmt.Errorf("%w: minDistinct is %d, and must be from 0 to the count, %d", ErrInvalidRequest, r.MinDistinct, r.Count)
 	}
-	if r.Pace < 0 {
-		return fmt.Errorf("%w: pace is %d, and must not be negative", ErrInvalidRequest, r.Pace)
-	}
-	if r.Missed < 0 {
-		return fmt.Errorf("%w: missed is %d, and must not be negative", ErrInvalidRequest, r.Missed)
+	if min(r.Pace, r.Missed, r.Open) < 0 {
+		return fmt.Errorf("%w: pace is %d, missed is %d and open is %d, and none may be negative", ErrInvalidRequest, r.Pace, r.Missed, r.Open)
 	}
 	return nil
 }
@@ -89,7 +90,7 @@ type Round struct {
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
 	// TooSoon is how many of those may repeat the caller's last 19 rounds other than by chance.
-	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
+	// It is zero unless demand has just jumped or is beyond what the node draws.
 	TooSoon int
 	// Reach is the live prefixes that the node reaches, as a share of 1.25 times the floor,
 	// or of its usual ones if they are more and no fresh confirmation sets them aside.
@@ -165,7 +166,7 @@ func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead tim
 func (r Request) by(user *driver.User) driver.Request {
 	return driver.Request{
 		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct, Pace: r.Pace},
-		User:    user, Missed: r.Missed,
+		User:    user, Missed: r.Missed, Open: r.Open,
 	}
 }
 

@@ -29,19 +29,5 @@ func (c *Client) askForBunch(ctx context.Context, request peersample.StreamReque
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.bunchEnd = a.turn.place + uint64(rounds)
-	p.askUpTo(p.bunchEnd)
-}
-
-// lostWithBunch reports whether a round was asked for in a bunch, and it or an earlier one of that has been missed.
-// It was dealt as if the reader would use those, so its peers might come again too soon.
-func (t turn) lostWithBunch(overtaken bool) bool {
-	p := t.pace
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	lost := t.place <= p.bunchEnd && (overtaken || t.place != p.settled+1)
-	if lost {
-		p.dropUpTo(p.bunchEnd)
-	}
-	return lost
+	p.askUpTo(a.turn.place + uint64(rounds))
 }

@@ -27,8 +27,8 @@ type pace struct {
 	interval time.Duration
 	// overlap is how far the daemon may hold an event back, and then send it together with later ones.
 	overlap time.Duration
-	// ask lets the daemon send so many more events.
-	ask func(events int)
+	// ask lets the daemon send so many more events, and tells it how many were dropped, and how many may yet be.
+	ask func(events, dropped, open int)
 	// measure starts a measurement of the round trip, which ends in a call of measured.
 	measure func()
 	// dropped counts the events that the reader has not had, until the daemon is told.
@@ -46,10 +46,6 @@ type pace struct {
 	came, number uint64
 	// settled is the place of the latest event that has been either used or added to dropped.
 	settled uint64
-	// earlyUpTo is that of the last which the daemon may have drawn before it heard of the latest drop.
-	earlyUpTo uint64
-	// bunchEnd is the place of the last event that was asked for as part of a bunch.
-	bunchEnd uint64
 	// asked is the place of the last event that has been asked for.
 	asked uint64
 	// late says that an event has been lost, or nearly, since the last measurement.
@@ -124,14 +120,12 @@ func (p *pace) arrived(number uint64, late bool) turn {
 }
 
 // use says that the reader gets an event, and so will get none of those before it that it has not had.
-// It reports whether the event was drawn as if one of those would be used.
-func (t turn) use() (early bool) {
+func (t turn) use() {
 	p := t.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.dropUpTo(t.place - 1)
 	p.settled = max(p.settled, t.place)
-	return t.place <= p.earlyUpTo
 }
 
 // end returns how many rounds the daemon has yet to be told of, as its stream ends. Any
@@ -140,13 +134,13 @@ func (p *pace) end() (dropped int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.dropUpTo(p.asked)
-	return p.dropped.Take() + p.dropped.TakeRests()
+	return p.dropped.Take()
 }
 
 func (p *pace) dropUpTo(place uint64) {
 	if place > p.settled {
 		p.dropped.Add(int(place - p.settled))
-		p.settled, p.earlyUpTo = place, p.asked
+		p.settled = place
 	}
 }
 
@@ -169,7 +163,9 @@ func (t turn) done(keptUp bool) {
 
 func (p *pace) askUpTo(place uint64) {
 	if place > p.asked {
-		p.ask(int(place - p.asked))
+		// The last of them may be drawn before any of the others has been used.
+		dropped, held := p.dropped.Report()
+		p.ask(int(place-p.asked), dropped, held+int(place-1-p.settled))
 		p.asked = place
 	}
 }

@@ -1,19 +1,19 @@
 package client
 
 import (
-	"slices"
 	"testing"
 	"time"
 
+	"pgregory.net/rapid"
+
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // startedPace returns a pace at the usual interval, and how many events it has asked for, with the first.
 func startedPace(trip, overlap time.Duration, remote bool) (p *pace, asked *int) {
 	asked = new(1)
-	p = &pace{interval: peersample.DefaultInterval, overlap: overlap, ask: func(events int) { *asked += events }, measure: func() {}}
+	p = &pace{interval: peersample.DefaultInterval, overlap: overlap, ask: func(events, _, _ int) { *asked += events }, measure: func() {}, dropped: new(missed.Rounds)}
 	p.start(trip, remote)
 	return p, asked
 }
@@ -58,32 +58,31 @@ func TestOneSlowUpgradeDoesNotMakeADaemonFar(t *testing.T) {
 	}
 }
 
-func TestRoundsThatAFarDaemonDrewBeforeItHeardOfADropSayTooSoon(t *testing.T) {
-	c, err := New("unix:unused")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer c.Close()
-	for trip, want := range map[time.Duration][]uint64{0: nil, 300 * time.Millisecond: {6, 7}} {
-		p, _ := startedPace(trip, 0, true)
-		p.dropped = new(missed.Rounds)
-		var early []uint64
-		for number := uint64(1); number < 12; number++ {
-			a := arrival{turn: p.arrived(number, false), drawn: c.now(), due: clock.Now(), limit: clock.Now() + time.Hour}
-			if number == 5 && trip > 0 {
-				continue // the next has overtaken it
-			}
-			a.Round = peersample.Round{Peers: []peersample.Peer{{ExpiresAt: time.Now().Add(time.Hour)}}, Distinct: 1}
-			event, err := c.vet(t.Context(), peersample.Request{Count: 1}, a)
-			if err != nil || event.Refusal != nil {
-				t.Fatal(err, event.Refusal)
-			}
-			if a.turn.done(true); event.TooSoon > 0 {
-				early = append(early, number)
+// The daemon may draw every event as soon as it is asked for. The reader holds some, as WhenDue does, and passes over others.
+func TestADaemonCountsAsRestOnlyTheRoundsThatItsReaderHasUsed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var drawn, reported, used, held int
+		p := &pace{interval: peersample.DefaultInterval, measure: func() {}, dropped: new(missed.Rounds)}
+		p.ask = func(events, dropped, open int) {
+			drawn, reported = drawn+events, reported+dropped
+			if counted := drawn - 1 - reported - open; counted != used {
+				t.Fatalf("round %d counts on %d, and %d were used", drawn, counted, used)
 			}
 		}
-		if !slices.Equal(early, want) {
-			t.Errorf("at a round trip of %v, the rounds %v say so, want %v", trip, early, want)
+		drawn = 1
+		p.start(rapid.SampledFrom([]time.Duration{0, 300 * time.Millisecond, time.Second}).Draw(t, "trip"), true)
+		for number := uint64(1); number < 50; number++ {
+			turn := p.arrived(number, false)
+			if int(number) < drawn && rapid.Bool().Draw(t, "overtaken") {
+				continue
+			}
+			turn.use()
+			taken := rapid.IntRange(0, held+1).Draw(t, "taken")
+			lost := rapid.IntRange(0, taken).Draw(t, "lost")
+			used, held = used+taken-lost, held+1-taken
+			p.dropped.Add(lost)
+			p.dropped.SetOpen(held)
+			turn.done(rapid.Bool().Draw(t, "kept up"))
 		}
-	}
+	})
 }

@@ -50,6 +50,8 @@ type pipeEnd struct {
 	buffer []byte
 	// trip is how long the upgrade took.
 	trip time.Duration
+	// open is the last count of open rounds that the daemon was given.
+	open int
 }
 
 // piped returns a method that goes through a pipe.
@@ -125,7 +127,7 @@ func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pac
 	defer end.hangUp()
 	context.AfterFunc(ctx, end.interrupt)
 	defer func() { end.leave(pace.end()) }()
-	pace.ask = func(events int) { end.ask(events, pace.dropped.Take(), pace.dropped.TakeRests()) }
+	pace.ask = end.ask
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
 	pace.origin = origin{earliest: p.client.now()}
 	err = end.send(request)
@@ -235,10 +237,13 @@ func (e *pipeEnd) send(request any) (err error) {
 	return err
 }
 
-// ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped.
-func (e *pipeEnd) ask(events, dropped, rests int) {
-	frames := pipe.AppendPace(nil, pipe.Pace{Missed: dropped, Rests: rests, WantsMore: true})
-	for range events - 1 {
+// ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped and that may yet be.
+func (e *pipeEnd) ask(events, dropped, open int) {
+	var frames []byte
+	if dropped > 0 || open != e.open {
+		frames, e.open = pipe.AppendPace(nil, pipe.Pace{Missed: dropped, Open: open}), open
+	}
+	for range events {
 		frames = pipe.AppendPace(frames, pipe.Pace{WantsMore: true})
 	}
 	_, _ = e.Write(frames) // the next read finds any failure

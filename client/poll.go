@@ -51,10 +51,12 @@ func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (
 	}
 	c.lostResults.Add(request.Missed)
 	// The daemon would refuse it too, but each such call would take one of its connections.
-	if c.openPolls.Add(1) > endpoint.MaxOpenPolls {
+	open := int(c.openPolls.Add(1))
+	if open > endpoint.MaxOpenPolls {
 		c.openPolls.Add(-1)
 		return nil, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
 	}
+	request.Open = withOpen(request.Open, open)
 	request.Query, request.Missed = bytes.Clone(request.Query), c.lostResults.Take()
 	return &askedPoll{c, request, pollStart{moment: c.now()}}, nil
 }

@@ -130,14 +130,3 @@ func TestStreamEndsWithItsContext(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
-
-func TestStreamIsNotCalledTooSlowForTheCallThatReplacesALateRound(t *testing.T) {
-	c := newClient(t, "unix:none")
-	c.sample = func(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
-		return nil, apiconv.EncodeError(&peersample.Refusal{Reason: peersample.ErrCutOff, Pace: 60})
-	}
-	event, err := c.vet(t.Context(), farAhead.Request, arrival{due: clock.Now() - time.Minute})
-	if err != nil || !errors.Is(event.Refusal, ErrExpired) {
-		t.Errorf("got %v, and the error %v", event.Refusal, err)
-	}
-}

@@ -27,12 +27,16 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	var staleAt time.Duration
 	err := s.withPollPlace(ctx, caller, m, func(ctx context.Context, request peersample.PollRequest) (err error) {
 		staleAt = fresh.PollEnd(s.now(), request.Timeout)
-		event.PollResult, err = caller.Poll(ctx, request)
+		caller.open.Add(1)
+		if event.PollResult, err = caller.Poll(ctx, request); err != nil {
+			caller.open.Add(-1)
+		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
+	defer caller.open.Add(-1)
 	if err := s.prepareReply(ctx, event, staleAt, caller); err != nil {
 		return nil, err
 	}
@@ -53,6 +57,7 @@ func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollR
 	defer cancel()
 	if c.placePoll(wait) {
 		if s.rooms.polled.take(&c.occupant, request.Count) {
+			request.Open = max(request.Open, int(caller.open.Load()))
 			request.Missed = caller.dropped.Take()
 			err = poll(process.WithName(ctx, c.conn.process), request)
 			s.rooms.polled.leave(&c.occupant)

@@ -31,8 +31,6 @@ type pollStream struct {
 	owed map[uint64]time.Duration
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
 	dropped missed.Rounds
-	// The polls up to earlyUpTo were drawn as if a result would be used that was not sent.
-	earlyUpTo uint64
 	// unsure has when the latest results went to a reader that is not paced. It may hang up at the first of them.
 	unsure []time.Time
 	// stopListening returns once all that the reader has reported is in dropped.
@@ -111,14 +109,8 @@ func (s *pollStream) countUnused() {
 func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) error {
 	c, isVote := s.call, event.Arrived != nil
 	staleAt := fresh.PollEnd(s.began+event.Elapsed, s.schedule.Timeout)
-	wasResult := event.Votes != nil
 	if err := s.service.prepareVotes(ctx, &event, staleAt, &s.dropped); err != nil {
 		return err
-	}
-	if wasResult && event.Votes == nil {
-		s.earlyUpTo = s.present()
-	} else if event.Number <= s.earlyUpTo {
-		event.TooSoon = event.Distinct
 	}
 	switch {
 	case !isVote:

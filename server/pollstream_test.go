@@ -3,13 +3,13 @@ package server
 import (
 	"context"
 	"iter"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // A result that a schedule has given counts as used, unless the stream reports it as dropped.
@@ -100,37 +100,31 @@ func TestPollsNumbersRiseAfterASuspend(t *testing.T) {
 	})
 }
 
-// lateResults has drawn three polls when the first is handed over, and that one's peers have just expired.
-type lateResults struct{ user }
+// lateResults gives one whose peers have just expired. It then notes what a node would hear before its next poll.
+type lateResults struct {
+	user
+	heard *int
+}
 
-func (lateResults) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+func (l lateResults) Polls(ctx context.Context, _ peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		sleep(ctx, 2*schedule.Interval)
-		for number, lasts := uint64(1), time.Duration(0); ; number, lasts = number+1, time.Minute {
-			votes := []peersample.Vote{{Peer: peersample.Peer{ExpiresAt: time.Now().Add(lasts)}}}
-			if !yield(peersample.PollEvent{Number: number, PollResult: peersample.PollResult{Votes: votes, Distinct: 1}}, ctx.Err()) {
-				return
-			}
-			sleep(ctx, schedule.Interval)
+		votes := []peersample.Vote{{Peer: peersample.Peer{ExpiresAt: time.Now()}}}
+		if yield(peersample.PollEvent{Number: 1, PollResult: peersample.PollResult{Votes: votes, Distinct: 1}}, nil) {
+			*l.heard = missed.Of(ctx).Take()
+			yield(peersample.PollEvent{}, peersample.ErrClosed)
 		}
 	}
 }
 
-func TestResultsThatWereDrawnBehindOneThatExpiresInTheServerSayTooSoon(t *testing.T) {
+// The polls that were drawn before it was handed over took it for open.
+func TestAResultThatExpiresInTheServerIsReportedBeforeTheNextPollIsDrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var early []uint64
+		heard := 0
 		s, ctx, hangUp := newBarePollStream(t)
-		s.send = func(m *pb.StreamPollsResponse) error {
-			if m.GetResult().GetTooSoon() > 0 {
-				early = append(early, m.GetNumber())
-			}
-			if m.GetNumber() == 6 {
-				hangUp()
-			}
-			return nil
-		}
-		if err := s.run(ctx, lateResults{}); !slices.Equal(early, []uint64{2, 3}) {
-			t.Errorf("the results %v say so, and the stream ended with %v", early, err)
+		defer hangUp()
+		s.send = func(*pb.StreamPollsResponse) error { return nil }
+		if err := s.run(ctx, lateResults{heard: &heard}); heard != 1 {
+			t.Errorf("%d were reported, and the stream ended with %v", heard, err)
 		}
 	})
 }

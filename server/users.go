@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/missed"
@@ -46,6 +47,8 @@ type caller struct {
 	user
 	// dropped counts the results of Poll that the server has not sent or the caller not used, until the node is told.
 	dropped missed.Rounds
+	// open counts its polls that the node has been asked for, and that the server may yet drop.
+	open atomic.Int32
 	// latest is the number of its latest call, and previous that of the one before, or zero.
 	latest, previous uint64
 }

@@ -22,6 +22,8 @@ func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, sen
 	var unsent error
 	err := s.withPollPlace(ctx, caller, m.GetPoll(), func(ctx context.Context, request peersample.PollRequest) error {
 		staleAt := fresh.PollEnd(s.now(), request.Timeout)
+		caller.open.Add(1)
+		defer caller.open.Add(-1)
 		for event, err := range caller.Votes(ctx, request) {
 			if err != nil {
 				return err

@@ -2,141 +2,135 @@ package independence
 
 import (
 	"context"
-	"errors"
-	"iter"
 	"math/rand/v2"
-	"strconv"
+	"net/netip"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
 
-// withOverlappingPolls has every poll last until its timeout, on a node that has seats to spare.
+// withOverlappingPolls has every poll last until its timeout.
 func withOverlappingPolls(t *testing.T, test func(t *testing.T, p *harness.Puppets)) {
-	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
-		p.Locked(func() { p.VoteLag = func(prefix.Host, wire.Nonce) time.Duration { return time.Second } })
+	harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
+		p.Locked(func() { p.VoteLag = func(prefix.Host, wire.Nonce) time.Duration { return 3 * time.Second } })
 		test(t, p)
 	})
 }
 
-func saysTooSoon(r peersample.PollResult) bool { return r.TooSoon == r.Distinct }
-
-// Their peers were picked as if the dropped one would be seen.
-func TestResultsThatWereDrawnBehindADroppedOneSayTooSoon(t *testing.T) {
-	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
-		const staleAfter = peersample.DefaultPollTimeout + time.Second
-		var starts []time.Time
-		schedule := peersample.PollSchedule{PollRequest: harness.AskTwenty, NextQuery: func() []byte {
-			starts = append(starts, time.Now())
-			return strconv.AppendInt(nil, int64(len(starts)-1), 10)
-		}}
-		random, next, results, behind, plain := rand.New(rand.NewPCG(1, 2)), 0, 0, 0, 0
-		var droppedAt time.Time
-		for event, err := range p.Polls(t.Context(), schedule) {
-			index, unreadable := strconv.Atoi(string(event.Query))
-			if err := errors.Join(err, event.Refusal, unreadable); err != nil {
-				t.Fatal(err)
-			}
-			if index > next {
-				droppedAt = starts[index-1].Add(staleAfter)
-			}
-			if next = index + 1; starts[index].Before(droppedAt) {
-				if behind++; !saysTooSoon(event.PollResult) {
-					t.Errorf("result %d says that %d came too soon", event.Number, event.TooSoon)
-				}
-			} else if event.TooSoon == 0 {
-				plain++
-			}
-			if results++; results == 300 {
-				break
-			} else if results%20 == 0 {
-				time.Sleep(1260*time.Millisecond + time.Duration(random.Int64N(int64(400*time.Millisecond))))
-			}
-		}
-		if behind < 5 || plain < 200 {
-			t.Errorf("%d results were behind a dropped one, and %d others were called independent", behind, plain)
-		}
-	})
-}
-
-// startedPoll returns once the round of a poll has been drawn. Its result may then be awaited, or the poll given up.
-func startedPoll(t *testing.T, p *harness.Puppets) (await func() peersample.PollResult, giveUp func()) {
-	next, stop := iter.Pull2(p.Votes(t.Context(), harness.AskTwenty))
-	t.Cleanup(stop)
-	event := func() peersample.PollEvent {
-		event, err, _ := next()
-		if err != nil {
-			t.Fatal(err)
-		}
-		return event
+// wantRested fails if a seat comes again within 20 of the rounds that were used, or if over a few are marked. Two seats of one host that are
+// drawn in one step can look alike, and meet at any distance. A seat whose rest was counted wrongly comes again just under 20.
+func wantRested(t *testing.T, p *harness.Puppets, used []peersample.Round) {
+	t.Helper()
+	type seat struct {
+		addr          netip.AddrPort
+		expires, ends int64
 	}
-	event()
-	return func() peersample.PollResult {
-		for {
-			if e := event(); e.Votes != nil {
-				return e.PollResult
+	last, early, twins, marked := map[seat]int{}, 0, 0, 0
+	for i, r := range used {
+		marked += min(r.TooSoon, 1)
+		for _, peer := range r.Peers {
+			s := seat{peer.Addr, peer.ExpiresAt.UnixMilli(), peer.KeepUntil.UnixMilli()}
+			if before, met := last[s]; met && r.TooSoon == 0 && i-before < 20 {
+				if i-before >= 15 {
+					early++
+				} else {
+					twins++
+				}
+			}
+			last[s] = i
+		}
+	}
+	t.Logf("%d rounds, %d marked; %d unmarked seats after 15 to 19 rounds, and %d sooner; %d draws a second", len(used), marked, early, twins, p.Status().DrawsPerSecond)
+	if early > 5+twins || marked > len(used)/50 {
+		t.Fail()
+	}
+}
+
+// Four calls begin each second. A tenth are given up after later ones have had their results.
+func TestCallsThatOvertakeOnesWhichAreThenGivenUpRepeatNoSeatEarly(t *testing.T) {
+	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
+		rounds, random := make([]peersample.Round, 1200), rand.New(rand.NewPCG(1, 2))
+		var calls sync.WaitGroup
+		for i := range rounds {
+			request := harness.AskTwenty
+			if random.IntN(10) == 0 {
+				request.Timeout = 2 * time.Second
+			}
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), 1400*time.Millisecond)
+				defer cancel()
+				result, _ := p.Poll(ctx, request)
+				rounds[i] = result.Round()
+			})
+			time.Sleep(peersample.DefaultInterval)
+		}
+		calls.Wait()
+		wantRested(t, p, slices.DeleteFunc(rounds, func(r peersample.Round) bool { return len(r.Peers) == 0 }))
+	})
+}
+
+// stallNowAndThen is busy after every twentieth round, for long enough to lose some, and reports whether to go on.
+func stallNowAndThen(used int) (more bool) {
+	if used%20 == 0 {
+		time.Sleep(1260*time.Millisecond + time.Duration(used*7919%400)*time.Millisecond)
+	}
+	return used < 1200
+}
+
+func TestAScheduleThatDropsResultsRepeatsNoSeatEarly(t *testing.T) {
+	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
+		var used []peersample.Round
+		for event, err := range p.Polls(t.Context(), peersample.PollSchedule{PollRequest: harness.AskTwenty}) {
+			if err != nil || event.Refusal != nil {
+				t.Fatal(err, event.Refusal)
+			}
+			if used = append(used, event.Round()); !stallNowAndThen(len(used)) {
+				break
 			}
 		}
-	}, stop
-}
-
-func TestOnlyPollsThatWereDrawnBehindOneThatIsGivenUpSayTooSoon(t *testing.T) {
-	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
-		before, _ := startedPoll(t, p)
-		_, giveUp := startedPoll(t, p)
-		behind, _ := startedPoll(t, p)
-		giveUp()
-		after, _ := startedPoll(t, p)
-		if a, b, c := before(), behind(), after(); saysTooSoon(a) || !saysTooSoon(b) || saysTooSoon(c) {
-			t.Errorf("too soon: %d in the poll before it, %d in the one behind, and %d in the one after its end", a.TooSoon, b.TooSoon, c.TooSoon)
-		}
+		wantRested(t, p, used)
 	})
 }
 
-func TestAResultThatOvertakesAPollWhichIsThenGivenUpIsNotMarked(t *testing.T) {
-	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
-		ctx, giveUp := context.WithCancel(t.Context())
-		slow, ended := harness.AskTwenty, make(chan error)
-		slow.Timeout = peersample.MaxPollTimeout
-		p.Locked(func() { p.VoteLag = func(prefix.Host, wire.Nonce) time.Duration { return slow.Timeout } })
-		go func() {
-			_, err := p.Poll(ctx, slow)
-			ended <- err
-		}()
-		time.Sleep(peersample.DefaultInterval)
-		await, _ := startedPoll(t, p)
-		result := await()
-		if giveUp(); !errors.Is(<-ended, context.Canceled) {
-			t.Fatal("the first poll was not given up")
+func TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly(t *testing.T) {
+	harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
+		var used []peersample.Round
+		for event, err := range peersample.WhenDue(t.Context(), p, peersample.StreamRequest{Request: harness.AskTwenty.Request, Ahead: 2 * time.Second}, nil) {
+			if err != nil || event.Refusal != nil {
+				t.Fatal(err, event.Refusal)
+			}
+			if used = append(used, event.Round); !stallNowAndThen(len(used)) {
+				break
+			}
 		}
-		knownbug.Shows(t, "results-behind-a-dropped-one", !saysTooSoon(result), "the second says that %d came too soon", result.TooSoon)
+		wantRested(t, p, used)
 	})
 }
 
-// After a pause, a new call may run before those whose polls have gone stale in it.
-func TestCallersThatHaveYetToDropStalePollsSpoilNoNewOne(t *testing.T) {
-	withOverlappingPolls(t, func(t *testing.T, p *harness.Puppets) {
-		const pause = 2 * time.Second
-		ctx, wake := context.WithCancel(t.Context())
-		ended := make(chan error)
-		go func() {
-			_, err := p.Poll(ctx, harness.AskTwenty)
-			ended <- err
-		}()
-		time.Sleep(peersample.DefaultInterval)
-		p.Stall.Store(int64(pause + peersample.DefaultInterval))
-		time.Sleep(pause)
-		await, _ := startedPoll(t, p)
-		if wake(); !errors.Is(<-ended, context.Canceled) {
-			t.Fatal("the first poll did not outlast the pause")
-		}
-		if saysTooSoon(await()) {
-			t.Error("the second is marked")
-		}
+// It keeps eight rounds in hand, and uses or drops the oldest.
+func TestACallerThatSaysHowManyRoundsItHoldsMeetsNoSeatEarly(t *testing.T) {
+	harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
+		var held, used []peersample.Round
+		random, missed := rand.New(rand.NewPCG(1, 2)), 0
+		everyInterval(1200, func() {
+			round, err := p.SampleRound(peersample.Request{Count: 20, Missed: missed, Open: len(held)})
+			harness.WantNoError(t, err)
+			if held, missed = append(held, round), 0; len(held) <= 8 {
+				return
+			}
+			if random.IntN(8) == 0 {
+				missed = 1
+			} else {
+				used = append(used, held[0])
+			}
+			held = held[1:]
+		})
+		wantRested(t, p, used)
 	})
 }

@@ -91,7 +91,10 @@ type SampleRequest struct {
 	Missed int32 `protobuf:"varint,5,opt,name=missed,proto3" json:"missed,omitempty"`
 	// The samples a second that the caller takes, or zero for 80. Under its floor a node refuses a pace that is too slow.
 	// That of a stream is its count in each interval, unless this is less.
-	Pace          int32 `protobuf:"varint,6,opt,name=pace,proto3" json:"pace,omitempty"`
+	Pace int32 `protobuf:"varint,6,opt,name=pace,proto3" json:"pace,omitempty"`
+	// How many earlier rounds of the same method this name holds or awaits, and may yet drop. Peers rest as if those
+	// will be dropped. In a stream it holds for every round. The node counts the polls that it has open itself.
+	Open          int32 `protobuf:"varint,7,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,13 @@ func (x *SampleRequest) GetPace() int32 {
 	return 0
 }
 
+func (x *SampleRequest) GetOpen() int32 {
+	if x != nil {
+		return x.Open
+	}
+	return 0
+}
+
 // One round.
 type SampleResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -180,7 +190,7 @@ type SampleResponse struct {
 	// Present, and true, only if the node is cut off.
 	Partial *bool `protobuf:"varint,4,opt,name=partial,proto3,oneof" json:"partial,omitempty"`
 	// How many of the distinct peers may repeat the caller's last 19 rounds other than by chance.
-	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
+	// It is zero unless demand has just jumped or is beyond what the node draws.
 	TooSoon int32 `protobuf:"varint,5,opt,name=too_soon,json=tooSoon,proto3" json:"too_soon,omitempty"`
 	// When the round was drawn. Like every date here it is by the daemon's wall clock, which can be
 	// set. To tell an age, go by when you sent the request, and in a stream by elapsed_ms.
@@ -765,8 +775,9 @@ type PollRequest struct {
 	// Unless zero, end the poll as soon as this many votes have equal replies, or no longer
 	// can. It must be over half of count. A repeated peer counts in each of its places.
 	Quorum int32 `protobuf:"varint,7,opt,name=quorum,proto3" json:"quorum,omitempty"`
-	// As in SampleRequest.
+	// These two are as in SampleRequest.
 	Pace          int32 `protobuf:"varint,8,opt,name=pace,proto3" json:"pace,omitempty"`
+	Open          int32 `protobuf:"varint,9,opt,name=open,proto3" json:"open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +864,13 @@ func (x *PollRequest) GetQuorum() int32 {
 func (x *PollRequest) GetPace() int32 {
 	if x != nil {
 		return x.Pace
+	}
+	return 0
+}
+
+func (x *PollRequest) GetOpen() int32 {
+	if x != nil {
+		return x.Open
 	}
 	return 0
 }
@@ -4404,14 +4422,15 @@ var File_peersample_v1_sampler_proto protoreflect.FileDescriptor
 
 const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
-	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbc\x01\n" +
+	"\x1bpeersample/v1/sampler.proto\x12\rpeersample.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xd0\x01\n" +
 	"\rSampleRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
 	"\fmin_distinct\x18\x03 \x01(\x05R\vminDistinct\x12!\n" +
 	"\fomit_repeats\x18\x04 \x01(\bR\vomitRepeats\x12\x16\n" +
 	"\x06missed\x18\x05 \x01(\x05R\x06missed\x12\x12\n" +
-	"\x04pace\x18\x06 \x01(\x05R\x04pace\"\xea\x01\n" +
+	"\x04pace\x18\x06 \x01(\x05R\x04pace\x12\x12\n" +
+	"\x04open\x18\a \x01(\x05R\x04open\"\xea\x01\n" +
 	"\x0eSampleResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x14\n" +
@@ -4462,7 +4481,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x12\"\n" +
 	"\n" +
 	"elapsed_ms\x18\x03 \x01(\x01H\x00R\telapsedMs\x88\x01\x01B\r\n" +
-	"\v_elapsed_ms\"\xfa\x01\n" +
+	"\v_elapsed_ms\"\x8e\x02\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +
 	"\rallow_partial\x18\x02 \x01(\bR\fallowPartial\x12!\n" +
@@ -4471,7 +4490,8 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\atimeout\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\atimeout\x12\x16\n" +
 	"\x06missed\x18\x06 \x01(\x05R\x06missed\x12\x16\n" +
 	"\x06quorum\x18\a \x01(\x05R\x06quorum\x12\x12\n" +
-	"\x04pace\x18\b \x01(\x05R\x04pace\"\xa6\x02\n" +
+	"\x04pace\x18\b \x01(\x05R\x04pace\x12\x12\n" +
+	"\x04open\x18\t \x01(\x05R\x04open\"\xa6\x02\n" +
 	"\fPollResponse\x12)\n" +
 	"\x05votes\x18\x01 \x03(\v2\x13.peersample.v1.VoteR\x05votes\x12\x1a\n" +
 	"\bdistinct\x18\x02 \x01(\x05R\bdistinct\x12\x19\n" +

@@ -55,6 +55,11 @@ func (m *SampleRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Open != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Open))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Pace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
 		i--
@@ -629,6 +634,11 @@ func (m *PollRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Open != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Open))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Pace != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Pace))
@@ -3923,6 +3933,9 @@ func (m *SampleRequest) SizeVT() (n int) {
 	if m.Pace != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pace))
 	}
+	if m.Open != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Open))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4165,6 +4178,9 @@ func (m *PollRequest) SizeVT() (n int) {
 	}
 	if m.Pace != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Pace))
+	}
+	if m.Open != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Open))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5583,6 +5599,25 @@ func (m *SampleRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pace |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			m.Open = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Open |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7075,6 +7110,25 @@ func (m *PollRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Pace |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Open", wireType)
+			}
+			m.Open = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Open |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -15,7 +15,8 @@ import (
 // EncodePollRequest needs a valid request, whose numbers fit the message.
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
-		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Pace: capped(r.Pace), Missed: capped(r.Missed),
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct),
+		Pace: capped(r.Pace), Missed: capped(r.Missed), Open: capped(r.Open),
 		Query: r.Query, Timeout: durationpb.New(r.Timeout), Quorum: int32(r.Quorum),
 	}
 }

@@ -13,7 +13,8 @@ import (
 // EncodeRequest needs a valid request, whose numbers fit the message. Its reply needs RestoreRepeats.
 func EncodeRequest(r peersample.Request) *pb.SampleRequest {
 	return &pb.SampleRequest{
-		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Pace: capped(r.Pace), Missed: capped(r.Missed), OmitRepeats: true,
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), OmitRepeats: true,
+		Pace: capped(r.Pace), Missed: capped(r.Missed), Open: capped(r.Open),
 	}
 }
 
@@ -27,12 +28,14 @@ type roundRequest interface {
 	GetMinDistinct() int32
 	GetPace() int32
 	GetMissed() int32
+	GetOpen() int32
 }
 
 // DecodeRequest is the inverse of EncodeRequest. It does not validate.
 func DecodeRequest(m roundRequest) peersample.Request {
 	return peersample.Request{
-		Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Pace: int(m.GetPace()), Missed: int(m.GetMissed()),
+		Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()),
+		Pace: int(m.GetPace()), Missed: int(m.GetMissed()), Open: int(m.GetOpen()),
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 func TestEveryOptionOfARequestReachesTheDaemon(t *testing.T) {
-	want := peersample.Request{Count: 20, AllowPartial: true, MinDistinct: 12, Pace: 40, Missed: 3}
+	want := peersample.Request{Count: 20, AllowPartial: true, MinDistinct: 12, Pace: 40, Missed: 3, Open: 2}
 	if got := DecodeRequest(EncodeRequest(want)); got != want {
 		t.Errorf("a round's request became %+v", got)
 	}

@@ -62,33 +62,28 @@ const (
 
 // Pace is the frame of a paced reader.
 type Pace struct {
-	// Missed rounds were dropped. Peers are to rest for those, and for Rests more.
-	Missed, Rests int
-	WantsMore     bool
+	// Missed rounds were dropped.
+	Missed    int
+	WantsMore bool
+	// Open rounds may yet be dropped, when the next is drawn. Only a frame that wants no more says so.
+	Open int
 }
 
 // AppendPace adds one.
 func AppendPace(b []byte, p Pace) []byte {
-	rounds := min(p.Missed+p.Rests, mostMissed)
-	message := make([]byte, rounds*missedSize, rounds*missedSize+1)
-	for round := p.Missed; round < rounds; round++ {
-		message[round*missedSize] = 1
-	}
+	message := make([]byte, min(p.Missed, mostMissed)*missedSize)
 	if !p.WantsMore {
-		message = message[:cap(message)]
+		message = binary.BigEndian.AppendUint16(message, uint16(min(p.Open, mostMissed)))
 	}
 	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(len(message))), message...)
 }
 
 // ParsePace reads the message of a frame that AppendPace has made.
 func ParsePace(message []byte) Pace {
-	p := Pace{WantsMore: len(message)%missedSize == 0}
-	for ; len(message) >= missedSize; message = message[missedSize:] {
-		if message[0] == 1 {
-			p.Rests++
-		} else {
-			p.Missed++
-		}
+	rest := message[len(message)-len(message)%missedSize:]
+	p := Pace{Missed: len(message) / missedSize, WantsMore: len(rest) == 0}
+	if len(rest) >= 2 {
+		p.Open = int(binary.BigEndian.Uint16(rest))
 	}
 	return p
 }

@@ -30,11 +30,11 @@ func FuzzRead(f *testing.F) {
 	})
 }
 
-// Earlier releases go by the length alone, and so take rests for misses.
-func TestPaceKeepsRestsApartFromMisses(t *testing.T) {
-	for _, p := range []Pace{{}, {WantsMore: true}, {Missed: 3}, {Rests: 2, WantsMore: true}, {Missed: 5, Rests: 7}} {
+// The release before goes by the length alone.
+func TestPaceIsReadAsItWasWritten(t *testing.T) {
+	for _, p := range []Pace{{}, {WantsMore: true}, {Missed: 3}, {Missed: 2, WantsMore: true}, {Missed: 5, Open: 7}, {Open: 303}} {
 		message := AppendPace(nil, p)[headerSize:]
-		if got := ParsePace(message); got != p || len(message)/32 != p.Missed+p.Rests {
+		if got := ParsePace(message); got != p || len(message)/32 != p.Missed || len(message)%32 == 0 != p.WantsMore {
 			t.Errorf("%+v takes %d bytes, and is read as %+v", p, len(message), got)
 		}
 	}

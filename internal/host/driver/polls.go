@@ -62,8 +62,6 @@ type Poll struct {
 	user      *User
 	// After staleAt nobody can use its outcome. That is never for an eager poll, whose caller may have stopped at a vote.
 	staleAt core.Instant
-	// behindMiss says that a round which counted as rest for its peers has since been missed.
-	behindMiss bool
 }
 
 // StartPoll deals a round, passes it to use as Deal does, and asks its distinct peers.
@@ -118,14 +116,11 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 }
 
 // End cancels a poll, unless it is done. If its outcome goes unused, its round is missed, as by Driver.Miss.
-// It reports whether its peers may have come too soon, since an earlier poll of its user was missed while it was open.
-func (p *Poll) End(used bool) (behindMiss bool) {
+func (p *Poll) End(used bool) {
 	p.driver.Do(func(_ *core.Core, now core.Instant) {
 		p.driver.polls.Cancel(now, p.poll)
 		p.user.settle(p, used)
-		behindMiss = p.behindMiss
 	})
-	return behindMiss
 }
 
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.

@@ -1,5 +1,5 @@
-// Package missed tells the source of a stream how many of its rounds the reader has dropped unused.
-// The count travels in the stream's context, so it passes whatever stands between the two.
+// Package missed tells the source of a stream how many of its rounds the reader has dropped unused, and how many it
+// may yet drop. The counts travel in the stream's context, so they pass whatever stands between the two.
 package missed
 
 import (
@@ -7,20 +7,26 @@ import (
 	"sync/atomic"
 )
 
-// Rounds counts those that the source has yet to hear of. It is safe for concurrent use.
-type Rounds struct{ count, rests atomic.Int64 }
+// Rounds has those counts. It is safe for concurrent use.
+type Rounds struct{ dropped, open atomic.Int64 }
 
-// Add notes so many more.
-func (r *Rounds) Add(rounds int) { r.count.Add(int64(rounds)) }
+// Add notes so many more that were dropped.
+func (r *Rounds) Add(rounds int) { r.dropped.Add(int64(rounds)) }
 
-// Take returns the count, and starts it again.
-func (r *Rounds) Take() int { return int(r.count.Swap(0)) }
+// Take returns how many were dropped, and starts that count again.
+func (r *Rounds) Take() int { return int(r.dropped.Swap(0)) }
 
-// Prolong asks that peers rest for so many more rounds, as if those had been missed. They still count toward the reader's pace.
-func (r *Rounds) Prolong(rounds int) { r.rests.Add(int64(rounds)) }
+// SetOpen gives how many the reader holds. It must first Add any that it no longer holds because it has dropped them.
+func (r *Rounds) SetOpen(rounds int) { r.open.Store(int64(rounds)) }
 
-// TakeRests is Take for Prolong.
-func (r *Rounds) TakeRests() int { return int(r.rests.Swap(0)) }
+// Report is Take, with how many are open. A round that is dropped meanwhile is in one count or both.
+func (r *Rounds) Report() (dropped, open int) {
+	open = int(r.open.Load())
+	return r.Take(), open
+}
+
+// TakeRests is zero.
+func (r *Rounds) TakeRests() int { return 0 }
 
 type key struct{}
 

@@ -1,6 +1,6 @@
 # Results behind a dropped one repeated peers, and did not say `tooSoon`
 
-Open for calls of `Poll` and `Votes` that overlap. Schedules and streams are mended. Found in [a tester's record](../fault-check.md#a-testers-record-of-082).
+Ended in 0.9.0, in which [an open round gives no rest](../open-rounds.md). That entry also traces the eight, and names the new tests. What follows is of 0.8.2. Found in [a tester's record](../fault-check.md#a-testers-record-of-082).
 
 ## How it showed
 

@@ -1,0 +1,1 @@
+# An open round gives no rest

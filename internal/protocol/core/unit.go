@@ -14,12 +14,12 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.useMap()
 	if rules.Family != before.Family {
 		c.SetFamilies(c.routes)
-		c.relearn(now)
+		c.relearn(now, keptWinners)
 		c.self.Renew()
 	}
 	if rules.Unit != before.Unit {
 		c.past.met = 0
-		c.gate.Size.Reset()
+		c.gate.Size.SetUnit(rules.Unit)
 	}
 	// A proof's winners are the first view, so none may be from before.
 	if rules.Unit != before.Unit || !c.gate.Open() {

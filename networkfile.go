@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/policy"
 	"github.com/tessellate/peersample/internal/policy/enforce"
+	"github.com/tessellate/peersample/internal/policy/netfile"
 )
 
 // The errors of Publish wrap one of these.
@@ -115,6 +116,9 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 	return invalid(n.policy.Install(func(l *policy.Local) error {
 		former := l.File
 		l.File, l.Floor, l.NextMap = given.File, given.Floor, given.NextMap
+		if named := l.File.ASMapSHA256; named != "" && netfile.CheckMap(named, l.ASMap) == nil {
+			l.Named = named
+		}
 		return l.CheckCounts(former)
 	}))
 }

@@ -63,7 +63,7 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 	}
 	// The next version is made from this text, so it must have all that was shipped, and nothing that is this node's own.
 	made, given := s.Settings, &shipped.given
-	made.Seeds, made.MinPrefixes = given.Seeds, given.MinPrefixes
+	made.Seeds, made.MinPrefixes, made.ASCap = given.Seeds, given.MinPrefixes, given.ASCap
 	made.Votes, made.Private, made.IPv4Prefix, made.IPv6Prefix = given.Votes, given.Private, given.IPv4Prefix, given.IPv6Prefix
 	made.Family = cmp.Or(given.Family, made.Family)
 	if made.ASMapSHA256 != given.ASMapSHA256 { // the shipped one would keep this node from starting

@@ -43,9 +43,8 @@ func (c Counting) Tag() uint32 {
 // rules completes Rules, for a floor whose file gives a cap or zero.
 func (c Counting) rules(floor int, published float64) prefix.Rules {
 	r := c.Rules
-	r.Unit, r.Cap = c.Tag(), quota.Effective(cmp.Or(r.Cap, published, netfile.UsualCap(floor)))
-	if c.ASMap != nil {
-		r.AS = c.ASMap.Lookup
+	if r.Unit = c.Tag(); c.ASMap != nil {
+		r.AS, r.Cap = c.ASMap.Lookup, quota.Effective(cmp.Or(r.Cap, published, netfile.UsualCap(floor)))
 	}
 	return r
 }

@@ -102,7 +102,7 @@ func TestNoHistoryGivesANodeTheFloorOfAnotherUnitOrAUnitThatItHasNotInstalled(t 
 			}
 			for i := range nodes {
 				n := &nodes[i]
-				f := DecideAt(&n.local, n.holds, now.Add(n.skew))
+				f := Decide(&n.local, n.holds, now.Add(n.skew))
 				unit, own := f.Counting.Unit(), n.local.File
 				n.local.LastTag = f.Rules.Unit
 				turned := f.Rules.Unit != n.local.Tag()
@@ -153,7 +153,7 @@ func TestWhichFloorANodeTakes(t *testing.T) {
 		if c.own.Unit() != (Counting{}).Unit() {
 			local.Counting = c.own
 		}
-		f := DecideAt(&local, published(t, c.newest+"min-prefixes = 400\n"), epoch)
+		f := Decide(&local, published(t, c.newest+"min-prefixes = 400\n"), epoch)
 		if f.Barred != (c.floor == barred) || !f.Barred && f.Floors.All != c.floor || c.limit != 0 && f.Rules.Cap != c.limit || f.Rules.Unit != local.Tag() {
 			t.Errorf("%s: the floor is %d and the cap %v. %s", name, f.Floors.All, f.Rules.Cap, f.Lacks)
 		}
@@ -164,7 +164,7 @@ func TestAFloorThatTheApplicationHasSetEndsWithItsUnit(t *testing.T) {
 	f := parsed(t, "next-date = '2027-03-01T12:00:00Z'\nnext-family = 'both'\nnext-min-prefixes = 900\nfamily = 'ipv4'\nmin-prefixes = 600\n")
 	local := installing(f, nil)
 	local.Floor, local.Override = 610, Override{620, f.Version(), local.Tag()}
-	if before, after := DecideAt(&local, f, epoch.Add(-time.Second)), DecideAt(&local, f, epoch); before.Floors.All != 620 || after.Floors.All != 900 {
+	if before, after := Decide(&local, f, epoch.Add(-time.Second)), Decide(&local, f, epoch); before.Floors.All != 620 || after.Floors.All != 900 {
 		t.Errorf("it is %d, and then %d", before.Floors.All, after.Floors.All)
 	}
 }
@@ -173,7 +173,7 @@ func TestTheTextOfAMergerGivesANodeThatHasMovedItsFloor(t *testing.T) {
 	const body = "serial = 3\nfamily = 'ipv4'\nmin-prefixes = 18\nmoved-min-prefixes = 10\n"
 	sum := sha256.Sum256([]byte(body))
 	f := parsed(t, fmt.Sprintf("# kept %.4x merged:2\n%s", sum[:], body))
-	if floor := DecideAt(new(installing(f, nil)), f, epoch).Floors.All; floor != 10 {
+	if floor := Decide(new(installing(f, nil)), f, epoch).Floors.All; floor != 10 {
 		t.Errorf("it is %d", floor)
 	}
 }

@@ -64,14 +64,14 @@ func Doubts(f *netfile.File, s Sight) error {
 
 // doubtLoss looks at a file that accepts a smaller network, or should.
 func doubtLoss(f *netfile.File, s Sight) error {
-	lowers, confirms := f.Floor() < s.Floor || f.ShrunkAt > s.ShrunkAt, f.Confirmed.Time().After(s.Confirmed.Time())
-	switch {
+	accepts := f.ShrunkAt > s.ShrunkAt
+	switch lowers := f.Floor() < s.Floor; {
 	case f.ShrunkAt < s.ShrunkAt && f.Serial >= s.ShrunkAt: // a change of keys can start the serials afresh
-		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes of earlier releases that have missed that file would go on refusing", s.ShrunkAt)
-	case s.OneFamily && (lowers || s.UnderUsual && confirms):
+		return fmt.Errorf("it lacks shrunk-at = %d of the file in force, so nodes would again require the sizes that they saw before that", s.ShrunkAt)
+	case s.OneFamily && (lowers || accepts):
 		return errors.New("it accepts a smaller network, and this node can count only one address family: publish it where both IPv4 and IPv6 work, unless the network has only one")
-	case s.UnderUsual && lowers && !confirms:
-		return errors.New("nodes would go on refusing for their usual size, since it does not confirm its floor: if the network has shrunk for good, see peersample network update --help")
+	case s.UnderUsual && lowers && !accepts:
+		return errors.New("nodes would go on refusing for their usual size, since it does not raise shrunk-at: if the network has shrunk for good, see peersample network update --help")
 	}
 	return nil
 }
@@ -79,23 +79,23 @@ func doubtLoss(f *netfile.File, s Sight) error {
 // clocksDiffer is how far a signer's clock may be ahead of the node's.
 const clocksDiffer = time.Hour
 
-// doubtDate looks at the confirmation. While that is fresh, no usual size makes up for a floor that is too low.
+// doubtDate looks at the confirmation. Nodes lower their sizes on that word, by a step or, if it accepts a loss, at once.
 func doubtDate(f *netfile.File, s Sight) error {
 	latest, date := s.Now.Add(clocksDiffer), f.Confirmed.Time()
 	isNews, live := f.Confirmed != s.Confirmed, min(s.Live-s.Stale, cmp.Or(s.Quiet, s.Live))
 	if 2*f.Floor() < s.Live-s.Stale { // no daily swing explains that
 		live = s.Live - s.Stale
 	}
-	alone := !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.Floor() < s.Floor)
+	vouches := f.ShrunkAt > s.ShrunkAt || !date.IsZero() && s.Now.Sub(date) < reach.FreshFor && (isNews || f.Floor() < s.Floor)
 	switch v := floor.Judge(f.Floor(), live); {
 	case isNews && date.After(latest):
 		return fmt.Errorf("it is confirmed at %s, which by this node's clock is in the future", f.Confirmed)
 	case s.takesBack(f.Confirmed, s.Confirmed):
-		return fmt.Errorf("it takes back the confirmation of %s, so a halt that this has ended could return", s.Confirmed)
-	case alone && v.TooLow:
-		return errors.New("nodes would go by its confirmed floor alone, and as this node sees it, " + v.Finding())
-	case alone && (s.CatchingUp || s.Refusing && f.Floor() == s.Floor && s.Live < s.Floor):
-		return fmt.Errorf("nodes would go by its confirmed floor alone, and this node can't tell if that is too low, having counted only %d prefixes so far: publish it at a node that serves", s.Live)
+		return fmt.Errorf("it takes back the confirmation of %s, and with it the steps by which nodes have lowered their sizes", s.Confirmed)
+	case vouches && v.TooLow:
+		return errors.New("it vouches for its floor, and as this node sees it, " + v.Finding())
+	case vouches && (s.CatchingUp || s.Refusing && f.Floor() == s.Floor && s.Live < s.Floor):
+		return fmt.Errorf("it vouches for its floor, and this node can't tell if that is too low, having counted only %d prefixes so far: publish it at a node that serves", s.Live)
 	}
 	return nil
 }

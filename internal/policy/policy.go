@@ -73,8 +73,8 @@ type InForce struct {
 	Holders *asmap.Map
 }
 
-// DecideAt returns what is in force at a time, when newest is the file that the chain has in force.
-func DecideAt(local *Local, newest *netfile.File, now time.Time) InForce {
+// Decide returns what is in force at a time, when newest is the file that the chain has in force.
+func Decide(local *Local, newest *netfile.File, now time.Time) InForce {
 	f := InForce{File: newest, Due: newest.IsDue(now), Counting: local.Counting}
 	// file gives the floor, and shipped is the local file's word on the unit.
 	file, shipped, own := newest.At(now), local.File, local.ownsFloor(newest)
@@ -134,6 +134,3 @@ func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
 		c.SetFloors(now, f.Floors)
 	}
 }
-
-// Decide is DecideAt for files that announce no date.
-func Decide(local *Local, newest *netfile.File) InForce { return DecideAt(local, newest, time.Time{}) }

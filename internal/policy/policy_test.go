@@ -30,7 +30,7 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 	}
 	for _, lists := range [][2]string{{full("dead"), "good.test:1"}, {"good.test:1", full("mistyped")}} {
 		local := &Local{File: parsed(t, fmt.Sprintf("serial = 1\nseeds = [%q]\n", lists[0]))}
-		tried := DecideAt(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
+		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
 		if !slices.ContainsFunc(tried, func(seed names.Target) bool { return seed.Text == "good.test:1" }) {
 			t.Errorf("it tries %v", tried)
 		}
@@ -64,19 +64,19 @@ func TestDoubts(t *testing.T) {
 		{480, "", Sight{Floor: 800, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "", Sight{Floor: 400, Live: 600, OneFamily: true}, ""},
-		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "does not confirm"},
-		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, UnderUsual: true}, "does not confirm"},
-		{480, confirmed, Sight{Floor: 800, Live: 600, UnderUsual: true, Now: now}, ""},
-		{480, confirmed, Sight{Floor: 480, Live: 600, UnderUsual: true, OneFamily: true, Now: now}, "only one address family"},
+		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "does not raise shrunk-at"},
+		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, UnderUsual: true}, ""},
+		{400, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600}, "vouches for its floor"},
+		{480, confirmed, Sight{Floor: 800, Live: 600, UnderUsual: true, Now: now}, "does not raise shrunk-at"},
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now.Add(-2 * time.Hour)}, "in the future"},
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2027-01-04T03:00:01Z"}, "takes back"},
 		{480, "", Sight{Floor: 480, Live: 600, Now: now, Confirmed: today}, "takes back"},
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2072-01-04T03:00:00Z"}, ""},
-		{600, confirmed, Sight{Floor: 600, Live: 1000, Now: now}, "floor alone"},
+		{600, confirmed, Sight{Floor: 600, Live: 1000, Now: now}, "vouches for its floor"},
 		{600, confirmed, Sight{Floor: 600, Live: 1000, Quiet: 750, Now: now}, ""},
 		{600, confirmed, Sight{Floor: 600, Live: 1200, Quiet: 750, Now: now}, ""},
-		{600, confirmed, Sight{Floor: 600, Live: 1300, Quiet: 750, Now: now}, "floor alone"},
-		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "floor alone"},
+		{600, confirmed, Sight{Floor: 600, Live: 1300, Quiet: 750, Now: now}, "vouches for its floor"},
+		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "vouches for its floor"},
 		{600, confirmed, Sight{Floor: 590, Live: 1000, Now: now, Confirmed: today}, ""},
 		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},
 	} {

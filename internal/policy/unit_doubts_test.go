@@ -57,6 +57,7 @@ func TestDoubtsAboutTheUnit(t *testing.T) {
 		"a date at one with its own family":   {file: "confirmed = '2027-01-01T00:00:00Z'\n", node: &netfile.Unit{Family: prefix.IPv4}, doubt: "counts as the network does"},
 		"seeds at such a node":                {file: "seeds = ['a:1']\n", node: &netfile.Unit{Map: "ab"}, doubt: fine},
 		"a floor at a late node":              {inForce: ipv4, file: ipv4, floor: 150, node: &netfile.Unit{}, doubt: "counts as the network does"},
+		"a thief's floor after a move of 0.8": {inForce: ipv4 + "moved-min-prefixes = 1000\n", file: ipv4 + "moved-min-prefixes = 160\n", floor: 100, doubt: fine},
 		"one family, announced":               {file: next(112) + "next-family = 'ipv4'\n", doubt: fine},
 		"with the floor of both":              {file: next(160) + "next-family = 'ipv4'\n", doubt: "over the 140"},
 		"with too low a one":                  {file: next(90) + "next-family = 'ipv4'\n", doubt: "under 70%"},

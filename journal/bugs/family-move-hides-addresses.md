@@ -1,6 +1,6 @@
 # In a move between families, the nodes that count both can halt
 
-Open: given up after an attempt. Found by a tester of the operator's tools.
+Fixed. Found by a tester of the operator's tools.
 
 ## How it showed
 
@@ -41,10 +41,10 @@ Without the rule that it calls nobody there, it samples the other family too, wh
 | A moved node announces itself to its callers in the other family | It helps no restored node, which knows nobody there to call |
 | A second memory, which is announced to and listed from, and never drawn from | It would add uncounted prefixes as the attempt did. And it needs its own pulls, audits and bounds, which is a new design |
 
-## Cost
+## Fix
 
-None, since nothing has changed. The halt ends when the node moves, as its `status` advises.
+With [a change on an announced date](../one-unit.md) all nodes change their family at once, so none counts both while most count one. A node whose clock is far behind still can, until the timer's next file. That costs only that node, and only time.
 
 ## Tests
 
-`TestALoneNodeThatCountsBothFamiliesFindsThemOrServesOnceAllCountAlike` is expected to fail in its first half, and checks the cure.
+`TestAllNodesServeSoonAfterTheyChangeTheirFamilyTogether` and `TestANetworkChangesToIPv4AndThenEndsAHaltUnforced`.

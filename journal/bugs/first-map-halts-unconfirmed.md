@@ -1,6 +1,6 @@
 # A first map halts a node whose floor is not confirmed
 
-Open. Found by a reading of the deleted tests (K58, K114). It is what is left of [asmap-restart](asmap-restart.md).
+Fixed. Found by a reading of the deleted tests (K58, K114). It was what was left of [asmap-restart](asmap-restart.md).
 
 ## How it shows
 
@@ -18,6 +18,10 @@ Its usual size was counted without the map, and the map looks like a cut.
 
 Take a node with a usual size of 300, which reaches 150 homes and 150 prefixes of one cloud when it gets its first map. In one world that is the whole network. In another the network has 300 homes, and attackers have hidden half of them bit by bit, and made up the count from the cloud. That is just what a map is for. The node has the same size, hosts and file in both, and gets the same packets. If it serves in the first, it serves in the second, among half of the network, where a hostile tenth has 20%. So it refuses in both until the publishers or its operator give their word. Only a record of which prefixes made up each size could part them. No release keeps one, so this holds for today's stored state. A later format could, and that was not built.
 
-## Test
+## Fix
 
-`TestAFirstMapHaltsANodeWhoseFloorIsNotConfirmed`.
+No size is converted. A map now comes by [a change on an announced date](../one-unit.md), with its own floor, and that is the publishers' word: the node forgets the sizes of the former unit. A map that an operator adds by herself comes with no such word, so it still needs `reset-reach`, for the reason above.
+
+## Tests
+
+`TestAFirstMapHaltsNobodyAndCapsTheCloudFromTheFirstRound` and `TestARunningNetworkGetsItsFirstMapAndThenANewerOne`.

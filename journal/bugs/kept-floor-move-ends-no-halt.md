@@ -1,6 +1,6 @@
 # After a loss, an advised move that keeps the old floor ends no halt
 
-Open. It came with [the fix for a move that confirmed an outgrown floor](move-confirms-outgrown-floor.md), and was found by a tester of that.
+Fixed. It came with [the fix for a move that confirmed an outgrown floor](move-confirms-outgrown-floor.md), and was found by a tester of that.
 
 ## How it showed
 
@@ -12,16 +12,16 @@ The same command, run again, confirms the old floor and ends the halt. With a fl
 
 A move's first step confirms the old unit's floor only if it lowers it, and `Verdict.Choice` lowers it only if it is too high.
 
-## Why it is left
+## Why it was first left
 
 No attempt was made. The old bug gave unfair samples and this one is a halt, so that fix stays. `Choice` should give a halted network the right floor for its count, and that should be confirmed whether or not it falls.
 
 The tester also read that a node which already counts one family does not check the confirmation of a lowered old floor. That was not run.
 
+## Fix
+
+Moves gave way to [a change on an announced date](../one-unit.md), which is no longer advised as a cure. After a loss the censuses suggest the right floor for the unit in force, even if hosts with only IPv4 can't meet it, and `network update` accepts the loss. The advice to count one family comes beside that.
+
 ## Tests
 
-`TestAMoveThatKeepsTheOldFloorEndsNoHaltAndIsNotDoubted` is expected to fail.
-
-## Cost
-
-None, since nothing was changed.
+`TestAFloorThatHaltsIPv4IsDoubted` lets that floor through at a halted node, and the census's tests of families check the suggestion.

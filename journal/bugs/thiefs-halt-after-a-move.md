@@ -1,6 +1,6 @@
 # After a move to one family, ending a thief's halt needs `--force`
 
-Open. Found by a tester of [that cure](thiefs-halt-needs-force.md).
+Fixed by deletion. Found by a tester of [that cure](thiefs-halt-needs-force.md).
 
 ## How it showed
 
@@ -10,14 +10,14 @@ Open. Found by a tester of [that cure](thiefs-halt-needs-force.md).
 
 The cure also lowers the floor of nodes that have not moved, and [a node may do that only as far as its own count shows](moved-floor-unchecked.md). By reading, `haltedByFloor` would then compare that floor with the moved node's count, too.
 
-## Why it is left
+## Why it was first left
 
 No attempt was made. A node that has moved can't know whether any others are left, nor what they count, and too low a floor for them is unfair. The trusted file might vouch for that floor, but it may be old, and a draft does not carry it to the node that publishes.
 
+## Fix
+
+With [a change on an announced date](../one-unit.md) there is no floor for other nodes, and nothing to doubt about one.
+
 ## Tests
 
-`TestANodeThatHasMovedCannotTakeBackAThiefsFloorForTheOthers` is expected to fail.
-
-## Cost
-
-None, since nothing was changed.
+`TestDoubtsAboutTheUnit` and `TestAThiefsMoveIsTakenBackWithoutForce`.

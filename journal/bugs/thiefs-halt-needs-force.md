@@ -1,6 +1,6 @@
 # After a thief's floor had halted all, a change of keys needed `--force`
 
-Fixed, but for [a network that has moved](thiefs-halt-after-a-move.md). Found by a tester of the operator's tools.
+Fixed, and later also for [a network that has moved](thiefs-halt-after-a-move.md). Found by a tester of the operator's tools.
 
 ## How it showed
 

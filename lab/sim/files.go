@@ -35,7 +35,7 @@ func (w *worker) openFiles(config *core.Config, at time.Duration) (*netfile.Chai
 		return nil, w.plan.Word(at)
 	}
 	chain := w.files.local.Chain(w.station.disk.files)
-	floors := policy.Decide(w.files.local, chain.InForce()).Floors
+	floors := policy.Decide(w.files.local, chain.InForce(), plan.Epoch).Floors
 	config.Files.Chain, config.MinPrefixes = chain, floors.All
 	return chain, floors
 }
@@ -62,7 +62,7 @@ func (w *worker) followFile() {
 		return
 	}
 	if st.file != nil {
-		before, next := policy.Decide(w.files.local, st.file), policy.Decide(w.files.local, file)
+		before, next := policy.Decide(w.files.local, st.file, plan.Epoch), policy.Decide(w.files.local, file, plan.Epoch)
 		next.Apply(node, now, &before)
 		if !st.disk.full {
 			st.disk.files = st.chain.Signed()

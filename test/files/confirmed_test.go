@@ -196,7 +196,7 @@ func TestNoNodeConfirmsAnOutgrownFloorBeforeItHasCounted(t *testing.T) {
 		harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return n.Status().UsualPrefixes == 30 })
 		confirmation := alice.Sign(t, append(alice.File(2, 9, 0), confirmedAgo(0)...))
 		doubted := func() {
-			harness.WantText(t, n.Publish(confirmation, peersample.PublishOptions{DryRun: true}), "floor alone")
+			harness.WantText(t, n.Publish(confirmation, peersample.PublishOptions{DryRun: true}), "vouches for its floor")
 		}
 		harness.CloseNode(t, n.Node)
 		n = m.Start(harness.Address(30), config)

@@ -65,7 +65,7 @@ type Host struct {
 // New decides what a node starts with.
 func New(local policy.Local, kept [][]byte, wallClock func() time.Time) *Enforcer {
 	e := &Enforcer{local: local, wallClock: wallClock, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
-	e.InForce = policy.DecideAt(&local, e.Chain.InForce(), wallClock())
+	e.InForce = policy.Decide(&local, e.Chain.InForce(), wallClock())
 	e.local.LastTag = e.Rules.Unit
 	e.Source = e.sourceOf(e.File, Disk)
 	return e
@@ -153,7 +153,7 @@ func (e *Enforcer) update(source string) {
 	if !giver.IsZero() {
 		source = Peer
 	}
-	before, next := e.InForce, policy.DecideAt(&e.local, newest, e.wallClock())
+	before, next := e.InForce, policy.Decide(&e.local, newest, e.wallClock())
 	e.local.LastTag = next.Rules.Unit
 
 	e.Driver.Do(func(c *core.Core, now core.Instant) {

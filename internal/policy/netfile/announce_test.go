@@ -24,7 +24,7 @@ func TestAnAnnouncementReplacesTheUnitAndItsFloorOnItsDate(t *testing.T) {
 	}
 	want, after := Unit{Family: prefix.IPv4, Map: newMap, Cap: 15}, f.At(date.Time())
 	step := made(t, after.Step, floorOf(606), trio.timer)
-	if after.Unit() != want || after.Floor() != 600 || step.Unit() != want || step.Floor() != 606 || strings.Contains(step.Text, NextKey) {
+	if after.Unit() != want || after.Floor() != 600 || step.Unit() != want || step.Floor() != 606 || step.ShrunkAt != f.Serial || strings.Contains(step.Text, NextKey) {
 		t.Errorf("then %d count %v, and the timer makes\n%s", after.Floor(), after.Unit(), step.Text)
 	}
 	if off := made(t, f.Next, map[string]any{"next-date": nil}, alice, bob); off.Announces() || off.Floor() != 1000 {

@@ -43,7 +43,7 @@ func TestAllNodesServeSoonAfterTheyChangeTheirFamilyTogether(t *testing.T) {
 	t.Parallel()
 	const hosts = 100
 	floors := map[prefix.Family]int{0: RightFloor(2*hosts - 2), prefix.IPv4: RightFloor(hosts - 1), prefix.IPv6: RightFloor(hosts - 1)}
-	for _, c := range []struct{ from, to prefix.Family }{{0, prefix.IPv4}, {prefix.IPv4, 0}} {
+	for _, c := range []struct{ from, to prefix.Family }{{0, prefix.IPv4}, {prefix.IPv4, 0}, {prefix.IPv4, prefix.IPv6}} {
 		t.Run(fmt.Sprint(c.from, " to ", c.to), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t)

@@ -240,6 +240,10 @@ func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
 // one say for each time that it is asked.
 func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
+	if !x.Rules.Counts(r.To) { // the family has changed since it was asked
+		r.Done(nil)
+		return
+	}
 	reply.Late = r.tries > 1
 	if !r.Aside {
 		x.requests.lateness.note(x.now, r.sent, reply.Late)

@@ -30,7 +30,7 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 	}
 	for _, lists := range [][2]string{{full("dead"), "good.test:1"}, {"good.test:1", full("mistyped")}} {
 		local := &Local{File: parsed(t, fmt.Sprintf("serial = 1\nseeds = [%q]\n", lists[0]))}
-		tried := DecideAt(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
+		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
 		if !slices.ContainsFunc(tried, func(seed names.Target) bool { return seed.Text == "good.test:1" }) {
 			t.Errorf("it tries %v", tried)
 		}

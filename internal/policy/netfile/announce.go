@@ -36,7 +36,7 @@ func (a *Announcement) IsDue(now time.Time) bool {
 	return a.NextDate != "" && !now.Before(a.NextDate.Time())
 }
 
-func (a *Announcement) check() error {
+func (a *Announcement) checkAnnouncement() error {
 	switch {
 	case !a.Announces():
 		return nil

@@ -143,7 +143,7 @@ func parse(body, signed []byte) (*File, error) {
 		return nil, explain(err)
 	}
 	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
-	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.Announcement.check())
+	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.checkAnnouncement())
 	_, f.ambiguous = KeysIn(body)
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {

@@ -125,6 +125,20 @@ func TestUsualUserNeedsNoExtraDraw(t *testing.T) {
 	}
 }
 
+// A seat must be dealt four times in its tenure, and with one open round it has time for only just that.
+func TestEachOpenRoundCostsAUsualUserOneDrawASecond(t *testing.T) {
+	t.Parallel()
+	for _, open := range []int{1, 2, 3, 6, 12} {
+		s, c := idleSiege(t, 12_000), &caller{habit: habit{gap: usualGap}, client: Client{Open: open}}
+		s.loss = 0.02
+		s.haunt(0.05)
+		s.serve(jumpTime, c)
+		if s.serve(10*time.Minute, c); s.victim.view.DrawsPerSecond() > DefaultDraws+open || c.tooSoon > 0 {
+			t.Errorf("with %d open it draws %d a second, and %d seats came too soon", open, s.victim.view.DrawsPerSecond(), c.tooSoon)
+		}
+	}
+}
+
 func TestGreedyCallerUsesUpNobodyElsesDraws(t *testing.T) {
 	t.Parallel()
 	// Streams without a name are one caller's users.

@@ -10,7 +10,7 @@ const (
 	windowBeats = beats / windows
 
 	// A hand has the seats of the rounds of a window, so that each gives about four samples. But it has
-	// at most fastHand full rounds, and at least leastHand beside the open ones, which leaves a choice beyond those that rest.
+	// at most fastHand full rounds, and at least leastHand, which leaves a choice beside those that rest. Open rounds make that grow as the rest does.
 	// A larger fastHand makes streaks of over 20 rounds rarer, and costs a draw a second for each round: see journal/dealing-by-demand.md.
 	leastHand = restRounds + 2
 	fastHand  = 32
@@ -72,10 +72,10 @@ func (p *pace) picks() (sum int) {
 // hand, or else a new seat for every pick of a tenure, if those are fewer or its seats get no rest.
 func (p *pace) claim() (seats, forMisses int) {
 	var picks, samples, missed, windowPicks, windowSamples, latestPicks, mostSamples int64
-	full, least := usualRound, int64(leastHand)
+	full, open := usualRound, int64(0)
 	for i, t := range &p.tallies {
 		picks, samples, missed, full = picks+int64(t.picks), samples+int64(t.samples), missed+int64(t.missed), max(full, int(t.largest))
-		least = max(least, leastHand+int64(t.open))
+		open = max(open, int64(t.open))
 		windowPicks, windowSamples = windowPicks+int64(t.picks), windowSamples+int64(t.samples)
 		if i >= windowBeats {
 			left := p.tallies[i-windowBeats]
@@ -92,14 +92,15 @@ func (p *pace) claim() (seats, forMisses int) {
 	if needed = min(needed, mostSeats); samples+missed == 0 {
 		return int(needed), 0
 	}
-	hand := max(min(mostSamples-unevenRounds*round, fastHand*round), least*round)
+	least := leastHand * round * (restRounds + 1 + open) / (restRounds + 1)
+	hand := max(min(mostSamples-unevenRounds*round, fastHand*round), least)
 	// Picks that give no sample will go on as they have begun. Misses come in bunches, so
 	// those among a user's first few rounds must not be taken for a share of all that follow.
 	span, dealt := max(samples, leastHand*round), samples+missed
 	with := func(missed int64) int {
 		spent := max(picks-chancePicks-dealt, 0)*(span+missed)/dealt + missed
 		margin := spent/spentPerMargin + missed/missedPerMargin
-		return int(min(needed, max(hand*(span+spent), least*round*(span+spent+margin))/span))
+		return int(min(needed, max(hand*(span+spent), least*(span+spent+margin))/span))
 	}
 	seats = with(missed)
 	return seats, seats - with(0)

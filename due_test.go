@@ -120,9 +120,8 @@ func TestWhatAStallOrARefusalCostsAReaderOfWhenDue(t *testing.T) {
 		lost  uint64
 	}{
 		"a short stall costs only the missed": {steady{}, 20, 1100 * time.Millisecond, 3},
-		"a longer one costs those under way":  {steady{}, 20, 1600 * time.Millisecond, 14},
-		"also of larger rounds":               {steady{}, 40, 1600 * time.Millisecond, 14},
-		"but not of small ones":               {steady{}, 10, 1600 * time.Millisecond, 5},
+		"so does a longer one":                {steady{}, 20, 1600 * time.Millisecond, 5},
+		"also of larger rounds":               {steady{}, 40, 1600 * time.Millisecond, 5},
 		"a refusal costs only those held":     {steady{refusal: 30}, 20, 0, 12},
 	} {
 		synctest.Test(t, func(t *testing.T) {

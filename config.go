@@ -136,8 +136,8 @@ type Config struct {
 	// must be safe for concurrent use, and advance while the process is paused.
 	Clock func() time.Duration
 	// WallClock replaces time.Now, for tests and emulators. It dates the saved
-	// memory and Peer.ExpiresAt, and must be safe for concurrent use. A step
-	// forward counts as a pause, since a frozen machine may show no other sign.
+	// memory and Peer.ExpiresAt, and must be safe for concurrent use. After a step
+	// forward the node asks its peers whether its machine was frozen.
 	// So it must tick more often than twice a second.
 	WallClock func() time.Time
 }

@@ -137,7 +137,7 @@ func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
 func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memory, kept [][]byte) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
-	d.Now = clock.CountingLeaps(d.Now, c.WallClock)
+	d.WatchDate(c.WallClock)
 	signer := sign.Ed25519{}.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery

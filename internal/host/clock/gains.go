@@ -38,3 +38,15 @@ func Gains(steady func() time.Duration, wall func() time.Time) func() time.Durat
 		return sum
 	}
 }
+
+// dateOfZero returns when steady was zero, by wall. It tries again if the process was held up between its readings.
+func dateOfZero(steady func() time.Duration, wall func() time.Time) (zero time.Time) {
+	const tries = 3
+	for range tries {
+		before := steady()
+		if zero = wall().Round(0).Add(-before); steady()-before < slack/10 {
+			break
+		}
+	}
+	return zero
+}

@@ -138,3 +138,24 @@ func TestNeighboursEndWithAnError(t *testing.T) {
 		want(t.Context(), 8, peersample.ErrClosed)
 	})
 }
+
+func TestSlotsFillForACallerThatReadsOnlyTheFirstEvent(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		n := m.Cluster(12)[1]
+		glance := func() (filled int) {
+			for hood := range n.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 8}) {
+				return len(hood.Peers)
+			}
+			return 0
+		}
+		for i, step := range []struct {
+			pause time.Duration
+			want  int
+		}{{0, 0}, {15 * time.Second, 8}, {55 * time.Second, 8}, {65 * time.Second, 0}, {15 * time.Second, 8}} {
+			time.Sleep(step.pause)
+			if got := glance(); got != step.want {
+				t.Errorf("call %d, %v after the last, got %d neighbours, want %d", i, step.pause, got, step.want)
+			}
+		}
+	})
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/test/harness"
 )
 
 func (f *fakeNode) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
@@ -213,4 +214,20 @@ func BenchmarkNeighbours(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestSlotsFillForAClientThatReadsOnlyTheFirstEvent(t *testing.T) {
+	t.Parallel()
+	address := "unix:" + socketPath(t)
+	s, err := Start(harness.NewNetwork(t).Cluster(12)[1].Node, Config{API: address})
+	check(t, err)
+	defer s.Close()
+	c := newClient(t, address)
+	harness.Await(t, time.Minute, "eight neighbours", func() bool {
+		for hood, err := range c.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 8}) {
+			check(t, err)
+			return len(hood.Peers) == 8
+		}
+		return false
+	})
 }

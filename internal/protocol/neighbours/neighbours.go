@@ -55,6 +55,7 @@ func New(x *exchange.Exchange, memory *memory.Memory) *Set {
 func (s *Set) Keep(count int) (release func()) {
 	for i := range count {
 		s.slots[i].readers++
+		s.slots[i].asked = true
 	}
 	return func() {
 		for i := range count {
@@ -93,7 +94,7 @@ func (s *Set) Advance(serving bool) {
 	clear(s.contacts)
 	for i := range s.slots {
 		sl := &s.slots[i]
-		if sl.readers == 0 && (sl.ranked == nil || now >= sl.keptUntil) {
+		if sl.readers == 0 && (!sl.asked || now >= sl.keptUntil) {
 			*sl = slot{}
 			continue
 		}

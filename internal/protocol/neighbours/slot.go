@@ -22,6 +22,8 @@ const (
 )
 
 type slot struct {
+	// A slot that has been asked for is filled while it has readers, and then until keptUntil.
+	asked     bool
 	readers   int
 	keptUntil time.Duration
 

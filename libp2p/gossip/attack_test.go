@@ -26,7 +26,10 @@ func joinPlain(t *testing.T, h host.Host, neighbours []host.Host, options ...pub
 	ps, err := pubsub.NewGossipSub(t.Context(), h, options...)
 	must(t, err)
 	for _, n := range neighbours {
-		go func() { _ = h.Connect(t.Context(), *host.InfoFromHost(n)) }()
+		go func() { // a thin link loses some handshakes
+			for h.Connect(t.Context(), *host.InfoFromHost(n)) != nil && pause(t.Context()) {
+			}
+		}()
 	}
 	return ps
 }

@@ -1,8 +1,8 @@
 // Package gossip runs gossipsub over a node's lasting neighbours.
 //
 // Gossipsub lets anyone who dials in join its mesh, and identities cost nothing. Here a host's
-// mesh is its own neighbours, and nobody else. It sends them each message, and announces that
-// to all who have dialled in, so a host that is nobody's neighbour can ask its own for it.
+// mesh is three in four of its own neighbours, and nobody else. It sends them each message, and announces
+// that to the others and to all who have dialled in, so a host that is nobody's neighbour can ask its own for it.
 //
 // Nothing is promised of those who dial in, since no rule can make them fair. They can use up
 // a host's connections and its link, and then it serves neither them nor the honest among them.
@@ -27,11 +27,14 @@ import (
 // DefaultCount leaves one host in a hundred million without an honest neighbour, if attackers have a tenth of the prefixes.
 const DefaultCount = 8
 
-// heartbeat is the longest that an announcement waits.
-const heartbeat = 100 * time.Millisecond
-
-// keepTime is how long a message can be asked for. A longer silence ends a QUIC connection.
-const keepTime = 30 * time.Second
+const (
+	// heartbeat is the longest that an announcement waits. A caller with the default settings heeds ten a second.
+	heartbeat = 125 * time.Millisecond
+	// keepTime is how long a message can be asked for. A longer silence ends a QUIC connection.
+	keepTime = 30 * time.Second
+	// seenTime is how long a host knows a message that comes again. A copy can wait behind 32 writes of up to writeTime.
+	seenTime = 20 * time.Minute
+)
 
 // Options may all be left out.
 type Options struct {
@@ -51,6 +54,7 @@ type Options struct {
 // While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
+// It raises the default of WithSeenMessagesTTL to 20 minutes.
 func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, options Options, more ...pubsub.Option) (*pubsub.PubSub, error) {
 	request := peersample.NeighboursRequest{Count: cmp.Or(options.Count, DefaultCount)}
 	if err := request.Validate(); err != nil {
@@ -65,41 +69,47 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
-	trace, isNeighbour := newTracer(l.sessions), l.sessions.isNeighbour
-	queues := []pubsub.Option{pubsub.WithPeerOutboundQueueSize(longQueue)}
-	ps, err := pubsub.NewGossipSub(ctx, seen, append(slices.Concat(queues, more), pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows),
-		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, isNeighbour), withOwnChoice(isNeighbour))...)
+	trace := newTracer(l.sessions)
+	defaults := []pubsub.Option{pubsub.WithSeenMessagesTTL(seenTime)}
+	overrides := []pubsub.Option{
+		pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows), pubsub.WithAppSpecificRpcInspector(trace.inspect),
+		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, l.sessions.inMesh),
+	}
+	ps, err := pubsub.NewGossipSub(ctx, seen, slices.Concat(defaults, more, overrides)...)
 	if err != nil {
 		return nil, err
 	}
+	go trace.fetches.run(ctx, l.sessions)
 	go l.follow(ctx, source, request, cmp.Or(options.Logger, slog.Default()))
 	return ps, nil
 }
 
-// withMeshOf makes room in the mesh for every neighbour, and announces each message once to every other peer.
+// withMeshOf makes room in the mesh for every neighbour, and announces each message once to every peer outside it.
 func withMeshOf(count int) pubsub.Option {
 	p := pubsub.DefaultGossipSubParams()
 	p.D = max(count, 2) // the least that gossipsub accepts
 	p.Dlo, p.Dhi, p.Dscore, p.Dout = p.D, p.D+1, 0, 0
 	p.HistoryLength = int(keepTime / heartbeat)
 	p.MaxIHaveMessages = p.HistoryLength // after a stall, all of a neighbour's announcements come in one heartbeat
-	p.IWantFollowupTime = burstTime      // and the answers come as a burst, for which it earns no penalty
+	p.IWantFollowupTime = keepTime / 2   // and the answers come as a burst, for which it earns no penalty
 	p.HeartbeatInterval, p.GossipFactor, p.HistoryGossip = heartbeat, 1, 1
 	p.GossipRetransmission = 1   // a caller is told once, and so asks once
 	p.PruneBackoff = time.Second // a neighbour may come back at once
 	p.FanoutTTL = 0              // or a former neighbour would keep its place there
+	// A neighbour's announcements count as saying that it wants none of those messages, for as long as a fetch usually takes.
+	p.MaxIDontWantMessages, p.MaxIDontWantLength, p.IDontWantMessageTTL = 32, 256, int(5*time.Second/heartbeat)
 	return pubsub.WithGossipSubParams(p)
 }
 
-// withScore keeps all but neighbours under zero, where gossipsub grafts nobody.
-func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresholds, isNeighbour func(peer.ID) bool) pubsub.Option {
+// withScore keeps all who are not for the mesh under zero, where gossipsub grafts nobody.
+func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresholds, inMesh func(peer.ID) bool) pubsub.Option {
 	const handicap = 1.0
 	own, weight := params.AppSpecificScore, params.AppSpecificWeight
 	params.AppSpecificScore = func(id peer.ID) (score float64) {
 		if own != nil {
 			score = min(0, weight*own(id))
 		}
-		if !isNeighbour(id) {
+		if !inMesh(id) {
 			score -= handicap
 		}
 		return score
@@ -112,19 +122,4 @@ func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresho
 	thresholds.GraylistThreshold -= handicap
 	thresholds.AcceptPXThreshold = handicap // which no score reaches, so no peer chooses whom the host dials
 	return pubsub.WithPeerScore(&params, &thresholds)
-}
-
-// withOwnChoice makes the mesh one-way. Gossipsub would answer a caller's graft with a prune, which
-// would take this host out of that caller's mesh. It would also ask everyone who announces a message
-// for a copy, so only neighbours' announcements count.
-func withOwnChoice(isNeighbour func(peer.ID) bool) pubsub.Option {
-	return pubsub.WithAppSpecificRpcInspector(func(from peer.ID, rpc *pubsub.RPC) error {
-		if control := rpc.GetControl(); control != nil {
-			control.Graft = nil
-			if !isNeighbour(from) {
-				control.Ihave = nil
-			}
-		}
-		return nil
-	})
 }

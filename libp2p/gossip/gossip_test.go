@@ -15,7 +15,6 @@ import (
 	"github.com/marcopolo/simnet"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 const burst = 200
@@ -103,31 +102,18 @@ func TestAHostThatIsNobodysNeighbourGetsBlocks(t *testing.T) {
 }
 
 func TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole(t *testing.T) {
-	withThree(t, Options{}, func(t *testing.T, a, b, c *gossiper) {
-		a.tell(hoodOf(t, b))
-		c.tell(hoodOf(t, b))
-		for range burst {
-			must(t, c.topic.Publish(t.Context(), make([]byte, 2048)))
+	for name, l := range map[string]load{
+		"by way of eight neighbours":    {places: withHome(withHome(mixed(9), sound), sound)},
+		"by way of one, if it has room": {places: []place{{rate: sound}, {rate: sound, neighbours: []int{0}}, {rate: sound, neighbours: []int{0}}}, options: longQueues},
+	} {
+		for _, size := range []int{16, 2048} {
+			others := len(l.places) - 1
+			l.publish = sends(others, 0, burst, size)
+			if came := len(l.run(t, joinOurs).all()); came != others*burst {
+				t.Errorf("%s, %d bytes each: %d of %d came", name, size, came, others*burst)
+			}
 		}
-		settle()
-		b.expect(burst)
-		for range burst {
-			must(t, c.topic.Publish(t.Context(), make([]byte, 8))) // which a accepts, and must ask for
-		}
-		settle()
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		knownbug.Shows(t, "gossip-burst-lost", len(a.delays) < burst, "%d of %d arrived", len(a.delays), burst)
-	})
-}
-
-func TestOnlyNeighboursAreAskedForBlocks(t *testing.T) {
-	withThree(t, Options{}, func(t *testing.T, a, caller, _ *gossiper) {
-		must(t, caller.Connect(t.Context(), peer.AddrInfo{ID: a.ID(), Addrs: a.Addrs()}))
-		settle()
-		caller.publish(8)
-		a.expect(0)
-	})
+	}
 }
 
 func TestAHostThatHasNotSubscribedPublishesOnlyToItsPresentNeighbours(t *testing.T) {

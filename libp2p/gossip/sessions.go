@@ -3,6 +3,7 @@ package gossip
 import (
 	"context"
 	"errors"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ type sessions struct {
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
 	prompt  func(peer.ID)
 	callers callerStreams
-	spread  *spread
+	order   maphash.Seed
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -52,7 +53,7 @@ type session struct {
 	// These are under the lock of sessions.
 	hasIn bool
 	// out is nil until there is an outgoing stream.
-	out *backlog
+	out *outgoing
 	// starts counts the peer's, while each session is shorter than shortSession.
 	starts int
 	began  time.Time
@@ -62,6 +63,30 @@ func (s *sessions) isNeighbour(id peer.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.verified[id]) > 0
+}
+
+func (s *sessions) neighbours() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.verified)
+}
+
+// inMesh reports whether a peer is among the three neighbours in four that are sent each message unasked.
+// Gossipsub announces nothing to a mesh, so it is the others who fetch what a full queue has dropped.
+// A secret order chooses them, or the quickest to connect would be in every mesh.
+func (s *sessions) inMesh(id peer.ID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.verified[id]) == 0 {
+		return false
+	}
+	before := 0
+	for other := range s.verified {
+		if maphash.Comparable(s.order, other) < maphash.Comparable(s.order, id) {
+			before++
+		}
+	}
+	return before >= len(s.verified)/4
 }
 
 // trust makes a connection's peer a neighbour, until undo is called.
@@ -187,18 +212,17 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = &backlog{self: current.conn.LocalPeer(), spread: s.spread}
-	return outgoing{out, current, current.out}, nil
+	current.out = &outgoing{Stream: out, end: current.end, writing: make(chan struct{}, 1)}
+	return current.out, nil
 }
 
-// backlogOf returns nil until a peer's session has its outgoing stream, since gossipsub may still be filling the last session's queue.
-func (s *sessions) backlogOf(id peer.ID) *backlog {
+// request asks a peer for messages, if gossipsub has a stream to it. It does not wait.
+func (s *sessions) request(id peer.ID, messages []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if current := s.live(id); current != nil {
-		return current.out
+	if current := s.live(id); current != nil && current.out != nil && current.ready.Err() != nil {
+		go current.out.request(messages)
 	}
-	return nil
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.
@@ -225,29 +249,4 @@ func (s *session) negotiate(protocols []protocol.ID) (network.Stream, error) {
 
 func resetAtEnd(ctx context.Context, stream network.Stream) {
 	context.AfterFunc(ctx, func() { _ = stream.Reset() })
-}
-
-// outgoing ends its session when gossipsub resets it, as that does once the stream has failed.
-type outgoing struct {
-	network.Stream
-	session *session
-	backlog *backlog
-}
-
-// Write skips the oldest RPCs of a slow peer, and lets requests overtake. Gossipsub writes each in one call.
-func (o outgoing) Write(frame []byte) (int, error) {
-	if requests := o.backlog.takeRequests(); len(requests) > 0 {
-		if _, err := o.Stream.Write(requests); err != nil {
-			return 0, err
-		}
-	}
-	if o.backlog.drops(frame) {
-		return len(frame), nil
-	}
-	return o.Stream.Write(frame)
-}
-
-func (o outgoing) Reset() error {
-	o.session.end()
-	return o.Stream.Reset()
 }

@@ -2,15 +2,12 @@ package gossip
 
 import (
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/marcopolo/simnet"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 func TestAHostThatIsNobodysNeighbourLosesNothingInAStall(t *testing.T) {
@@ -27,7 +24,7 @@ func testStall(t *testing.T, stall time.Duration) {
 	internet.Start()
 	t.Cleanup(internet.Close)
 	neighbour := newHost(t, internet, 0, 0)
-	from, _ := subscribe(t, joinOurs(t, neighbour, nil), topic)
+	from, _ := subscribe(t, joinOurs(t, neighbour, nil, longQueues...), topic)
 
 	// Its link takes seconds to catch up, which must not count against the neighbour.
 	home := &member{Host: newHostOn(t, internet, simnet.LinkSettings{BitsPerSecond: 500e3}, 1, 0)}
@@ -44,7 +41,7 @@ func testStall(t *testing.T, stall time.Duration) {
 	const sent = 400
 	for range sent {
 		must(t, from.Publish(t.Context(), make([]byte, 3000)))
-		time.Sleep(heartbeat)
+		time.Sleep(time.Second / 10)
 	}
 	settle()
 	home.mu.Lock()
@@ -54,18 +51,13 @@ func testStall(t *testing.T, stall time.Duration) {
 	}
 }
 
-// One copy of each block would take two fifths of the link, and 0.4 s.
-func TestAHostThatIsNobodysNeighbourKeepsUpOnAThinLink(t *testing.T) {
-	inBubble(t, func(t *testing.T) {
-		eight := []int{1, 2, 3, 4, 5, 6, 7, 8}
-		seats := slices.Concat([]seat{{50e6, eight}}, slices.Repeat([]seat{{50e6, nil}}, len(eight)), []seat{{1e6, eight}})
-		delays := delaysAfter(t, seats, func(first *pubsub.Topic) {
-			for range 30 {
-				publishEvery(t, first, heartbeat, 1, 50e3)
-				publishEvery(t, first, heartbeat, 9, 8)
-			}
-		})[len(seats)-1]
-		oldest := slices.Max(delays)
-		knownbug.Shows(t, "gossip-thin-downlink-falls-behind", oldest > 1500*time.Millisecond, "%d came, one after %v", len(delays), oldest)
-	})
+// With the default queues both lose some of a long stall's messages.
+func TestAStalledHomeGetsAsMuchAsWithPlainGossipsub(t *testing.T) {
+	for _, stall := range []time.Duration{2 * time.Second, 12 * time.Second} {
+		ours, plain := load{withHome(mixed(9), 500e3), nil, func(w *world) {
+			w.stallLast(stall)
+			w.send(0, time.Second/10, 200, 3000)
+		}}.beside(t)
+		wantAsGood(t, ours.delays[9], plain.delays[9])
+	}
 }

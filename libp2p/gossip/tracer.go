@@ -1,9 +1,11 @@
 package gossip
 
 import (
+	"slices"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 )
@@ -11,11 +13,12 @@ import (
 // tracer follows what gossipsub does.
 type tracer struct {
 	sessions *sessions
+	fetches  *fetches
 	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
 }
 
-func newTracer(s *sessions) tracer { return tracer{s, map[string]bool{}} }
+func newTracer(s *sessions) tracer { return tracer{s, newFetches(), map[string]bool{}} }
 
 // shows hides callers in the other topics. Those have no mesh, and gossipsub would publish to
 // a few peers at random, whatever their handicap.
@@ -27,28 +30,43 @@ func (t tracer) Join(topic string)                             { t.hasMesh[topic
 func (t tracer) Leave(topic string)                            { delete(t.hasMesh, topic) }
 func (t tracer) OnNewOutboundStream(id peer.ID, _ protocol.ID) { t.sessions.inUse(id) }
 
-// DeliverMessage is told only of others' messages, each just before it is passed on.
-func (t tracer) DeliverMessage(m *pubsub.Message) { t.sessions.spread.note(m.Message, true) }
+func (t tracer) DeliverMessage(m *pubsub.Message)   { t.fetches.end(m.ID) }
+func (t tracer) DuplicateMessage(m *pubsub.Message) { t.fetches.end(m.ID) }
+func (t tracer) ValidateMessage(m *pubsub.Message)  { t.fetches.end(m.ID) }
 
-func (t tracer) SendRPC(rpc *pubsub.RPC, id peer.ID) {
-	if b := t.sessions.backlogOf(id); b != nil {
-		b.join(rpc)
+// DropRPC counts a request that a full queue has refused as made, so that it is made again.
+func (t tracer) DropRPC(rpc *pubsub.RPC, to peer.ID) { t.SendRPC(rpc, to) }
+
+func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
+	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
+		t.fetches.begin(to, requests)
 	}
 }
 
-func (t tracer) SendRPCCompleted(rpc *pubsub.RPC, id peer.ID, _ time.Duration) {
-	if b := t.sessions.backlogOf(id); b != nil {
-		b.leave(rpc)
+// inspect sees each RPC before gossipsub does. It makes the mesh one-way: gossipsub would answer
+// a caller's graft with a prune, which would take this host out of that caller's mesh.
+// A neighbour has what it announces, so it is not sent that. Callers take no turns at being asked, or a crowd of them could hold up every message.
+func (t tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
+	control := rpc.GetControl()
+	if control == nil {
+		return nil
 	}
+	if control.Graft = nil; !t.sessions.isNeighbour(from) {
+		control.Idontwant = nil
+		return nil
+	}
+	for _, announced := range control.GetIhave() {
+		control.Idontwant = append(control.Idontwant, &pb.ControlIDontWant{MessageIDs: slices.Clone(announced.GetMessageIDs())})
+	}
+	t.fetches.holdBack(from, control.GetIhave())
+	return nil
 }
 
-func (tracer) OnClosedOutboundStream(peer.ID)        {}
-func (tracer) Graft(peer.ID, string)                 {}
-func (tracer) Prune(peer.ID, string)                 {}
-func (tracer) ValidateMessage(*pubsub.Message)       {}
-func (tracer) RejectMessage(*pubsub.Message, string) {}
-func (tracer) DuplicateMessage(*pubsub.Message)      {}
-func (tracer) UndeliverableMessage(*pubsub.Message)  {}
-func (tracer) ThrottlePeer(peer.ID)                  {}
-func (tracer) RecvRPC(*pubsub.RPC)                   {}
-func (tracer) DropRPC(*pubsub.RPC, peer.ID)          {}
+func (tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
+func (tracer) OnClosedOutboundStream(peer.ID)                       {}
+func (tracer) Graft(peer.ID, string)                                {}
+func (tracer) Prune(peer.ID, string)                                {}
+func (tracer) RejectMessage(*pubsub.Message, string)                {}
+func (tracer) UndeliverableMessage(*pubsub.Message)                 {}
+func (tracer) ThrottlePeer(peer.ID)                                 {}
+func (tracer) RecvRPC(*pubsub.RPC)                                  {}

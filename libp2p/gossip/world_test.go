@@ -53,13 +53,17 @@ func inBubble(t *testing.T, test func(*testing.T)) {
 }
 
 // newInternet carries packets in memory, with round trips of 20 to 300 ms. It needs a synctest bubble.
-func newInternet(t *testing.T) *simnet.Simnet {
+func newInternet(t *testing.T) *simnet.Simnet { return newInternetOf(t, usualDelay) }
+
+func usualDelay(p *simnet.Packet) time.Duration {
 	place := func(addr net.Addr) int {
 		return int(binary.BigEndian.Uint32(addr.(*net.UDPAddr).IP.To4()) * 2654435761 >> 8 % 141)
 	}
-	internet := &simnet.Simnet{Logger: quiet, LatencyFunc: func(p *simnet.Packet) time.Duration {
-		return 10*time.Millisecond + (time.Duration(place(p.From)-place(p.To)) * time.Millisecond).Abs()
-	}}
+	return 10*time.Millisecond + (time.Duration(place(p.From)-place(p.To)) * time.Millisecond).Abs()
+}
+
+func newInternetOf(t *testing.T, delay func(*simnet.Packet) time.Duration) *simnet.Simnet {
+	internet := &simnet.Simnet{Logger: quiet, LatencyFunc: delay}
 	internet.Start()
 	t.Cleanup(internet.Close)
 	return internet

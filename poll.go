@@ -21,7 +21,7 @@ const (
 	// MaxPollBytes is the longest query, and the longest reply. Each fits one datagram.
 	MaxPollBytes = wire.MaxPollData
 	// DefaultPollTimeout is 700 ms. That has room for two round trips to the far side of the world, so that
-	// a lost packet or a peer's restart costs no vote. A new mapping in a router costs one poll its far peers.
+	// a lost packet or a peer's restart costs no vote, unless the node's own link is full. A new mapping in a router costs one poll its far peers.
 	DefaultPollTimeout = fresh.DefaultPollTimeout
 	// MinPollTimeout and MaxPollTimeout bound PollRequest.Timeout. A peer stays verified
 	// for the longest timeout.
@@ -133,6 +133,8 @@ type PollResult struct {
 	TooSoon  int
 	Reach    float64
 	Partial  bool
+	// AskedAt is when the round was drawn and its peers were asked.
+	AskedAt time.Time
 }
 
 // Agreed returns the reply that has reached the poll's quorum, if one has.
@@ -158,7 +160,7 @@ func (r PollResult) Round() Round {
 	for i := range r.Votes {
 		peers[i] = r.Votes[i].Peer
 	}
-	return Round{Peers: peers, Distinct: r.Distinct, TooSoon: r.TooSoon, Reach: r.Reach, Partial: r.Partial}
+	return Round{Peers: peers, Distinct: r.Distinct, TooSoon: r.TooSoon, Reach: r.Reach, Partial: r.Partial, DrawnAt: r.AskedAt}
 }
 
 // Poll draws a round and puts the query to its peers. It returns as soon as all have replied or
@@ -196,7 +198,7 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 	p.running, err = n.driver.StartPoll(request.by(user), asked, func(dealt core.Round, now core.Instant) {
 		p.result = PollResult{
 			Query: asked.Query, Quorum: asked.Quorum, Votes: make([]Vote, len(dealt.Peers)),
-			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial,
+			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial, AskedAt: wall,
 		}
 		for i, peer := range dealt.Peers {
 			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)
@@ -206,12 +208,8 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 }
 
 // end cancels the poll unless it is done. Used says whether its caller has had an outcome to act on,
-// however many votes were in by then. If not, the round is missed. The result is final only after this.
-func (p *openPoll) end(used bool) {
-	if p.running.End(used) {
-		p.result.TooSoon = p.result.Distinct
-	}
-}
+// however many votes were in by then. If not, the round is missed.
+func (p *openPoll) end(used bool) { p.running.End(used) }
 
 // collect fills in the votes that have been settled since the last call, and passes each to arrived, unless that is nil.
 func (p *openPoll) collect(arrived func(Vote)) {

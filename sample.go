@@ -54,10 +54,18 @@ type Request struct {
 	// MinDistinct refuses, with ErrTooFewPeers, a round that would have fewer
 	// distinct prefixes. Set it to Count to forbid repeats, though one ID may hold two prefixes.
 	MinDistinct int
+	// Pace is how many samples a second the caller takes, rounded up. Zero stands for 80. A slower caller should state it: under
+	// its floor a node then refuses, with ErrCutOff, if so few samples could pass 15% by chance. The pace of a
+	// stream or a schedule is its Count in each Interval, unless this is less.
+	Pace int
 	// Missed is how many rounds of the same method the caller has dropped unused, since it last said so.
 	// Its later rounds are independent only if the node knows. A stream or a schedule counts it once, as it
 	// starts. Leave out polls that a context has ended, and whatever a schedule, [WhenDue] or a daemon's client drops.
 	Missed int
+	// Open is how many earlier rounds of the same method the caller holds or awaits, and may yet drop. Peers rest as if those will
+	// be dropped, so that this round stays independent if they are. In a stream or a schedule it holds for every round.
+	// Leave out polls that are under way, and whatever [WhenDue] or a daemon's client holds.
+	Open int
 }
 
 // Validate reports why no node would serve the request.
@@ -68,8 +76,8 @@ func (r Request) Validate() error {
 	if r.MinDistinct < 0 || r.MinDistinct > r.Count {
 		return fmt.Errorf("%w: minDistinct is %d, and must be from 0 to the count, %d", ErrInvalidRequest, r.MinDistinct, r.Count)
 	}
-	if r.Missed < 0 {
-		return fmt.Errorf("%w: missed is %d, and must not be negative", ErrInvalidRequest, r.Missed)
+	if min(r.Pace, r.Missed, r.Open) < 0 {
+		return fmt.Errorf("%w: pace is %d, missed is %d and open is %d, and none may be negative", ErrInvalidRequest, r.Pace, r.Missed, r.Open)
 	}
 	return nil
 }
@@ -82,13 +90,15 @@ type Round struct {
 	// Distinct is the number of different prefixes in Peers.
 	Distinct int
 	// TooSoon is how many of those may repeat the caller's last 19 rounds other than by chance.
-	// It is zero unless demand has just jumped or is beyond what the node draws, or a round that was drawn just before was dropped.
+	// It is zero unless demand has just jumped or is beyond what the node draws.
 	TooSoon int
 	// Reach is the live prefixes that the node reaches, as a share of 1.25 times the floor,
 	// or of its usual ones if they are more and no fresh confirmation sets them aside.
 	Reach float64
 	// Partial says that the node is cut off; see Request.AllowPartial.
 	Partial bool
+	// DrawnAt is when the round was drawn. Its peers' Age is as of then.
+	DrawnAt time.Time
 	// DueAt is when a round of a stream is to be used. It is zero in other rounds.
 	DueAt time.Time
 }
@@ -148,15 +158,15 @@ func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead tim
 		for filled := dealt.Distinct; filled < len(peers); {
 			filled += copy(peers[filled:], peers[:filled]) // a large round repeats its peers in order
 		}
-		round = Round{Peers: peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial}
+		round = Round{Peers: peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial, DrawnAt: wall}
 	})
 	return round, err
 }
 
 func (r Request) by(user *driver.User) driver.Request {
 	return driver.Request{
-		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct},
-		User:    user, Missed: r.Missed,
+		Request: core.Request{Count: r.Count, AllowPartial: r.AllowPartial, MinDistinct: r.MinDistinct, Pace: r.Pace},
+		User:    user, Missed: r.Missed, Open: r.Open,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 	"github.com/tessellate/peersample/internal/report/advice"
 )
 
@@ -38,7 +39,7 @@ type Status struct {
 	LivePrefixes     int `json:"livePrefixes"`
 	UsualPrefixes    int `json:"usualPrefixes"`
 	RequiredPrefixes int `json:"requiredPrefixes"`
-	// LargestPrefixes is the largest usual size that the node has kept, even if a confirmation has set it aside.
+	// LargestPrefixes is the largest usual size that the node has kept, whatever the publishers have said since.
 	LargestPrefixes int `json:"largestPrefixes"`
 	// Reach is as in a Round.
 	Reach float64 `json:"reach"`
@@ -66,14 +67,21 @@ type Status struct {
 	Address netip.AddrPort `json:"address"`
 	// Observed is where the latest peers saw the node's packets come from, if valid.
 	Observed netip.AddrPort `json:"observedAddress"`
-	// Reachability is whether strangers can reach that address.
-	Reachability Reachability `json:"reachability"`
+	// Unconfirmed says that the calls with which peers test that address have lately stayed away, so its
+	// port should be checked. No field says whether the port is open, since a caller can lie.
+	Unconfirmed bool `json:"unconfirmed"`
 	// PortRewritten says that peers see the node's packets come from another address or port than its own.
 	PortRewritten bool `json:"portRewritten"`
 	// Seated says whether a peer has ever verified this node in order to return
 	// it, and LastSeated how long ago one last did.
 	Seated     bool          `json:"-"`
 	LastSeated time.Duration `json:"-"`
+	// SeatingPrefixes counts those from which a peer has done so in the last 2 minutes, up to 100.
+	SeatingPrefixes int `json:"seatingPrefixes"`
+	// HadStranger says whether a call has been seen from an IP address that the node had no record of,
+	// and LastStranger how long ago the last was. It keeps that record for 5 to 10 minutes.
+	HadStranger  bool          `json:"-"`
+	LastStranger time.Duration `json:"-"`
 
 	// LastStep is how long ago the node's loop last ran. It runs once a
 	// second at least, so a watchdog can take several seconds for a hang.
@@ -104,20 +112,9 @@ type Warnings struct {
 	LargeHolder bool `json:"largeHolder"`
 	// FileApart: most peers have another network file, which this node refuses, or they refuse its own.
 	FileApart bool `json:"fileApart"`
-	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size counts again.
+	// ConfirmationLapsed: the publishers last confirmed the floor over two days ago, so the usual size no longer falls.
 	ConfirmationLapsed bool `json:"confirmationLapsed"`
 }
-
-// Reachability is whether strangers can reach a node.
-type Reachability string
-
-// The degrees of reachability.
-const (
-	ReachabilityUnknown Reachability = "unknown"
-	Reachable           Reachability = "reachable"
-	// An Unreachable node samples others, but is not advertised to them.
-	Unreachable Reachability = "unreachable"
-)
 
 // SeedStatus is the result of one address of a seed.
 type SeedStatus struct {
@@ -220,9 +217,11 @@ func (n *Node) Status() Status {
 		ServiceKey:         ServiceKey{string(n.config.ServiceKey)},
 		Address:            c.Address.AddrPort(),
 		Observed:           c.Observed.AddrPort(),
-		Reachability:       Reachability(c.Reachability.String()),
+		Unconfirmed:        c.Trial == presence.Unconfirmed,
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
+		SeatingPrefixes:    c.Seating,
+		HadStranger:        c.HadStranger,
 		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
 		DiskError:          c.DiskError,
@@ -231,6 +230,9 @@ func (n *Node) Status() Status {
 	}
 	if c.Seated {
 		s.LastSeated = c.Now - c.LastSeated
+	}
+	if c.HadStranger {
+		s.LastStranger = c.Now - c.LastStranger
 	}
 	for _, result := range c.SeedResults {
 		s.Seeds = append(s.Seeds, seedStatus(result))
@@ -244,12 +246,12 @@ func (n *Node) facts(c *core.Core, now core.Instant, holderEvery time.Duration) 
 	polling, bottleneck := n.driver.PollStatus()
 	return &advice.Facts{
 		Status: status, Now: now, Started: n.started, Closed: n.driver.Closed(),
-		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: &n.rules,
+		Network: n.config.Network, Port: n.driver.LocalAddr().Port(), Rules: new(n.policy.Rules),
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live, holderEvery),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
 		TransportErrors: n.driver.TransportErrors.Load(),
-		Lapsed:          c.Lapsed() && n.policy.Published() > 0 && !n.config.IgnorePublishers,
-		FileFamily:      n.policy.AwaitedFamily(), BehindNAT: c.BehindNAT(),
+		Lapsed:          c.Lapsed() && n.policy.Published > 0 && !n.config.IgnorePublishers,
+		Lacks:           n.policy.Lacks, BehindNAT: c.BehindNAT(),
 	}
 }
 

@@ -4,16 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"time"
-
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/tessellate/peersample"
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 var _ peersample.Voter = (*Client)(nil)
@@ -43,11 +37,11 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	return event.PollResult, nil
 }
 
-// askedPoll is a poll on demand, which was asked for at a reading of clock.Now.
+// askedPoll is a poll on demand.
 type askedPoll struct {
 	client  *Client
 	request peersample.PollRequest
-	at      time.Duration
+	began   pollStart
 }
 
 // openPoll adds one to openPolls, which the caller must take off again.
@@ -57,74 +51,23 @@ func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (
 	}
 	c.lostResults.Add(request.Missed)
 	// The daemon would refuse it too, but each such call would take one of its connections.
-	if c.openPolls.Add(1) > endpoint.MaxOpenPolls {
+	open := int(c.openPolls.Add(1))
+	if open > endpoint.MaxOpenPolls {
 		c.openPolls.Add(-1)
 		return nil, cmp.Or(c.sleep(ctx, endpoint.RefusalDelay), peersample.ErrTooManyPolls)
 	}
+	request.Open = withOpen(request.Open, open)
 	request.Query, request.Missed = bytes.Clone(request.Query), c.lostResults.Take()
-	return &askedPoll{c, request, clock.Now()}, nil
+	return &askedPoll{c, request, pollStart{moment: c.now()}}, nil
 }
 
 // admit returns ErrExpired for an event that is too old. It gives a result what the request knows.
 func (p *askedPoll) admit(event *peersample.PollEvent) error {
-	peers := votersOf(event.Votes, event.Arrived)
-	if event.Asked != nil {
-		peers = peersOf(*event.Asked)
-	}
-	if clock.Now() > fresh.PollEnd(p.at, p.request.Timeout) || !p.client.admit(peers, p.at) {
+	if !p.client.admitVotes(event, &p.began, p.request.Timeout) {
 		return ErrExpired
 	}
 	if event.Votes != nil {
 		event.Query, event.Quorum = p.request.Query, p.request.Quorum
 	}
 	return nil
-}
-
-// SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.
-func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
-	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
-		return err
-	}
-	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry), EndsTakes: c.takes.over()}
-	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
-	return err
-}
-
-// TakeQueries does what [peersample.Node.TakeQueries] does. Most applications
-// pass the client to [peersample.AnswerQueries] instead.
-func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) ([]peersample.Query, error) {
-	for _, answer := range answers {
-		if err := answer.Validate(); err != nil {
-			return nil, err
-		}
-	}
-	id, end := c.takes.begin(ctx)
-	defer end()
-	// A daemon of an earlier release may give queries for each part.
-	taken := new(pb.TakeQueriesResponse)
-	for {
-		part := fitting(answers)
-		request := apiconv.EncodeAnswers(answers[:part])
-		answers = answers[part:]
-		request.AnswersOnly, request.Call = len(answers) > 0, id
-		reply, err := call(ctx, c, c.takeQueries, request)
-		if err != nil {
-			return nil, err
-		}
-		if taken.Queries = append(taken.Queries, reply.GetQueries()...); len(answers) == 0 {
-			return apiconv.DecodeQueries(taken)
-		}
-	}
-}
-
-// fitting returns how many of the answers fit in one request.
-func fitting(answers []peersample.Answer) int {
-	const mostFraming = 24
-	room := endpoint.MaxRequestBytes - mostFraming
-	for i, answer := range answers {
-		if room -= len(answer.Reply) + mostFraming; room < 0 {
-			return i
-		}
-	}
-	return len(answers)
 }

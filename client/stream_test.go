@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -38,11 +37,12 @@ func (d *scriptedDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsReq
 	return errors.Join(err, ctx.Err())
 }
 
+func (*scriptedDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
+	return apiconv.EncodeRound(roundExpiringIn(time.Hour)), nil
+}
+
 func scripted(t *testing.T, script ...*pb.StreamRoundsResponse) *Client {
-	_, handler := peersamplev1connect.NewSamplerServiceHandler(&scriptedDaemon{script: script})
-	server := httptest.NewServer(handler)
-	t.Cleanup(server.Close)
-	return newClient(t, "tcp:"+server.Listener.Addr().String())
+	return clientOf(t, &scriptedDaemon{script: script})
 }
 
 func dueIn(left time.Duration, number uint64, refusal error) *pb.StreamRoundsResponse {
@@ -114,18 +114,6 @@ func TestClockSetBackDoesNotPostponeARound(t *testing.T) {
 	}
 }
 
-func TestDaemonWithoutLookAhead(t *testing.T) {
-	old := dueIn(0, 1, nil)
-	old.DueAt = nil
-	c := scripted(t, old)
-	if _, err := first(c.Stream(t.Context(), farAhead)); err == nil || !strings.Contains(err.Error(), "upgrade") {
-		t.Errorf("with look-ahead: %v", err)
-	}
-	if event, err := first(c.Rounds(t.Context(), farAhead.Request, 0)); err != nil || len(event.Peers) != 2 {
-		t.Errorf("without: %+v, %v", event, err)
-	}
-}
-
 func TestBadLookAheadNamesTheCause(t *testing.T) {
 	for ahead, want := range map[time.Duration]string{-time.Second: "must not be negative", 30 * time.Second: "must be at most"} {
 		_, err := first(scripted(t).Stream(t.Context(), peersample.StreamRequest{Request: farAhead.Request, Ahead: ahead}))
@@ -140,16 +128,5 @@ func TestStreamEndsWithItsContext(t *testing.T) {
 	defer cancel()
 	if _, err := first(scripted(t).Stream(ctx, farAhead)); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestStreamIsNotCalledTooSlowForTheCallThatReplacesALateRound(t *testing.T) {
-	c := newClient(t, "unix:none")
-	c.sample = func(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
-		return nil, apiconv.EncodeError(&peersample.Refusal{Reason: peersample.ErrCutOff, Pace: 60})
-	}
-	event, err := c.vet(t.Context(), farAhead.Request, arrival{due: clock.Now() - time.Minute})
-	if err != nil || !errors.Is(event.Refusal, ErrExpired) {
-		t.Errorf("got %v, and the error %v", event.Refusal, err)
 	}
 }

@@ -3,20 +3,20 @@ package server
 import (
 	"context"
 	"iter"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // A result that a schedule has given counts as used, unless the stream reports it as dropped.
 func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 	const ms = time.Millisecond
-	result := func(number uint64) (event peersample.PollEvent) {
-		event.Number, event.Votes = number, make([]peersample.Vote, 1)
+	result := func(number uint64, interval time.Duration) (event peersample.PollEvent) {
+		event.Number, event.Elapsed, event.Votes = number, time.Duration(number-1)*interval, make([]peersample.Vote, 1)
 		event.Votes[0].Peer.ExpiresAt = time.Now().AddDate(100, 0, 0)
 		return event
 	}
@@ -45,9 +45,9 @@ func TestNoLaterResultCountsForAReaderThatHangsUpAtAResult(t *testing.T) {
 			asked, began := uint64(0), time.Now()
 			s.service.now = func() time.Duration { return time.Since(began) }
 			_ = s.whileRead(ctx, func(yield func(peersample.PollEvent, error) bool) {
-				for more := true; more; more = yield(result(asked), ctx.Err()) {
+				for more := true; more; more = yield(result(asked, c.interval), ctx.Err()) {
 					asked++
-					sleep(ctx, s.start(asked)-s.service.now()+c.pollTime)
+					sleep(ctx, time.Duration(asked-1)*c.interval-s.service.now()+c.pollTime)
 				}
 			}, 0)
 			given := asked - 1 // the last was the error
@@ -100,37 +100,31 @@ func TestPollsNumbersRiseAfterASuspend(t *testing.T) {
 	})
 }
 
-// lateResults has drawn three polls when the first is handed over, and that one's peers have just expired.
-type lateResults struct{ user }
+// lateResults gives one whose peers have just expired. It then notes what a node would hear before its next poll.
+type lateResults struct {
+	user
+	heard *int
+}
 
-func (lateResults) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+func (l lateResults) Polls(ctx context.Context, _ peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
 	return func(yield func(peersample.PollEvent, error) bool) {
-		sleep(ctx, 2*schedule.Interval)
-		for number, lasts := uint64(1), time.Duration(0); ; number, lasts = number+1, time.Minute {
-			votes := []peersample.Vote{{Peer: peersample.Peer{ExpiresAt: time.Now().Add(lasts)}}}
-			if !yield(peersample.PollEvent{Number: number, PollResult: peersample.PollResult{Votes: votes, Distinct: 1}}, ctx.Err()) {
-				return
-			}
-			sleep(ctx, schedule.Interval)
+		votes := []peersample.Vote{{Peer: peersample.Peer{ExpiresAt: time.Now()}}}
+		if yield(peersample.PollEvent{Number: 1, PollResult: peersample.PollResult{Votes: votes, Distinct: 1}}, nil) {
+			*l.heard = missed.Of(ctx).Take()
+			yield(peersample.PollEvent{}, peersample.ErrClosed)
 		}
 	}
 }
 
-func TestResultsThatWereDrawnBehindOneThatExpiresInTheServerSayTooSoon(t *testing.T) {
+// The polls that were drawn before it was handed over took it for open.
+func TestAResultThatExpiresInTheServerIsReportedBeforeTheNextPollIsDrawn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var early []uint64
+		heard := 0
 		s, ctx, hangUp := newBarePollStream(t)
-		s.send = func(m *pb.StreamPollsResponse) error {
-			if m.GetResult().GetTooSoon() > 0 {
-				early = append(early, m.GetNumber())
-			}
-			if m.GetNumber() == 6 {
-				hangUp()
-			}
-			return nil
-		}
-		if err := s.run(ctx, lateResults{}); !slices.Equal(early, []uint64{2, 3}) {
-			t.Errorf("the results %v say so, and the stream ended with %v", early, err)
+		defer hangUp()
+		s.send = func(*pb.StreamPollsResponse) error { return nil }
+		if err := s.run(ctx, lateResults{heard: &heard}); heard != 1 {
+			t.Errorf("%d were reported, and the stream ended with %v", heard, err)
 		}
 	})
 }

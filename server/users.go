@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/missed"
@@ -23,7 +24,7 @@ type user interface {
 }
 
 // Once maxNames are known, all but keptNames are forgotten. A name that is forgotten is a
-// new user when it next calls, which costs draws and repeats no peer.
+// new user when it next calls.
 const maxNames, keptNames = 2560, 512
 
 // users gives each name a user of its own. Callers without a name share one that is safe to share.
@@ -46,6 +47,8 @@ type caller struct {
 	user
 	// dropped counts the results of Poll that the server has not sent or the caller not used, until the node is told.
 	dropped missed.Rounds
+	// open counts its polls that the node has been asked for, and that the server may yet drop.
+	open atomic.Int32
 	// latest is the number of its latest call, and previous that of the one before, or zero.
 	latest, previous uint64
 }

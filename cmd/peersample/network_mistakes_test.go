@@ -22,7 +22,9 @@ func TestAThiefsSpellingOfTheKeysPreventsNoChange(t *testing.T) {
 	body, _, _ := strings.Cut(readFile(t, filepath.Join(d.dir, "tessellate.signed")), "\n\n")
 	carol := strings.TrimSpace(readFile(t, filepath.Join(d.dir, "carol.pub")))
 	body = strings.NewReplacer("serial = 1", "serial = 2", "'"+carol+"'", `"`+carol[:30]+strings.Repeat(`\n`, 3600)+carol[30:]+`"`).Replace(body[strings.Index(body, "network ="):])
-	d.shell("peersample sign --key timer.key "+tempFile(t, body+"\n")+" > theft; peersample publish theft").expect(t, 0, "is in force")
+	theft, err := signWith([]byte(body+"\n"), d.key("timer"))
+	check(t, err)
+	d.shell("peersample publish "+tempFile(t, string(theft))).expect(t, 0, "is in force")
 	d.shell("peersample network rotate --force --key alice.key --key bob.key --timer timer2.key --from tessellate.signed").expect(t, 0, "is in force")
 }
 
@@ -35,8 +37,8 @@ func TestTheMapStaysBesideTheFileAndIsNotDroppedUnasked(t *testing.T) {
 	d.shell(launch+"; mv e2e.signed older; "+launch+"asmap="+source).expect(t, 0)
 	d.grow(1, "--network-file", filepath.Join(d.dir, "e2e.signed")) // in another working directory
 	d.shell("peersample network rotate --key alice.key --from older").expect(t, exitFailed, "the file in force asmap=upper-loopback.asmap")
-	d.shell("peersample network set --key alice.key asmap= asmap-sha256=").expect(t, exitFailed, "leaves out asmap")
-	d.shell("peersample network set --key alice.key private=").expect(t, exitFailed, "leaves out private")
+	d.shell("peersample network set --key alice.key asmap= asmap-sha256=").expect(t, exitFailed, "changes asmap at once")
+	d.shell("peersample network set --key alice.key private=").expect(t, exitFailed, "changes private at once")
 }
 
 func TestNoCutOfANumberedFileGivesTheLeastFloor(t *testing.T) {

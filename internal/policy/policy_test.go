@@ -30,7 +30,7 @@ func TestNeitherFilesSeedsCrowdOutTheOthers(t *testing.T) {
 	}
 	for _, lists := range [][2]string{{full("dead"), "good.test:1"}, {"good.test:1", full("mistyped")}} {
 		local := &Local{File: parsed(t, fmt.Sprintf("serial = 1\nseeds = [%q]\n", lists[0]))}
-		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1]))).Seeds[:core.MaxSeeds]
+		tried := Decide(local, parsed(t, fmt.Sprintf("serial = 2\nseeds = [%q]\n", lists[1])), epoch).Seeds[:core.MaxSeeds]
 		if !slices.ContainsFunc(tried, func(seed names.Target) bool { return seed.Text == "good.test:1" }) {
 			t.Errorf("it tries %v", tried)
 		}
@@ -48,6 +48,7 @@ func TestDoubts(t *testing.T) {
 		want  string
 	}{
 		{800, "", Sight{Floor: 700, Live: 1000}, ""},
+		{800, "asmap = 'a'\nnext-asmap = 'a'\nnext-asmap-sha256 = '" + strings.Repeat("0", 64) + "'\nnext-min-prefixes = 800\nnext-date = '2028-01-01T00:00:00Z'\n", Sight{Floor: 700, Live: 1000}, "rename"},
 		{8000, "", Sight{Floor: 700, Live: 1000}, "would halt"},
 		{80, "", Sight{Floor: 700, Live: 1000}, "under half"},
 		{480, "", Sight{Floor: 800, Live: 600}, ""},
@@ -60,14 +61,13 @@ func TestDoubts(t *testing.T) {
 		{8, "", Sight{Floor: 9, Live: 8}, ""},
 		{8, "", Sight{Floor: 9, Live: 19, Stale: 7}, ""},
 		{200, "", Sight{Floor: 100, Live: 1000}, ""},
-		{59, "", Sight{Floor: 60, Live: 37, NewCap: true}, "changes the cap on an AS, and so the count: it would halt"},
 		{480, "", Sight{Floor: 800, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, OneFamily: true}, "only one address family"},
 		{480, "", Sight{Floor: 400, Live: 600, OneFamily: true}, ""},
-		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "does not confirm"},
-		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, UnderUsual: true}, "does not confirm"},
-		{480, confirmed, Sight{Floor: 800, Live: 600, UnderUsual: true, Now: now}, ""},
-		{480, confirmed, Sight{Floor: 480, Live: 600, UnderUsual: true, OneFamily: true, Now: now}, "only one address family"},
+		{480, "serial = 2\n", Sight{Floor: 800, Live: 600, UnderUsual: true}, "does not raise shrunk-at"},
+		{480, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 480, Live: 600, UnderUsual: true}, ""},
+		{480, confirmed, Sight{Floor: 800, Live: 600, UnderUsual: true, Now: now}, "does not raise shrunk-at"},
+		{600, "serial = 2\nshrunk-at = 2\n", Sight{Floor: 600, Live: 1000}, "floor alone"},
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now.Add(-2 * time.Hour)}, "in the future"},
 		{480, confirmed, Sight{Floor: 480, Live: 600, Now: now, Confirmed: "2027-01-04T03:00:01Z"}, "takes back"},
 		{480, "", Sight{Floor: 480, Live: 600, Now: now, Confirmed: today}, "takes back"},
@@ -79,10 +79,6 @@ func TestDoubts(t *testing.T) {
 		{600, confirmed, Sight{Floor: 800, Live: 1000, Now: now, Confirmed: today}, "floor alone"},
 		{600, confirmed, Sight{Floor: 590, Live: 1000, Now: now, Confirmed: today}, ""},
 		{480, "serial = 3\n", Sight{Floor: 480, ShrunkAt: 2, Live: 600}, "lacks shrunk-at = 2"},
-		{800, "asmap = \"a.map\"\n", Sight{Floor: 700, Live: 1000}, "changes asmap"},
-		{800, "asmap = \"a.map\"\nipv4-prefix = 16\n", Sight{Floor: 700, Live: 1000, HasASMap: true}, ""},
-		{800, "private = true\n", Sight{Floor: 700, Live: 1000}, "changes private"},
-		{800, "ipv6-prefix = 64\n", Sight{Floor: 700, Live: 1000}, "changes ipv6-prefix"},
 	} {
 		err := Doubts(parsed(t, fmt.Sprintf("min-prefixes = %d\n%s", c.floor, c.more)), c.sight)
 		if (err == nil) != (c.want == "") || !strings.Contains(fmt.Sprint(err), c.want) {

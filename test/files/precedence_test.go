@@ -115,7 +115,7 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		harness.CloseNode(t, away.Node)
 
 		long := append(carol.File(4, 8, 5), strings.Repeat("# a file of several packets\n", 200)...)
-		long = append(long, "confirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
+		long = append(long, "shrunk-at = 4\nconfirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
 		for _, signed := range [][]byte{alice.Sign(t, bob.File(2, 14, 0)), bob.Sign(t, carol.File(3, 14, 0)), carol.Sign(t, long)} {
 			harness.WantNoError(t, nodes[5].Publish(signed, peersample.PublishOptions{Force: true}))
 		}
@@ -218,7 +218,7 @@ func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\n", upperLoopback)
+			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\nas-cap = 1.5\n", upperLoopback)
 		}
 		nodes := m.Following(mapped(1, 59), 72)
 		time.Sleep(30 * time.Second)
@@ -236,23 +236,6 @@ func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 				t.Errorf("a node has the floor %d", floor)
 			}
 		}
-	})
-}
-
-// Under a floor of 200 the cap is five prefixes, and under 12 it is one.
-func TestPublishCountsUnderTheCapThatItsFloorBrings(t *testing.T) {
-	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
-		m.Crowd(0, 10)
-		m.Crowd(130, 64) // in one AS
-		alice := harness.NewPublisher(t, 1)
-		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\n", upperLoopback)
-		}
-		n := m.Start(harness.Address(10), peersample.Config{NetworkFile: mapped(1, 200), ASMap: upperLoopback})
-		harness.Await(t, 2*time.Minute, "it counts 15", func() bool { return n.Status().LivePrefixes == 15 })
-		harness.WantText(t, n.Publish(alice.Sign(t, mapped(2, 12)), peersample.PublishOptions{}), "over the 11 live prefixes")
-		harness.WantNoError(t, n.Publish(alice.Sign(t, mapped(2, 9)), peersample.PublishOptions{}))
-		harness.WaitReady(t, n.Node, time.Minute)
 	})
 }
 

@@ -15,7 +15,8 @@ import (
 // EncodePollRequest needs a valid request, whose numbers fit the message.
 func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 	return &pb.PollRequest{
-		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct), Missed: encodeMissed(r.Request),
+		Count: int32(r.Count), AllowPartial: r.AllowPartial, MinDistinct: int32(r.MinDistinct),
+		Pace: capped(r.Pace), Missed: capped(r.Missed), Open: capped(r.Open),
 		Query: r.Query, Timeout: durationpb.New(r.Timeout), Quorum: int32(r.Quorum),
 	}
 }
@@ -23,7 +24,7 @@ func EncodePollRequest(r peersample.PollRequest) *pb.PollRequest {
 // DecodePollRequest is the inverse of EncodePollRequest. It does not validate.
 func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
 	return peersample.PollRequest{
-		Request: peersample.Request{Count: int(m.GetCount()), AllowPartial: m.GetAllowPartial(), MinDistinct: int(m.GetMinDistinct()), Missed: int(m.GetMissed())},
+		Request: DecodeRequest(m),
 		Query:   m.GetQuery(),
 		Timeout: m.GetTimeout().AsDuration(),
 		Quorum:  int(m.GetQuorum()),
@@ -61,7 +62,7 @@ func (e *Encoder) pollResult(result peersample.PollResult) *pb.PollResponse {
 	m := &p.result
 	*m = pb.PollResponse{
 		Query: result.Query, Votes: slices.Grow(m.Votes[:0], places)[:places],
-		Distinct: int32(result.Distinct), TooSoon: int32(result.TooSoon), Reach: result.Reach,
+		Distinct: int32(result.Distinct), TooSoon: int32(result.TooSoon), Reach: result.Reach, AskedAt: setTime(&e.drawnAt, result.AskedAt),
 	}
 	if result.Partial {
 		m.Partial = new(true)
@@ -94,7 +95,7 @@ func DecodePollResult(m *pb.PollResponse) (peersample.PollResult, error) {
 	}
 	return peersample.PollResult{
 		Query: slices.Clip(m.GetQuery()), Votes: votes,
-		Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(),
+		Distinct: int(m.GetDistinct()), TooSoon: int(m.GetTooSoon()), Reach: m.GetReach(), Partial: m.GetPartial(), AskedAt: decodeTime(m.GetAskedAt()),
 	}, nil
 }
 
@@ -120,7 +121,7 @@ func namedError(text string, known ...error) error {
 
 // PollEvent returns the message for an event of a node's schedule. It is good only until the next call.
 func (e *Encoder) PollEvent(event peersample.PollEvent) *pb.StreamPollsResponse {
-	m := &pb.StreamPollsResponse{Number: event.Number}
+	m := &pb.StreamPollsResponse{Number: event.Number, ElapsedMs: e.elapsed(event.Elapsed)}
 	refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal)
 	switch {
 	case refused:
@@ -138,7 +139,9 @@ func (e *Encoder) PollEvent(event peersample.PollEvent) *pb.StreamPollsResponse 
 // DecodePollEvent is the inverse of Encoder.PollEvent. An event without votes is a refusal.
 func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err error) {
 	event.Number = m.GetNumber()
+	event.Elapsed, err = decodeElapsed(m.ElapsedMs)
 	switch {
+	case err != nil:
 	case m.GetResult() != nil:
 		event.PollResult, err = DecodePollResult(m.GetResult())
 	case m.GetArrived() != nil:

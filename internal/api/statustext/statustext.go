@@ -11,6 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/protocol/presence"
 )
 
 // Text lays out the lines for a terminal, and ends with the advice.
@@ -32,8 +33,7 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	} else {
 		line("Samples:", "refused for %v: %s", seconds(s.GetStateAge()), s.GetRefusal().GetMessage())
 	}
-	line("Prefixes:", "%d live, %d usual, %d required (reach %.0f%%); %d verified, %d remembered",
-		s.GetLivePrefixes(), s.GetUsualPrefixes(), s.GetRequiredPrefixes(), 100*s.GetReach(), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
+	line("Prefixes:", "%s; %d verified, %d remembered", describeReach(s), s.GetVerifiedPrefixes(), s.GetRememberedPrefixes())
 	if s.GetFloor() != 0 { // zero only from a daemon that is too old to give it
 		line("Floor:", "%d; %s", s.GetFloor(), describeFamilies(s.GetFamilies()))
 	}
@@ -51,11 +51,14 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	for _, seed := range s.GetSeeds() {
 		line("Seed:", "%s", describeSeed(seed))
 	}
-	line("Address:", "%s, %s (listening on UDP %s)", cmp.Or(s.GetAddress(), "not known yet"), describeReachability(s), s.GetListen())
+	line("Address:", "%s (listening on UDP %s; keep that port open)", cmp.Or(s.GetAddress(), "not known yet"), s.GetListen())
 	if seen := s.GetObservedAddress(); seen != "" && seen != s.GetAddress() {
 		line("Seen as:", "%s by the latest peers", seen)
 	}
 	line("Sampled:", "%s", describeSeating(s))
+	if s.SeatingPrefixes != nil { // an older daemon does not tell of strangers
+		line("Stranger:", "%s", describeStranger(s))
+	}
 	if votes := describeVotes(s); votes != "" {
 		line("Votes:", "%s", votes)
 	}
@@ -76,6 +79,15 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	}
 	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
 	return lines
+}
+
+// describeReach quotes no count in a cut, where that rests on a few seconds of draws. The census gives one with its error.
+func describeReach(s *pb.StatusResponse) string {
+	sizes := fmt.Sprintf("%d usual, %d required", s.GetUsualPrefixes(), s.GetRequiredPrefixes())
+	if s.GetRefusal().GetReason() == pb.RefusalReason_REFUSAL_REASON_CUT_OFF || s.GetServing() && s.GetLivePrefixes() < s.GetRequiredPrefixes() {
+		return "too few live (peersample census counts them), " + sizes
+	}
+	return fmt.Sprintf("%d live, %s (reach %.0f%%)", s.GetLivePrefixes(), sizes, 100*s.GetReach())
 }
 
 // describeVotes is empty in a network that does not use polls.
@@ -132,16 +144,6 @@ func describeSeed(seed *pb.Seed) string {
 	return text
 }
 
-func describeReachability(s *pb.StatusResponse) string {
-	switch peersample.Reachability(s.GetReachability()) {
-	case peersample.Reachable:
-		return "others can reach it"
-	case peersample.Unreachable:
-		return "others cannot reach it"
-	}
-	return "not known yet whether others can reach it"
-}
-
 func describeSeating(s *pb.StatusResponse) string {
 	switch {
 	case !s.GetOffered():
@@ -151,7 +153,24 @@ func describeSeating(s *pb.StatusResponse) string {
 	case s.GetLastSeatedAge() == nil:
 		return "no node has seated it yet"
 	}
-	return fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+	text := fmt.Sprintf("last seated by another node %v ago", seconds(s.GetLastSeatedAge()))
+	switch count := s.GetSeatingPrefixes(); count {
+	case 0:
+		return text
+	case 1:
+		return text + "; from 1 prefix in the last 2 minutes"
+	case presence.MostSeating:
+		return text + fmt.Sprintf("; from %d prefixes or more in the last 2 minutes", count)
+	default:
+		return text + fmt.Sprintf("; from %d prefixes in the last 2 minutes", count)
+	}
+}
+
+func describeStranger(s *pb.StatusResponse) string {
+	if s.GetLastStrangerAge() == nil {
+		return "none seen yet"
+	}
+	return fmt.Sprintf("a caller that it had no record of last got through %v ago", seconds(s.GetLastStrangerAge()))
 }
 
 func seconds(d *durationpb.Duration) time.Duration { return d.AsDuration().Round(time.Second) }

@@ -129,11 +129,12 @@ func TestCloudsThatFallSilentTogetherStopNobody(t *testing.T) {
 	}
 }
 
-func TestTheCapFollowsWhatTheNodeRequires(t *testing.T) {
+func TestTheCapIsTheOneThatWasGivenWhateverTheFloor(t *testing.T) {
 	t.Parallel()
 	// Under the cap of this floor the cloud would get a ninth of one percent.
 	s := newSiege(t, 1000, 1)
-	s.settle(Config{MinPrefixes: 32, Rules: prefix.Rules{AS: oneCloud(s.isHostile)}})
+	s.settle(Config{MinPrefixes: 32, Rules: prefix.Rules{AS: oneCloud(s.isHostile), Cap: 18}})
+	s.victim.SetFloors(s.now, Floors{All: 16})
 	got := s.take(20, 5*time.Minute, s.isHostile)
 	if got.wantAtMost(t, 2.5); got.percent() < 1.5 {
 		t.Errorf("its tenants get only %.1f%%: %s", got.percent(), s.describe())
@@ -175,7 +176,7 @@ func TestANewMapActsWithinATenureAndStopsNoSamples(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 300, 1)
 	s.settle(Config{})
-	s.victim.SetMap(s.now, oneCloud(s.isHostile))
+	s.setMap(oneCloud(s.isHostile))
 	s.take(20, MaxAge, s.isHostile)
 	got := s.take(20, 2*time.Minute, s.isHostile)
 	got.wantAtMost(t, 4)
@@ -195,4 +196,11 @@ func TestTheLimitOnARoundGivesScatteredAttackersNothing(t *testing.T) {
 		got := s.take(size, 5*time.Minute, s.isHostile)
 		got.wantAtMost(t, 12)
 	}
+}
+
+// setMap gives the victim a map as its operator replaces one of her own, with no change of unit.
+func (s *siege) setMap(lookup func(netip.Addr) uint32) {
+	rules := s.victim.Rules()
+	rules.AS = lookup
+	s.victim.SetRules(s.now, rules)
 }

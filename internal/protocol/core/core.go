@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/freeze"
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
@@ -12,6 +13,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 	"github.com/tessellate/peersample/internal/protocol/spread"
 	"github.com/tessellate/peersample/internal/protocol/view"
@@ -27,6 +29,7 @@ type Core struct {
 	self   *presence.Presence
 	learn  *learn.Learner
 	spread *spread.Spreader
+	freeze *freeze.Watch
 	// polls and neighbours are nil until they are used.
 	polls      *poll.Core
 	neighbours *neighbours.Set
@@ -34,11 +37,17 @@ type Core struct {
 	winners limit.Ring[prefix.Host]
 	past    past
 
+	// routes are the address families that the host can send to, whichever counts.
+	routes prefix.Family
+	// barred says that the node has no floor in its unit.
+	barred bool
 	// disowned counts the challenges for an address that is not the node's.
 	disowned uint64
 
 	secrets  secrets
 	observer Observer
+	// Proofs from before validFrom are void, since the machine has been frozen.
+	validFrom Instant
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
@@ -52,6 +61,7 @@ type Core struct {
 func New(cfg Config, now Instant) *Core {
 	c := &Core{observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
 	c.winners = limit.NewRing[prefix.Host](keptWinners)
+	cfg.Rules.Cap = cmp.Or(cfg.Rules.Cap, quota.Cap(float64(cfg.MinPrefixes)))
 	c.secrets.source.Seed(cfg.Entropy)
 	random := rand.New(&c.secrets)
 	c.x = exchange.New(exchange.Config{
@@ -64,9 +74,10 @@ func New(cfg Config, now Instant) *Core {
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
-	floors := Floors{All: cfg.MinPrefixes, Confirmed: cfg.Confirmed}
+	floors := Floors{All: cfg.MinPrefixes}
 	c.past = past{met: float64(cfg.Saved.Met), replied: now}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
+	c.gate.Size.SetUnit(cfg.Rules.Unit)
 	c.SetWallClock(cfg.WallClock)
 	c.useMap()
 	c.view = view.New(c.x, c.memory, c.gate, min(max(cfg.DrawsPerSecond, DefaultDraws), FastestDraws), view.Hooks{
@@ -80,12 +91,11 @@ func New(cfg Config, now Instant) *Core {
 		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
-		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, Probe: cfg.Probe, OnePort: cfg.OnePort,
-		Summon: cfg.Summon, AnyHost: c.anyHost,
-		FirstRun: len(cfg.Saved.Hosts) == 0,
+		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
 	})
 	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
 	c.spread = spread.New(c.x, cfg.Files)
+	c.freeze, c.validFrom = freeze.New(c.x, func() { c.voidProofs(cfg.Paused) }), now
 	return c
 }
 
@@ -95,10 +105,10 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
 	c.x.SetPrefixes(max(c.memory.Len(), int(c.gate.Size.Required())))
-	c.x.Advance(!c.gate.Open())
+	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
+	c.freeze.Advance()
 
-	c.memory.SetRequired(c.gate.Size.Required())
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
 		c.view.Begin(proofFrom)
@@ -131,6 +141,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 }
 
 func (c *Core) drawn(began Instant, r *exchange.Reply) {
+	c.freeze.Drawn(r)
 	c.spread.Drawn(r)
 	c.learn.Drawn(r.Contact)
 	c.lendDraw(r)
@@ -155,12 +166,11 @@ func (c *Core) appeared(host prefix.Host) {
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
-	pace, keepsUp := c.view.KeepsUp(now, req.Client, req.Count)
-	tooSlow := !keepsUp && c.proven(now)
-	partial := req.AllowPartial && (c.cutOff() || tooSlow)
+	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
+	partial := req.AllowPartial && !c.Doubting() && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {
 		c.x.Counters.Refusals++
-		return Round{}, c.tooSlow(pace)
+		return Round{}, c.tooSlow(req.Count)
 	}
 	if !c.proven(now) && !partial {
 		c.view.NoteAsked(now, req.Count)
@@ -177,7 +187,6 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	need := max(MinPeers, req.MinDistinct)
 	dealt := c.view.Deal(now, req.Client, req.Count, need, buf)
 	if dealt.Peers == nil {
-		c.view.NoteUnused(req.Client, req.Count)
 		c.x.Counters.Refusals++
 		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}
@@ -193,7 +202,9 @@ func (c *Core) Serving(now Instant) bool {
 }
 
 // proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
-func (c *Core) proven(now Instant) bool { return c.gate.Serving(now) && c.view.Ready(now) }
+func (c *Core) proven(now Instant) bool {
+	return !c.barred && c.gate.Serving(now) && c.view.Ready(now) && !c.Doubting()
+}
 
 // verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.
 func (c *Core) verified(now Instant) int {

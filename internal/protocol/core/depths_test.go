@@ -48,6 +48,8 @@ type outage struct {
 	// silent attackers answer nothing, and ask is what the clients do at each step.
 	silent bool
 	ask    func()
+	// pace is what its rounds state.
+	pace int
 	// chances has that of a hostile winner at each step, and steps what was served in it.
 	chances map[Instant]float64
 	steps   []odds
@@ -113,7 +115,7 @@ func (o *outage) crowd() {
 
 // round asks for one as a user, or as nil.
 func (o *outage) round(user *Client) {
-	round, _ := o.victim.Sample(o.now, Request{Count: 20, Client: user}, nil)
+	round, _ := o.victim.Sample(o.now, Request{Count: 20, Pace: o.pace, Client: user}, nil)
 	got := &o.steps[len(o.steps)-1]
 	got.asked += 20
 	for _, peer := range round.Peers {
@@ -181,7 +183,7 @@ func TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand(t *te
 					o.round(&o.victim.client)
 				}
 			}
-			o.settle(Config{Confirmed: today, WallClock: today})
+			o.settle(Config{})
 			o.lose(depth)
 			o.during(30 * time.Second)
 			o.steps = nil
@@ -280,7 +282,7 @@ func suffer(t *testing.T, prefixes, nodes int, percent float64, at func(*outage,
 				t.Parallel()
 				o := newOutage(t, prefixes, *sweepSeed+seed+1000*uint64(percent*10))
 				o.crowd()
-				o.settle(Config{Confirmed: time.Unix(1, 0), WallClock: time.Unix(1, 0)})
+				o.settle(Config{})
 				var served odds
 				o.packets, o.challenges = 0, 0
 				for since := time.Duration(0); since < lossTime; since += Step {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // wantServed fails the test unless so many percent of the requests were served, at least and at most.
@@ -73,7 +72,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		{[]int{8}, 24.5, 6 * time.Minute},
 		{[]int{0, 40}, 24.5, 6 * time.Minute},
 		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
-		// The slow ones are refused once they are 30 s behind.
+		// The slow ones say so, and are refused.
 		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.5, 6 * time.Minute},
 		{[]int{2, 4, 4, 8}, 24.5, 6 * time.Minute},
 		// These need more draws than the cap.
@@ -92,7 +91,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 					for range (len(o.steps)+1)*pace/8 - len(o.steps)*pace/8 {
 						if pace >= 8 {
 							o.round(users[i])
-						} else if _, err := o.victim.Sample(o.now, Request{Count: 20, Client: users[i]}, nil); err == nil {
+						} else if _, err := o.victim.Sample(o.now, Request{Count: 20, Pace: 10 * pace, Client: users[i]}, nil); err == nil {
 							slowServed = o.now
 						}
 					}
@@ -102,7 +101,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 			o.lose(c.loss)
 			o.during(c.span).wantServed(t, 100, 100)
 			o.wantMargin()
-			if late := slowServed - (o.now - c.span); late > 3*time.Minute {
+			if late := slowServed - (o.now - c.span); late > time.Minute {
 				t.Errorf("a slow user is served %v into the loss", late)
 			}
 		})
@@ -134,39 +133,15 @@ func TestUsualUserKeepsItsOwnMarginBesideOthers(t *testing.T) {
 
 func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 	t.Parallel()
-	everyNth := func(o *outage, n int) {
-		o.ask = func() {
-			if len(o.steps)%n == 0 {
-				o.round(&o.victim.client)
-			}
-		}
-	}
 	for name, c := range map[string]struct {
 		limit         func(*outage)
 		config        Config
 		bears, halted float64
 	}{
-		"one round a second":  {limit: func(o *outage) { everyNth(o, 4) }, bears: 16, halted: 24},
-		"two rounds a second": {limit: func(o *outage) { everyNth(o, 2) }, bears: 22, halted: 26},
-		"three in four missed": {limit: func(o *outage) {
-			o.ask = func() {
-				if o.round(&o.victim.client); len(o.steps)%4 != 0 {
-					o.victim.Discount(&o.victim.client, 20)
-				}
-			}
-		}, bears: 16, halted: 24},
-		"one round a second, beside requests that can't be met": {limit: func(o *outage) {
-			o.ask = func() {
-				if o.serving() {
-					_, _ = o.victim.Sample(o.now, Request{Count: 4000, MinDistinct: 4000}, nil)
-				}
-				if len(o.steps)%4 == 0 {
-					o.round(&o.victim.client)
-				}
-			}
-		}, bears: 16, halted: 24},
-		"a thin link":        {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
-		"a higher min-reach": {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
+		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
+		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 22, halted: 26},
+		"a thin link":         {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
+		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -187,8 +162,8 @@ func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 	t.Parallel()
 	for _, depth := range []float64{22, 24, 25.5} {
 		o := newOutage(t, 3000, 1)
-		o.settle(Config{MinPrefixes: 2250, Confirmed: today.Add(-24 * time.Hour), WallClock: today})
-		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: o.victim.gate.Size.WallClock()})
+		o.settle(Config{MinPrefixes: 2250})
+		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: today})
 		o.lose(30)
 		o.during(time.Minute)
 		o.during(5*time.Minute).wantServed(t, 0, 0)
@@ -220,10 +195,7 @@ func TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked(t *testing.T) {
 		if o.during(time.Minute); o.victim.status().DrawsPerSecond > 100 {
 			t.Errorf("it draws %d a second", o.victim.status().DrawsPerSecond)
 		}
-		// A caller must first show its pace.
-		o.ask = ask
-		o.during(5 * time.Second)
-		o.steps = nil
+		o.ask, o.steps = ask, nil
 		o.during(6*time.Minute).wantServed(t, 100, 100)
 		o.wantMargin()
 	}
@@ -337,27 +309,21 @@ func TestMostNodesThatRestartInALossServeWithinAMinute(t *testing.T) {
 	}
 }
 
-// The first confirmation may be a timer's, and the second is a person's word that the network has shrunk.
 func TestSecondLossIsBorneSoonAfterTheFirstIsAccepted(t *testing.T) {
 	t.Parallel()
-	for shrunkAt, want := range []float64{0, 100} {
-		o := newOutage(t, 3000, *sweepSeed)
-		o.settle(Config{Confirmed: today.Add(-time.Hour), WallClock: today})
-		o.lose(40)
-		o.during(time.Minute)
-		floors := Floors{All: 1440, Confirmed: o.victim.WallClock(), Word: reach.Word{Floor: 1440, ShrunkAt: int64(shrunkAt)}}
-		o.victim.SetFloors(o.now, floors)
-		o.passUntil(true, time.Minute)
-		o.passWhile(true, 5*time.Minute)
-		o.lose(40 + 0.22*60)
-		o.during(time.Minute)
-		o.during(time.Minute).wantServed(t, want, want)
-		o.victim.cfg.WallClock, o.victim.cfg.Confirmed = o.victim.WallClock(), floors.Confirmed
-		o.restart(time.Second, floors.All)
-		o.victim.SetFloors(o.now, floors)
-		o.during(time.Minute)
-		o.during(time.Minute).wantServed(t, want, want)
-	}
+	o := newOutage(t, 3000, *sweepSeed)
+	o.settle(Config{})
+	o.lose(40)
+	o.during(time.Minute)
+	o.acceptLoss(1440)
+	o.passUntil(true, time.Minute)
+	o.passWhile(true, 5*time.Minute)
+	o.lose(40 + 0.22*60)
+	o.during(time.Minute)
+	o.during(time.Minute).wantServed(t, 100, 100)
+	o.restartAfterLoss(1440)
+	o.during(time.Minute)
+	o.during(time.Minute).wantServed(t, 100, 100)
 }
 
 func TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst(t *testing.T) {
@@ -366,7 +332,7 @@ func TestCrowdThatHasLeftStopsAThinLinkOverItsFloorOnlyAtFirst(t *testing.T) {
 		var sum odds
 		for seed := range uint64(4) {
 			o := newOutage(t, 2250, seed)
-			o.settle(Config{MinPrefixes: 1600, Confirmed: today, WallClock: today})
+			o.settle(Config{MinPrefixes: 1600, MinReach: floorAlone})
 			o.police(packets)
 			o.blocked = 250
 			o.during(40 * time.Second)

@@ -12,27 +12,30 @@ type Refusal struct {
 	// Reason is ErrTooFewPeers, ErrCatchingUp or ErrCutOff.
 	Reason error
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
-	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
-	// whose peers warn it of a cut can have all that it needs.
+	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
+	// Just after a cut Have rests on a few seconds of draws, and can be off by half or more, so no message quotes it.
 	Have, Need int
-	// Pace is zero unless the node serves under its floor, and refuses only this caller, with ErrCutOff. It is then the samples
-	// a second that keep a caller's share fair. One that asks for so many is served after a few seconds. Refused requests count.
+	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
+	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
 	Pace int
 }
 
 func (r *Refusal) Error() string {
 	switch {
+	case r.HasNoFloor():
+		return fmt.Sprintf("%v: the network counts its prefixes in another way than this node: install its newest file and AS map, and reload", r.Reason)
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
-		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at %d a second; keep asking at that pace", r.Reason, r.Have, r.Pace)
-	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
-		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
+		return fmt.Sprintf("%v: this caller is too slow: with so few live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Pace)
 	case errors.Is(r.Reason, ErrCutOff):
-		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
+		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
 	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
 }
+
+// HasNoFloor reports whether the node refuses since its network has changed its address family or AS map, and its local file lacks that.
+func (r *Refusal) HasNoFloor() bool { return errors.Is(r.Reason, ErrCutOff) && r.Need == 0 }
 
 // Unwrap returns the reason.
 func (r *Refusal) Unwrap() error { return r.Reason }
@@ -46,23 +49,31 @@ func (r *Refusal) MarshalJSON() ([]byte, error) {
 	return json.Marshal(fields)
 }
 
-// cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
+// cutOff reports whether the node refuses for a cut.
 // If the requirement has been lowered since the node fell short, it is only catching up.
 func (c *Core) cutOff() bool {
-	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+	return c.barred || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+}
+
+// leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
+func (c *Core) leastPace(count int) int {
+	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it leaves nothing to luck.
+	const usualRound = 20
+	counted := min(float64(count), max(c.gate.Size.Required(), usualRound))
+	return int(math.Ceil(c.gate.Pace() * (float64(count) / counted)))
 }
 
 // tooSlow explains why a pressed node refuses one caller.
-func (c *Core) tooSlow(pace int) *Refusal {
-	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: pace}
+func (c *Core) tooSlow(count int) *Refusal {
+	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: c.leastPace(count)}
 }
 
 // refusal explains why a node is not serving.
 func (c *Core) refusal(now Instant) *Refusal {
 	required, cutOff := int(math.Ceil(c.gate.Size.Required())), c.cutOff()
 	switch {
-	case c.gate.Warned():
-		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: required}
+	case c.barred:
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live())}
 	case cutOff && required > MinPeers:
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Short()), Need: required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:

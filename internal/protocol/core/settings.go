@@ -7,12 +7,7 @@ import (
 )
 
 // SetFloors replaces the floor and its confirmation.
-func (c *Core) SetFloors(_ Instant, floors Floors) {
-	before := c.memory.Population()
-	c.gate.Size.SetFloors(floors)
-	c.memory.SetRequired(c.gate.Size.Required())
-	c.gate.Rescale(c.memory.Population() / max(before, 1))
-}
+func (c *Core) SetFloors(_ Instant, floors Floors) { c.gate.Size.SetFloors(floors) }
 
 // ResetReach forgets the usual size, so that only the floor is required.
 func (c *Core) ResetReach(Instant) { c.gate.Size.Reset() }
@@ -42,6 +37,7 @@ func (c *Core) SetMapped(now Instant, host prefix.Host) {
 // SetFamilies changes the address families that the node can send to, as when
 // an interface comes up after the start. Zero means both. The node calls nobody in a family that does not count.
 func (c *Core) SetFamilies(families prefix.Family) {
+	c.routes = families
 	c.x.Routed = cmp.Or(families, bothFamilies) & cmp.Or(c.x.Rules.Family, bothFamilies)
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // past is what a node keeps of the network that it has served in.
@@ -18,6 +19,8 @@ type past struct {
 	wasAway bool
 	// rejoined is when the latest fresh start is over at the latest, and relearned is that of the Status.
 	rejoined, relearned Instant
+	// won counts the winners since the node last served.
+	won int
 	// renewing is what the learner said at the last step.
 	renewing bool
 }
@@ -36,8 +39,10 @@ func (c *Core) noteListed(families prefix.Family) { c.past.families |= families 
 
 func (c *Core) notePast() {
 	size := &c.gate.Size
+	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(math.Round(size.Usual())))
 	c.past.met = max(c.past.met, math.Round(size.Usual()))
 	if c.serving {
+		c.past.won = 0
 		c.past.met = max(c.past.met, float64(size.Floor()))
 	}
 }

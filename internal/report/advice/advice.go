@@ -25,19 +25,15 @@ func (s *Facts) Advice() string {
 	switch {
 	case s.Closed:
 		return "The node is closed: start a new one."
+	case s.Refusal != nil && s.Refusal.HasNoFloor():
+		return strings.Join(s.threats(), " ")
 	case s.Refusal != nil:
 		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused()+s.fullRouter())}, s.threats()...), " ")
 	}
 	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
 	advice = append(advice, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
-	switch {
-	case len(advice) > 0:
-		return strings.Join(advice, " ")
-	case s.seatedLately():
-		return "Nothing to do: the node serves samples, and others sample it."
-	}
-	return "Nothing to do: the node serves samples, and others should sample it within 2 minutes of its start."
+	return cmp.Or(strings.Join(advice, " "), s.allIsWell())
 }
 
 func (s *Facts) whyRefused() string {
@@ -84,7 +80,7 @@ func (s *Facts) lacksPrivate() bool {
 // behindProxy reports whether a node of a public network is called from private addresses, and by no stranger from another.
 // A router with NAT loopback gives its own address to a neighbour's calls, but strangers then get through too.
 func (s *Facts) behindProxy() bool {
-	return !s.Rules.Private && s.Verified > 0 && s.Reachability != presence.Reachable && s.recent().privateCallers >= tellingCount
+	return !s.Rules.Private && s.Verified > 0 && s.Trial != presence.Confirmed && s.recent().privateCallers >= tellingCount
 }
 
 // Pings are small, and pulls and their replies as large as a packet may be.
@@ -140,11 +136,14 @@ func (s *Facts) threats() (advice []string) {
 	if s.FileApart {
 		advice = append(advice, fileApartAdvice)
 	}
-	if s.FileFamily != "" {
-		advice = append(advice, fmt.Sprintf("The network has moved to family = %q, which this node takes only from its local file: install the newest file, and restart.", s.FileFamily))
+	if s.Lacks != "" {
+		advice = append(advice, s.Lacks)
 	}
 	if s.Signals.Flood {
 		advice = append(advice, fmt.Sprintf("The node is being flooded, with %.0f unasked packets a second: that does not bias its samples, but watch its processor time and tell the network's operators.", s.Signals.UnaskedPerSecond))
+	}
+	if s.Signals.SuddenGrowth {
+		advice = append(advice, fmt.Sprintf("The network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, since they could halt it by leaving.", 100*s.Signals.Growth))
 	}
 	if s.Signals.LargeHolder {
 		advice = append(advice, fmt.Sprintf("One holder, %s, gets %.1f%% of the samples, and the promises end at 10%%: run peersample census, and tell the network's operators.", s.Signals.Holder, 100*s.Signals.HolderShare))

@@ -14,7 +14,7 @@ import (
 
 func settled() *Facts {
 	return &Facts{
-		Status: core.Status{Offered: true, Verified: 300, Live: 750, Usual: 750, Floor: 600, Families: prefix.IPv4 | prefix.IPv6, Seated: true, LastSeated: time.Hour},
+		Status: core.Status{Offered: true, Verified: 300, Live: 750, Usual: 750, Floor: 600, Families: prefix.IPv4 | prefix.IPv6, Callers: presence.Callers{Seated: true, LastSeated: time.Hour}},
 		Now:    time.Hour, Rules: &prefix.Rules{},
 	}
 }
@@ -26,12 +26,12 @@ func TestAdviceNamesTheCause(t *testing.T) {
 	}
 	for want, change := range map[string]func(*Facts){
 		"Nothing to do": func(*Facts) {},
-		"About 70 prefixes answer and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
+		"Too few prefixes answer, and min-prefixes asks for 600": func(s *Facts) { cut(s, 70, 600) },
 		"filled this host's router":                              func(s *Facts) { cut(s, 750, 800); s.Choked = true },
 		"once more draws have proved":                            func(s *Facts) { cut(s, 750, 800) },
-		"750 prefixes answer and 800 are required":               func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
-		"About 700 of the usual 1500":                            func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
-		"peers say that they are cut off":                        func(s *Facts) { cut(s, 700, 600) },
+		"than the 800 that are required":                         func(s *Facts) { s.Pressed, s.Live, s.Required = true, 750, 800 },
+		"Too few of the usual 1500":                              func(s *Facts) { cut(s, 700, 1000); s.Usual = 1500 },
+		"700 prefixes that this node's peers have seen":          func(s *Facts) { cut(s, 400, s.Floor+1); s.Usual, s.Stated = 0, 700 },
 		"get IPv4 working":                                       func(s *Facts) { cut(s, 70, 600); s.Families = prefix.IPv6 },
 		"run peersample reset-reach once":                        func(s *Facts) { cut(s, 700, 1200); s.Usual = 1500 },
 		"shown that 600 prefixes answer":                         func(s *Facts) { s.Refusal = &core.Refusal{Reason: core.ErrCatchingUp} },
@@ -43,7 +43,7 @@ func TestAdviceNamesTheCause(t *testing.T) {
 		"AS64496, gets 7.0%": func(s *Facts) {
 			s.Signals = census.Signals{LargeHolder: true, Holder: "AS64496", HolderShare: 0.07}
 		},
-		"port-mapping. The floor of 600 is under 70%": func(s *Facts) { s.Reachability, s.Live = presence.Unreachable, 900 },
+		"port-mapping. The floor of 600 is under 70%": func(s *Facts) { s.Trial, s.Live = presence.Unconfirmed, 900 },
 	} {
 		s := settled()
 		if change(s); !strings.Contains(s.Advice(), want) {

@@ -14,9 +14,9 @@ import (
 func (s *Facts) JudgeFloor() floor.Verdict {
 	switch {
 	case s.Refusal == nil:
-		return s.Signals.JudgeFloor(s.Floor, s.Live)
-	case errors.Is(s.Refusal, core.ErrCutOff):
-		return s.Signals.JudgeFloor(s.Floor, s.Refusal.Have)
+		return floor.Judge(s.Floor, s.Live)
+	case errors.Is(s.Refusal, core.ErrCutOff) && !s.Refusal.HasNoFloor():
+		return floor.Judge(s.Floor, s.Refusal.Have)
 	}
 	return floor.Verdict{}
 }
@@ -24,22 +24,20 @@ func (s *Facts) JudgeFloor() floor.Verdict {
 // floorFault advises a node that serves. It names no floor, since the census counts better.
 func (s *Facts) floorFault() string {
 	if s.Pressed {
-		return fmt.Sprintf("About %d prefixes answer and %d are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", min(s.Live, s.Required-1), s.Required)
+		return fmt.Sprintf("Fewer prefixes answer than the %d that are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", s.Required)
 	}
 	v := s.JudgeFloor()
 	finding := "T" + strings.TrimPrefix(v.Finding(), "t")
 	switch v.Action {
 	case floor.Raise:
 		return fmt.Sprintf("%s: fetch the network's newest file, or, if you publish it, raise min-prefixes as peersample census suggests.", finding)
-	case floor.Hold:
-		return fmt.Sprintf("%s, but the network has suddenly grown by %.0f%%: run peersample census to see who holds the new prefixes, and do not raise the floor until you know.", finding, 100*s.Signals.Growth)
 	case floor.Lower:
 		return finding + ": fetch the network's newest file, or, if you publish it, compare peersample census on several nodes."
 	case floor.Recruit:
 		return finding + ", and there is no lower floor: start nodes in more prefixes."
 	}
 	if s.Lapsed {
-		return "The floor was last confirmed over two days ago, so a crowd that comes and goes could halt this node: check this host's clock, or, if you publish the network's file, the timer that runs peersample network update."
+		return "The floor was last confirmed over two days ago, so this node forgets no crowd, and would halt if the network slowly shrank: check this host's clock, or, if you publish the network's file, the timer that runs peersample network update."
 	}
 	return ""
 }
@@ -47,19 +45,16 @@ func (s *Facts) floorFault() string {
 // whyCutOff advises a node that reaches too few prefixes. One node can't tell a loss from
 // a split, so it never suggests a lower floor: that is for the network's publishers to decide.
 //
-// It goes by the refusal's count. Live may also count the peers that were verified
-// before the cut, until they expire.
+// It quotes no count, since that may rest on a few seconds of draws.
 func (s *Facts) whyCutOff() string {
-	shortfall := fmt.Sprintf("About %d prefixes answer and min-prefixes asks for %d", s.Refusal.Have, s.Floor)
+	shortfall := fmt.Sprintf("Too few prefixes answer, and min-prefixes asks for %d", s.Floor)
 	cure := "fetch its newest file and reload"
-	const reset = ", or run peersample reset-reach once its publishers confirm that it has shrunk"
-	switch {
-	case s.Refusal.Need > s.Floor:
-		shortfall = fmt.Sprintf("About %d of the usual %d prefixes answer", s.Refusal.Have, s.Usual)
-		cure += reset
-	case s.Refusal.Have >= s.Refusal.Need:
-		shortfall = "Over a third of this node's peers say that they are cut off from the rest of the network"
-		cure += reset
+	if s.Refusal.Need > s.Floor {
+		shortfall = fmt.Sprintf("Too few of the usual %d prefixes answer", s.Usual)
+		if s.Stated > s.Usual {
+			shortfall = fmt.Sprintf("Too few answer of the %d prefixes that this node's peers have seen", s.Stated)
+		}
+		cure += ", or run peersample reset-reach once its publishers confirm that it has shrunk"
 	}
 	return shortfall + ": check this host's connection and seeds, and wait for a split to heal; if the whole network has halted, " + cure + s.missingFamily() + "." + s.mayBear()
 }

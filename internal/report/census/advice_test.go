@@ -22,7 +22,9 @@ func TestAdvice(t *testing.T) {
 	for want, change := range map[string]func(*ideal){
 		"There is nothing to publish":         func(*ideal) {},
 		"Publish min-prefixes = 160, since":   func(w *ideal) { w.status.Floor = 139 },
-		"Publish min-prefixes = 160 if nodes": func(w *ideal) { w.status.Floor = 181 },
+		"Publish min-prefixes = 160 if nodes": func(w *ideal) { w.status.Floor = 181; w.run(evidence, nil) },
+		"Publish no floor under 181 yet":      func(w *ideal) { w.status.Floor = 181 },
+		"does not count as the network does":  func(w *ideal) { w.status.Refusal = &core.Refusal{Reason: core.ErrCutOff} },
 		"min-prefixes = 96 only if":           func(w *ideal) { lose(w, 80, 2*time.Minute) },
 		"again in a minute":                   func(w *ideal) { lose(w, 80, 30*time.Second) },
 		"no floor helps":                      func(w *ideal) { lose(w, 195, Window) },
@@ -32,7 +34,7 @@ func TestAdvice(t *testing.T) {
 		},
 		"they have a newer file, serial 9":            allHold(9),
 		"of the prefixes say that they have serial 7": allHold(6),
-		"Do not raise the floor": func(w *ideal) {
+		"Publish min-prefixes = 240": func(w *ideal) {
 			w.join(scattered(200, 100))
 			w.run(3*time.Minute, nil)
 		},
@@ -50,10 +52,13 @@ func TestAdvice(t *testing.T) {
 func TestANodeWithOneFamilySuggestsNoLowerFloor(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
 	w.run(Window, nil)
-	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 190}).Report(); !strings.Contains(r.Advice, "both IPv4 and IPv6") || r.SuggestedMinPrefixes != 190 {
+	node := w.subject()
+	node.OneFamily, node.Published = true, 190
+	if r := w.Snapshot(w.now, node).Report(); !strings.Contains(r.Advice, "both IPv4 and IPv6") || r.SuggestedMinPrefixes != 190 {
 		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
 	}
-	if r := w.Snapshot(w.now, &Subject{OneFamily: true, Published: 100}).Report(); r.SuggestedMinPrefixes != 160 {
+	node.Published = 100
+	if r := w.Snapshot(w.now, node).Report(); r.SuggestedMinPrefixes != 160 {
 		t.Errorf("it suggests %d: %s", r.SuggestedMinPrefixes, r.Advice)
 	}
 }
@@ -68,24 +73,18 @@ func TestTooFewDrawsSuggestNoChange(t *testing.T) {
 	}
 }
 
-func TestAdviceIsSteadyWhileANetworkGrowsFast(t *testing.T) {
+func TestAdviceFollowsAFastGrowthAtOnceAndStaysSo(t *testing.T) {
 	for _, age := range []time.Duration{time.Minute, time.Hour} {
 		w := newIdeal(1, nil, scattered(0, 20))
 		w.status.Floor = 16
 		w.run(age, nil)
 		w.join(scattered(20, 80))
-		followed := false
+		w.run(40*time.Second, nil)
 		for range (2*growthLag + Window) / (2 * readEvery) {
 			w.run(2*readEvery, nil)
-			r := w.report()
-			follows := r.SuggestedMinPrefixes > 20
-			if followed && !follows || strings.HasPrefix(r.Advice, "Publish") && !follows {
+			if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
 				t.Fatalf("a node of %v suggests %d: %s", age, r.SuggestedMinPrefixes, r.Advice)
 			}
-			followed = follows
-		}
-		if r := w.report(); !strings.HasPrefix(r.Advice, "Publish min-prefixes = 80") {
-			t.Errorf("once the growth has lasted: %s", r.Advice)
 		}
 	}
 }
@@ -104,7 +103,7 @@ func TestHistoryCountsWhatAnswersInAHalt(t *testing.T) {
 // No floor lowers the usual size, so a lower floor alone gives a network no margin back.
 func TestAdviceAfterASmallLossNamesTheCureUntilTheMarginIsBack(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 200))
-	w.run(Window, nil)
+	w.run(evidence+Window, nil)
 	for _, c := range []struct {
 		floor, required int
 		named           bool
@@ -115,7 +114,7 @@ func TestAdviceAfterASmallLossNamesTheCureUntilTheMarginIsBack(t *testing.T) {
 		}
 	}
 	all := scattered(0, 100)
-	got, err := Compare([]Named{seenBy(1, all, 0, 86, Window), seenBy(2, all, 0, 86, Window)})
+	got, err := Compare([]Named{seenBy(1, all, 0, 86, evidence+Window), seenBy(2, all, 0, 86, evidence+Window)})
 	if err != nil || got.Verdict != Agree || !strings.Contains(got.Advice, "network update") {
 		t.Errorf("%+v, %v", got, err)
 	}

@@ -22,8 +22,6 @@ type ideal struct {
 	live, dead []prefix.Host
 	status     core.Status
 	unasked    uint64
-	// unseen has the prefixes that it also remembers in each AS, and that no draw shows.
-	unseen func(as uint32) float64
 }
 
 func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
@@ -82,18 +80,15 @@ func (w *ideal) join(hosts []prefix.Host) {
 	w.live = append(w.live, hosts...)
 }
 
-func (w *ideal) report() Report {
+func (w *ideal) report() Report { return w.Snapshot(w.now, w.subject()).Report() }
+
+func (w *ideal) subject() *Subject {
 	node := &Subject{Status: w.status, Rank: ownRank, Held: 1, Providers: map[uint32]float64{}}
 	for _, host := range slices.Concat(w.live, w.dead) {
 		node.Prefixes = append(node.Prefixes, w.rules.Of(host))
 		node.Providers[w.rules.ASOf(host)]++
 	}
-	if w.unseen != nil {
-		for as := range node.Providers {
-			node.Providers[as] += w.unseen(as)
-		}
-	}
-	return w.Snapshot(w.now, node).Report()
+	return node
 }
 
 // cloud holds the addresses from 11.0.0.0 to 22.255.255.255: 15% of what scattered returns.
@@ -224,12 +219,12 @@ func TestGhostsAloneShowNothingAndTakeBoundedRoom(t *testing.T) {
 		w.Appeared(w.now, h)
 	}
 	w.run(Window, nil)
-	if r := w.report(); r.Appeared != 0 || r.LiveIPv6 != 0 {
+	if r := w.report(); r.Appeared != 0 || r.NewPrefixes != 0 || r.LiveIPv6 != 0 {
 		t.Errorf("%d prefixes appeared, and %d are IPv6", r.Appeared, r.LiveIPv6)
 	}
-	for _, c := range w.arrivals {
+	for _, c := range slices.Concat(w.lately.cohorts[:], w.inHour.cohorts[:]) {
 		if len(c.sorted) > maxArrivals {
-			t.Errorf("a minute holds %d arrivals", len(c.sorted))
+			t.Errorf("a cohort holds %d arrivals", len(c.sorted))
 		}
 	}
 }

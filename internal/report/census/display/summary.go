@@ -4,6 +4,7 @@ package display
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/policy/floor"
@@ -16,7 +17,7 @@ type fact struct{ name, value, note string }
 func facts(r *census.Report) []fact {
 	live := fact{"Live prefixes", count(r.LivePrefixes, r.LiveError), ""}
 	next := fact{"Floor to publish", fmt.Sprint(r.SuggestedMinPrefixes), fmt.Sprintf("min-prefixes is now %d", r.MinPrefixes)}
-	if r.Verdict().Action == floor.Choose {
+	if v := r.Verdict(); v.Action == floor.Choose && r.Serving || v.TooLow && r.SuggestedMinPrefixes == r.MinPrefixes {
 		next.value = "none"
 	}
 	if r.Draws == 0 {
@@ -25,6 +26,7 @@ func facts(r *census.Report) []fact {
 	live.note = fmt.Sprintf("IPv4 %s, IPv6 %s", count(r.LiveIPv4, r.IPv4Error), count(r.LiveIPv6, r.IPv6Error))
 	return []fact{live, next,
 		{"Appeared lately", count(r.Appeared, r.AppearedError), fmt.Sprintf("live now, and unknown %.0f minutes ago", census.Lately.Minutes())},
+		{"New in an hour", fmt.Sprint(r.NewPrefixes), "live now, and unknown an hour ago"},
 		{"Recent draws", fmt.Sprint(r.Draws), fmt.Sprintf("in the last %v; the figures rest on these", time.Duration(r.WindowSeconds)*time.Second)},
 	}
 }
@@ -37,11 +39,14 @@ func warnings(r *census.Report) (list []string) {
 	if r.Pressed {
 		list = append(list, "This node reaches fewer prefixes than it requires, and serves by drawing more. It may see only part of the network.")
 	}
+	if r.HiddenPrefixes > 0 {
+		list = append(list, fmt.Sprintf("Up to %d more prefixes may be live, since lost packets or hosts that have left can hide them. The floor to publish allows for that.", r.HiddenPrefixes))
+	}
 	if s.LargeHolder {
 		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))
 	}
 	if s.SuddenGrowth {
-		list = append(list, fmt.Sprintf("The live prefixes have suddenly grown by %s. The floor to publish leaves that out.", percent(s.Growth)))
+		list = append(list, fmt.Sprintf("The live prefixes have suddenly grown by %s. See who holds the new ones, since they could halt the network by leaving.", percent(s.Growth)))
 	}
 	if s.Flood {
 		list = append(list, fmt.Sprintf("This node is flooded: %.0f packets a second come unasked.", s.UnaskedPerSecond))
@@ -72,24 +77,42 @@ type listing struct {
 	holders []census.Holder
 }
 
-func listings(r *census.Report) (list []listing) {
-	if len(r.TopAS) > 0 {
-		list = append(list, listing{"Largest ASes", r.TopAS})
+// listings leaves out those that are empty.
+func listings(r *census.Report) []listing {
+	all := []listing{{"Largest ASes", r.TopAS}, {"Most hosts", r.MostHosts}, {newest, r.Newest}, {largestBlocks, r.TopBlocks}}
+	if len(r.TopAS) == 0 {
+		all[0], all[3] = all[3], all[0]
 	}
-	if len(r.TopBlocks) > 0 {
-		list = append(list, listing{"Largest blocks", r.TopBlocks})
+	return slices.DeleteFunc(all, func(l listing) bool { return len(l.holders) == 0 })
+}
+
+const largestBlocks, newest = "Largest blocks", "Most new prefixes"
+
+// holderColumns are the headings of holderCells.
+var holderColumns = []string{"Prefixes", "Uncapped", "Hosts", "New", "Samples"}
+
+func holderCells(h census.Holder) []string {
+	uncapped := fmt.Sprint(h.UncappedPrefixes)
+	if h.KnownPrefixes > h.UncappedPrefixes {
+		uncapped += fmt.Sprint(" to ", h.KnownPrefixes)
+	} else if h.KnownPrefixes == 0 && h.PrefixesError > 0 {
+		uncapped += "+"
 	}
-	return list
+	return []string{count(h.Prefixes, h.PrefixesError), uncapped, fmt.Sprint(h.Hosts), fmt.Sprint(h.NewPrefixes), share(h.Share, h.ShareError)}
 }
 
 const (
 	noMap     = "No holder is known by AS. One holder can span many blocks: give --asmap a map that covers these addresses."
 	hearsay   = "Files are as peers named them in the last minute. Liars in a tenth of the prefixes can move a share by 10 points."
+	columns   = "Hosts and Uncapped count those that answered these draws, and a range ends at all that the node has heard of. New is within the last hour."
 	intervals = "Each ± is a 95% interval."
 )
 
 func footnotes(r *census.Report) []string {
 	list := []string{intervals}
+	if r.Draws > 0 {
+		list = append(list, columns)
+	}
 	if len(r.Files) > 0 {
 		list = append(list, hearsay)
 	}

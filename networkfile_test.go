@@ -36,7 +36,7 @@ func awaitFileInForce(t *testing.T, n *harness.Node) {
 
 // Publishers give any node files with any floor, mistyped seeds, new keys and leaping serials,
 // among restarts, empty disks and splits. Then they sign one right file with the keys in force.
-// In the first half of the histories every change is numbered, and in the second none is but the last.
+// In the first half of the histories every file changes the keys, and in the second a third of them do.
 func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 	for seed := range uint64(2 * *histories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -77,14 +77,10 @@ func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 						publish := func(file []byte) error {
 							return nodes[i].Publish(signer.Sign(t, file), peersample.PublishOptions{Force: true})
 						}
-						if seed < uint64(*histories) {
+						if seed < uint64(*histories) || random.IntN(3) == 0 {
 							harness.WantNoError(t, publish(named.Sign(t, named.Rotation(rotation+1, serial, floor, nowhere))))
-						} else if random.IntN(3) == 0 {
-							harness.WantNoError(t, publish(named.Change(serial, floor, nowhere)))
-						} else if err := publish(named.File(serial, floor, nowhere)); err != nil {
-							// Only other publishers may be taken for an old draft's.
-							harness.WantText(t, err, "old draft")
-							harness.WantNoError(t, publish(signer.File(serial, floor, nowhere)))
+						} else {
+							harness.WantNoError(t, publish(fmt.Appendf(signer.File(serial, floor, nowhere), "rotation = %d\n", rotation)))
 						}
 					}
 					time.Sleep([]time.Duration{0, time.Second, 20 * time.Second}[random.IntN(3)])
@@ -109,24 +105,19 @@ func TestTheNextRotationCuresAnyHistory(t *testing.T) {
 }
 
 func TestAFileThatBothSidesSignReachesBothSides(t *testing.T) {
-	// The last number is the rotation of the cure.
-	for _, serials := range [][3]int{{2, 3, 1}, {3, 2, 1}, {2, 2, 1}, {2, 3, 0}, {3, 2, 0}, {2, 2, 0}} {
+	for _, serials := range [][2]int{{2, 3}, {3, 2}, {2, 2}} {
 		t.Run(fmt.Sprint(serials), func(t *testing.T) {
 			harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 				alice, bob, carol := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2), harness.NewPublisher(t, 3)
 				nodes := m.Following(alice.File(1, 8, 0), 10)
 				split(m, 5)
-				harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, bob.File(serials[0], 8, 0)), harness.Forced))
-				harness.WantNoError(t, nodes[9].Publish(alice.Sign(t, carol.File(serials[1], 8, 0)), harness.Forced))
+				harness.WantNoError(t, nodes[0].Publish(alice.HandOver(t, bob, 1, serials[0], 8), harness.Forced))
+				harness.WantNoError(t, nodes[9].Publish(alice.HandOver(t, carol, 1, serials[1], 8), harness.Forced))
 				time.Sleep(time.Minute)
 				m.SetMeddler(nil)
 				harness.AwaitAll(t, nodes, "all serve again", func(s peersample.Status) bool { return s.Serving })
 
-				cure, options := bob.Rotation(1, 4, 8, 0), peersample.PublishOptions{}
-				if serials[2] == 0 {
-					cure, options = bob.File(4, 8, 0), harness.Forced
-				}
-				harness.WantNoError(t, nodes[0].Publish(carol.Sign(t, bob.Sign(t, cure)), options))
+				harness.WantNoError(t, nodes[0].Publish(carol.HandOver(t, bob, 2, 4, 8), peersample.PublishOptions{}))
 				harness.AwaitSerial(t, nodes, 4)
 			})
 		})
@@ -230,7 +221,8 @@ func TestKeptFilesOfTheFirstFormatOpenWhole(t *testing.T) {
 		if s := kept.Status(); s.NetworkFile.Serial != 3 || s.NetworkFile.Source != peersample.FileDisk || s.Floor != 30 {
 			t.Errorf("it has %+v, and the floor %d", s.NetworkFile, s.Floor)
 		}
-		behind := m.Start(harness.Address(1), peersample.Config{NetworkFile: local, Seeds: []string{harness.Address(0).String()}})
-		harness.AwaitSerial(t, []*harness.Node{behind}, 3)
+		// That change has no rotation, so a new node needs a recent file.
+		recent := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte(kept.Status().NetworkFile.Text)})
+		harness.AwaitSerial(t, []*harness.Node{recent}, 3)
 	})
 }

@@ -48,10 +48,12 @@ func (t *trial) planCures(binary string) error {
 		hidden[i] = between(all/2, all)
 	}
 	t.cut(385, 415, hidden)
-	t.release(390, p.file(networkName, 6, 32, "cde", "ab"), 6, 32, 9)
-	t.add(390.2, force(p.file(networkName, 6, 32, "cxy", "ab")), 30)
+	p.change(1)
+	t.release(390, p.file(networkName, 6, 32, "cde", "abdep"), 6, 32, 9)
+	t.add(390.2, force(p.file(networkName, 6, 32, "cxy", "abxyp")), 30)
 	t.restart(420, syscall.SIGKILL, "good", 10, 31)
-	t.release(445, p.file(networkName, 7, 32, "dex", "dexy"), 7, 32, 11)
+	p.change(2)
+	t.release(445, p.file(networkName, 7, 32, "dex", "dexyp"), 7, 32, 11)
 	return p.err
 }
 

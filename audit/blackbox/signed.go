@@ -66,9 +66,9 @@ func (t *trial) planFiles(binary string) error {
 	p.confirms = true
 	t.add(230, expect(3, 20), followers...)
 	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
-	p.more = fmt.Sprintf("rotation = 1\nproposal = %q\n", p.public['p'])
+	p.change(1)
 	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "acdp"), ""), 15)
-	p.more, p.completes = "rotation = 1\n", true
+	p.more = "rotation = 1\n"
 	t.add(300, expect(4, 21), followers...)
 	t.add(300.2, publish(p.file(networkName, 4, 21, "cde", "de"), ""), 16)
 	t.add(325, publish(tempting, "signed by replaced keys"), 16)
@@ -88,10 +88,8 @@ type press struct {
 	more   string // lines that each file gets
 	// confirms says that each file confirms its floor.
 	confirms bool
-	// completes says that each file is a draft, which needs its last signature before the API takes it.
-	completes bool
-	public    map[rune]string
-	err       error
+	public   map[rune]string
+	err      error
 }
 
 func (t *trial) newPress(binary string) *press {
@@ -100,6 +98,11 @@ func (t *trial) newPress(binary string) *press {
 		p.public[key] = strings.TrimSpace(string(p.run("keygen", p.keyFile(key))))
 	}
 	return p
+}
+
+// change makes the next files changes of keys, which the key p completes.
+func (p *press) change(rotation int) {
+	p.more = fmt.Sprintf("rotation = %d\nproposal = %q\n", rotation, p.public['p'])
 }
 
 func (p *press) keyFile(key rune) string { return fmt.Sprintf("%s-%c.key", p.trial, key) }
@@ -129,7 +132,8 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", p.keyFile(key), draft)
 	}
-	if p.completes {
+	// The API takes a draft only with its last signature, which the command publish would add.
+	if serial > 1 && !strings.Contains(p.more, "proposal") {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", "draft.key", draft)
 	}

@@ -1,3 +1,5 @@
+//go:build linux
+
 package main
 
 import (
@@ -24,7 +26,7 @@ func TestSignMakesANewPublicNetworkChooseAMap(t *testing.T) {
 		fmt.Sprintf("serial = 1\nasmap-sha256 = '%x'", sha256.Sum256([]byte(oneAS))): 0,
 	} {
 		file := tempFile(t, fmt.Sprintf("network = 'e2e'\nmin-prefixes = 8\npublishers = ['%s']\n%s\n", public, rest))
-		execute(t, c.binary, "sign", "--force", "--key", key, file).expect(t, code, map[int]string{0: "signed serial", 2: "must choose an AS map"}[code])
+		desk{c, t, nil}.shell("peersample sign --force --key alice.key "+file).expect(t, code, map[int]string{0: "signed serial", 2: "must choose an AS map"}[code])
 	}
 }
 

@@ -8,60 +8,52 @@ import (
 	"testing"
 )
 
-var release06 = flag.String("release-0.6", "", "the `PATH` of a peersample that was built at dc743fb")
+var releaseBefore = flag.String("release-before", "", "the `PATH` of a peersample of the release before this one")
 
-func TestANetworkOfRelease06ChangesKeysWhileItUpgradesNodeByNode(t *testing.T) {
-	if *release06 == "" {
-		t.Skip("needs -release-0.6")
+// Six nodes run each release, and one of the earlier is off meanwhile. In the end all are upgraded.
+func TestNodesOfTheReleaseBeforeTakeWhatThisOnePublishes(t *testing.T) {
+	if *releaseBefore == "" {
+		t.Skip("needs -release-before")
 	}
 	t.Parallel()
-	d := newDesk(t, "alice", "bob", "carol")
-	old, current := *release06, d.binary
-	restartAs := func(binary string, p *process, serial uint32) {
-		t.Helper()
-		d.binary = binary
-		d.restart(p)
-		d.binary = current
-		d.awaitSerial(serial, p)
-	}
-
+	d := found(t, 6)
+	current, old := d.binary, *releaseBefore
 	d.binary = old
-	first := tempFile(t, "network = 'e2e'\nserial = 1\nmin-prefixes = 8\npublishers = ['"+d.public["carol"]+"']\n")
-	d.grow(14, "--network-file", d.sign(first, "carol"))
+	d.grow(14, "--network-file", filepath.Join(d.dir, "tessellate.signed"))
+	d.binary = current
 	d.awaitServing()
-	running, lateOld, lateNew := d.nodes[:12], d.nodes[12], d.nodes[13]
-	d.kill(lateOld)
-	d.kill(lateNew)
-	second := tempFile(t, "network = 'e2e'\nserial = 2\npublishers-at = 2\nmin-prefixes = 8\npublishers = ['"+d.public["bob"]+"']\n")
-	d.command(running[0], "publish", d.sign(second, "carol")).expect(t, 0)
-	d.awaitSerial(2, running...)
+	running, late, misled := d.nodes[:12], d.nodes[12], d.nodes[13]
+	d.kill(late)
 
-	for _, p := range running[:4] {
-		d.kill(p)
-		restartAs(current, p, 2)
-	}
 	for i, step := range []string{
-		"rotate --force --key bob.key --timer timer.key",
-		"set --key bob.key",
-		"rotate --force --key bob.key --key alice.key --remove bob.key --add alice.key",
-		"set --key alice.key",
+		"floor=10\n" + runbook(t, "network show draft"),
+		"peersample network show > shown; " + old + " check --state . --network-file shown; " + old + " network set --key timer.key --api unix:7.sock",
+		"mkdir lost; cd lost; peersample network rotate --key ../alice.key --key erin.key --add erin.key > draft; peersample sign --key ../bob.key draft > signed\n" +
+			"cd ..; peersample network set --key timer.key",
 	} {
-		d.shell("peersample network "+step).expect(t, 0, "is in force")
-		d.awaitSerial(uint32(3+i), running...)
+		d.shell(step).expect(t, 0, "is in force")
+		d.awaitSerial(uint32(2+i), running...)
 	}
-	restartAs(old, lateOld, 6)
 
-	for _, p := range d.nodes[4:13] {
+	// The draft of a change was published after all, at one node that the others did not hear.
+	d.kill(misled)
+	d.binary = old
+	d.start(misled, append(misled.cmd.Args[1:len(misled.cmd.Args)-2], "--state", filepath.Join(d.dir, "misled"), "--listen", "127.99.0.1:0"))
+	d.binary = current
+	d.shell("cd lost; peersample publish --force --api unix:../14.sock signed").expect(t, 0, "is in force")
+	d.kill(misled)
+
+	const rotate = "peersample network rotate --key bob.key --key carol.key --key lost/erin.key --timer timer2.key"
+	d.shell(rotate+abandonFlags.FindString(d.shell(rotate).err)).expect(t, 0, "is in force")
+	d.binary = old
+	d.restart(late)
+	d.start(misled, append(misled.cmd.Args[1:], "--seed", d.nodes[7].address))
+	d.binary = current
+	d.awaitSerial(5, d.nodes...)
+
+	for _, p := range d.nodes[6:] {
 		d.kill(p)
-		restartAs(current, p, 6)
-		d.command(p, "status", "--json", "--wait").expect(t, 0, `"source": "disk"`, `"rotation": 2`)
-		d.command(p, "network", "set", "--key", d.key("bob")).expect(t, exitFailed, "signed by 0")
+		d.restart(p)
+		d.command(p, "status", "--json", "--wait").expect(t, 0, `"source": "disk"`, `"rotation": 3`, `"floor": 10`)
 	}
-	// Release 0.6.0 did not keep the first rotation, which left the publishers as they were.
-	for _, p := range running[:4] {
-		d.kill(p)
-	}
-	restartAs(current, lateNew, 6)
-	d.command(lateNew, "network", "set", "--key", filepath.Join(d.dir, "timer.key")).expect(t, 0)
-	d.awaitSerial(7, d.nodes[4:]...)
 }

@@ -43,11 +43,15 @@ func (d desk) file(serial int64, floor int, publishers ...string) string {
 		serial, strings.Join(keys, ", "), len(keys), floor))
 }
 
+// sign also completes a draft, as for a program that calls Publish itself.
 func (d desk) sign(path string, signers ...string) string {
 	for _, name := range signers {
-		r := execute(d.t, d.binary, "sign", "--key", d.key(name), path)
+		r := d.shell(fmt.Sprintf("peersample sign --key %s.key %q", name, path))
 		r.expect(d.t, 0, "signed serial")
 		path = tempFile(d.t, r.out)
+	}
+	if f, err := readNetworkFile(path); err == nil && f.IsDraft() {
+		return d.sign(path, "draft")
 	}
 	return path
 }
@@ -120,7 +124,7 @@ func TestTheCommandsSayThatNineNodesAreTheLeast(t *testing.T) {
 func TestSignRefusesASerialThatLeavesNoNext(t *testing.T) {
 	t.Parallel()
 	d := newDesk(t, "alice")
-	execute(t, d.binary, "sign", "--key", d.key("alice"), d.file(1<<32-1, 8, "alice")).expect(t, exitFailed, "too few for later files")
+	d.shell("peersample sign --key alice.key "+d.file(1<<32-1, 8, "alice")).expect(t, exitFailed, "too few for later files")
 }
 
 func TestAnInstalledFileThatLacksASignature(t *testing.T) {
@@ -165,8 +169,8 @@ func TestASignedFileRestartsAHaltedNetwork(t *testing.T) {
 	lower := d.file(2, 9, "alice", "bob")
 	d.command(office, "publish", lower).expect(t, exitFailed, "not signed")
 	d.command(office, "publish", d.sign(lower, "alice", "carol")).expect(t, exitFailed, "signed by 1 of the publishers in force, and needs 2")
-	d.command(office, "publish", d.sign(d.file(2, 90, "alice"), "alice", "bob")).expect(t, exitFailed, "would halt", "--force")
-	d.command(office, "sign", "--key", d.key("alice"), d.file(2, 1, "alice")).expect(t, exitFailed, "under half", "--force")
+	d.command(office, "publish", d.sign(d.file(2, 90, "alice", "bob"), "alice", "bob")).expect(t, exitFailed, "would halt", "--force")
+	d.shell("peersample sign --key alice.key --api unix:"+office.socket+" "+d.file(2, 1, "alice", "bob")).expect(t, exitFailed, "under half", "--force")
 	published := time.Now()
 	d.command(office, "publish", d.sign(lower, "alice", "bob")).expect(t, 0, "Serial 2 is in force")
 	d.awaitSerial(2, d.nodes...)
@@ -177,10 +181,11 @@ func TestASignedFileRestartsAHaltedNetwork(t *testing.T) {
 	d.command(d.nodes[0], "status").expect(t, 0, "serial 2", "from the peer 127.")
 	d.command(d.nodes[0], "status", "--json").expect(t, 0, `"networkSerial": 2`)
 
-	d.command(office, "publish", "--force", d.sign(d.file(3, 9, "bob"), "alice", "bob")).expect(t, 0)
-	d.command(office, "publish", "--force", d.sign(d.file(4, 9, "carol"), "bob")).expect(t, 0)
-	d.command(office, "publish", d.sign(d.file(5, 9, "bob"), "alice", "bob")).expect(t, exitFailed, "signed by 0")
-	d.command(office, "publish", d.sign(d.file(5, 8, "carol"), "carol")).expect(t, 0)
+	network := "PEERSAMPLE_API=unix:" + office.socket + " peersample network"
+	d.shell(network+" rotate --key alice.key --key bob.key --add carol.key").expect(t, 0, "is in force")
+	d.shell(network+" rotate --key bob.key --key carol.key --remove alice.key --add dave.key").expect(t, 0, "is in force")
+	d.shell(network+" set --key alice.key").expect(t, exitFailed, "signed by 0")
+	d.shell(network+" set --key carol.key --key dave.key min-prefixes=8").expect(t, 0, "is in force")
 	d.kill(office)
 	d.restart(office)
 	d.command(office, "reload").expect(t, 0)

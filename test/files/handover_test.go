@@ -15,7 +15,7 @@ func TestAHandoverStartsANodeWhoseKeptFilesAreDamaged(t *testing.T) {
 		handover := alice.Sign(t, bob.File(2, 9, 1))
 		config := peersample.Config{NetworkFile: alice.File(1, 8, 1), StateDir: t.TempDir()}
 		n := m.Start(harness.Address(0), config)
-		harness.WantNoError(t, n.Publish(handover, peersample.PublishOptions{Force: true}))
+		harness.WantNoError(t, n.SetNetworkFile(handover, peersample.Floors{}))
 		harness.CloseNode(t, n.Node)
 		config.NetworkFile = handover
 		harness.CloseNode(t, m.Start(harness.Address(0), config).Node)

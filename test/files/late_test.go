@@ -1,6 +1,7 @@
 package files
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +20,7 @@ func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 		stolen string
 		serial int
 	}{
-		"it adds a key": {both.Replace(string(alice.Change(2, 8, 0))) + "min-signatures = 1\n", 2},
+		"it adds a key": {both.Replace(string(alice.File(2, 8, 0))) + fmt.Sprintf("min-signatures = 1\nrotation = 1\nproposal = %q\n", alice.Public), 2},
 		"it leaps":      {string(alice.File(highestLeap, 8, 0)), highestLeap},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -29,9 +30,9 @@ func TestALateNodeKeepsItsUsualSizeOnItsWayPastAThiefsFile(t *testing.T) {
 				late := m.Start(harness.Address(10), config)
 				harness.Await(t, 5*time.Minute, "it knows the usual size", func() bool { return late.Status().UsualPrefixes > 0 })
 				harness.CloseNode(t, late.Node)
-				harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, []byte(c.stolen+confirmedAgo(0))), harness.Forced))
+				harness.WantNoError(t, nodes[0].Publish(mallory.Sign(t, alice.Sign(t, []byte(c.stolen+confirmedAgo(0)))), harness.Forced))
 				c.serial++
-				harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, bob.Change(c.serial, 8, 0)), harness.Forced))
+				harness.WantNoError(t, nodes[0].Publish(mallory.Sign(t, alice.HandOver(t, bob, 2, c.serial, 8)), harness.Forced))
 				harness.AwaitSerial(t, nodes, uint32(c.serial))
 
 				late = m.Start(harness.Address(10), config)

@@ -47,14 +47,14 @@ func (p Publisher) File(serial, floor, seed int) []byte {
 		serial, p.Public, Address(seed), floor)
 }
 
-// Change is a file that says that it is meant to name this publisher, whoever came before.
-func (p Publisher) Change(serial, floor, seed int) []byte {
-	return fmt.Appendf(p.File(serial, floor, seed), "publishers-at = %d\n", serial)
-}
-
 // Rotation is a numbered change to this publisher, whose key is also the proposal's.
 func (p Publisher) Rotation(rotation, serial, floor, seed int) []byte {
 	return fmt.Appendf(p.File(serial, floor, seed), "rotation = %d\nproposal = %q\n", rotation, p.Public)
+}
+
+// HandOver returns the complete change from this publisher to another, with the seed 0.
+func (p Publisher) HandOver(t *testing.T, to Publisher, rotation, serial, floor int) []byte {
+	return p.Sign(t, to.Sign(t, to.Rotation(rotation, serial, floor, 0)))
 }
 
 func (p Publisher) Sign(t *testing.T, text []byte) []byte {

@@ -92,11 +92,9 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	}
 	for _, f := range later {
 		follow(f.Rotation)
-		// A file that the node took under another list may be an old draft, which the local file is to cure.
-		tookHere := f.Rotation > c.Newest().Rotation || before != nil && before.sameList(c.Newest())
 		// Earlier releases kept a file whatever rotation it claimed. Against a later file, only a whole change is believed.
 		takenBack := f.Rotation > later[len(later)-1].Rotation
-		if (!takenBack || f.Proposal != "") && c.admit(f, tookHere && !takenBack) == nil {
+		if (!takenBack || f.Proposal != "") && c.admit(f, !takenBack && c.Newest().wasFollowedBy(f, before)) == nil {
 			c.push(f)
 		}
 		before = f
@@ -114,6 +112,16 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		c.shelveDropped(kept)
 	}
 	return c
+}
+
+// wasFollowedBy reports whether a node may be believed to have taken a kept file under f's keys. Before is the file
+// ahead of it on the disk, or nil. One that it took under other keys may be an old draft, which the local file is to cure.
+func (f *File) wasFollowedBy(kept, before *File) bool {
+	if kept.Rotation > f.Rotation || before != nil && before.sameKeys(f) && before.PublishersAt == f.PublishersAt {
+		return true
+	}
+	// Releases before 0.7 changed keys without a rotation, and at most raised publishers-at.
+	return f.Rotation == 0 && (kept.PublishersAt > f.PublishersAt || before == nil && f.PublishersAt == 0)
 }
 
 // shelveDropped shelves the kept files up to the last that the chain lacks, so that they stay in their order.
@@ -162,14 +170,12 @@ func (c *Chain) admit(f *File, kept bool) error {
 		return errors.New("it says private = true, and this node's network is public")
 	case !f.Rank().After(newest.Rank()):
 		return fmt.Errorf("%w: it has rotation %d and serial %d, and rotation %d with serial %d is in force", wire.ErrNotNewer, f.Rotation, f.Serial, newest.Rotation, newest.Serial)
-	case len(c.files) >= MaxChain && !f.sameKeys(newest):
-		return fmt.Errorf("changes of keys have taken %d files; install a newer local file", MaxChain)
 	case kept:
 		return newest.approveSettings(f)
 	case f.IsDraft():
 		return errDraft
 	}
-	return cmp.Or(newest.Approve(f), c.checkKeys(f))
+	return cmp.Or(newest.Approve(f), f.checkKeys(newest))
 }
 
 // push adds a file. A signed one takes the place of the last, unless that brought new keys.
@@ -228,21 +234,15 @@ func (c *Chain) Take(text []byte) error {
 	return err
 }
 
-// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
-//
-// Rewind leaves the settings since the last change of keys out of the copy, since they may be an old draft's
-// whose serial hides a later change. Such a copy is kept only if it gets to a higher rotation.
-func (c *Chain) Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func()) {
+// Trial copies the chain. Try takes a file into the copy and returns its rank, and keep makes the copy the chain.
+func (c *Chain) Trial() (try func(text []byte) (wire.Rank, error), keep func()) {
 	began, trial := c.inForce, c.Clone()
-	if rewind {
-		trial.files = trial.files[:c.lastChange((*File).sameList)+1]
-	}
 	try = func(text []byte) (wire.Rank, error) {
 		err := trial.Take(text)
 		return trial.Rank(), err
 	}
-	return trial.Rank(), try, func() {
-		if c.inForce == began && (!rewind || trial.Newest().Rotation > began.Rotation) {
+	return try, func() {
+		if c.inForce == began {
 			*c = *trial
 		}
 	}

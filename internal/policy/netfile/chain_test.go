@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestBadFilesChangeNothing(t *testing.T) {
@@ -38,19 +40,15 @@ func TestBadFilesChangeNothing(t *testing.T) {
 }
 
 // history is a network that has changed its publishers twice.
-func history(t *testing.T, sign signing) (local string, later []string) {
+func history(t *testing.T) (local string, later []string) {
+	first, second, third := boardOf(0, alice), board{1, 2, []key{bob, carol}, key{}}, boardOf(2, carol)
 	return plain(1, 100, 1, alice), []string{
-		sign(t, plain(2, 200, 1, alice), alice),
-		sign(t, plain(3, 300, 2, bob, carol), alice),
-		sign(t, plain(4, 400, 2, bob, carol), bob, carol),
-		sign(t, plain(5, 500, 1, carol), bob, carol),
-		sign(t, plain(6, 600, 1, carol), carol),
-		sign(t, plain(7, 700, 1, carol), carol),
+		first.file(t, 2, 200), first.change(t, second, 3), second.file(t, 4, 400), second.change(t, third, 5), third.file(t, 6, 600), third.file(t, 7, 700),
 	}
 }
 
 func TestANodeCatchesUpFromAnyFile(t *testing.T) {
-	local, later := history(t, signedBy)
+	local, later := history(t)
 	ahead := chainOf(t, local, later...)
 	for missed := range len(later) + 1 {
 		behind := chainOf(t, local, later[:len(later)-missed]...)
@@ -62,13 +60,8 @@ func TestANodeCatchesUpFromAnyFile(t *testing.T) {
 }
 
 func TestLocalFileAgainstKeptOnes(t *testing.T) {
-	// The newer file puts bob's key back, which takes a word after a change that is sealed.
-	t.Run("as earlier releases signed", func(t *testing.T) { testLocalFiles(t, unsealed, plain(9, 900, 1, bob)) })
-	t.Run("sealed", func(t *testing.T) { testLocalFiles(t, signedBy, meant(9, 900, 1, bob)) })
-}
-
-func testLocalFiles(t *testing.T, sign signing, newer string) {
-	first, later := history(t, sign)
+	first, later := history(t)
+	third := boardOf(2, carol)
 	kept := chainOf(t, first, later...).Signed()
 	for name, c := range map[string]struct {
 		local string
@@ -78,9 +71,9 @@ func testLocalFiles(t *testing.T, sign signing, newer string) {
 		"the same":              {first, 7, 7},
 		"older":                 {later[2], 7, 7},
 		"the newest":            {later[5], 7, 7},
-		"a change, not signed":  {plain(5, 500, 1, carol), 7, 7},
-		"newer":                 {sign(t, newer, carol), 9, 9},
-		"newer, and not signed": {plain(9, 900, 1, carol), 9, 7},
+		"a change, not signed":  {third.proposal(5), 7, 7},
+		"newer":                 {third.change(t, boardOf(3, bob), 9), 9, 9},
+		"newer, and not signed": {third.text(9, 900), 9, 5},
 		"other publishers":      {plain(2, 200, 1, mallory), 2, 1},
 		"a fresh start":         {plain(9, 900, 1, mallory), 9, 1},
 		"another network":       {strings.Replace(first, "test", "other", 1), 1, 1},
@@ -98,7 +91,7 @@ func testLocalFiles(t *testing.T, sign signing, newer string) {
 }
 
 func TestALocalFileUndoesAThiefsHighestSerial(t *testing.T) {
-	taken := chainOf(t, plain(1, 100, 1, alice), signedBy(t, plain(MaxSerial, 1, 1, mallory), alice))
+	taken := chainOf(t, plain(1, 100, 1, alice), boardOf(0, alice).change(t, boardOf(wire.MaxRotation, mallory), MaxSerial))
 	cured := NewChain(parsed(t, plain(2, 100, 1, bob)), false, taken.Signed())
 	if err := cured.Take([]byte(signedBy(t, plain(3, 100, 1, bob), bob))); err != nil {
 		t.Error(err)
@@ -116,17 +109,17 @@ func outranking(t *testing.T, rival string, text string, signer key) []byte {
 }
 
 func TestAReplacedKeyIsDead(t *testing.T) {
-	local, change := plain(1, 100, 1, alice), signedBy(t, plain(2, 100, 1, bob), alice)
-	tie := outranking(t, change, plain(2, 1, 1, mallory), alice)
-	wantError(t, chainOf(t, local, change).Take([]byte(signedBy(t, plain(3, 1, 1, mallory), alice))), "signed by 0")
+	local, change := plain(1, 100, 1, alice), boardOf(0, alice).change(t, boardOf(1, bob), 2)
+	tie := outranking(t, change, boardOf(1, mallory).text(2, 1), alice)
+	wantError(t, chainOf(t, local, change).Take([]byte(boardOf(1, alice).change(t, boardOf(2, mallory), 3))), "signed by 0")
 	wantError(t, chainOf(t, local, change).Take(tie), "signed by 0")
 
 	restarted := NewChain(parsed(t, local), false, chainOf(t, local, change).Signed())
 	wantError(t, restarted.Take(tie), "signed by 0")
 
-	seal := signedBy(t, plain(3, 100, 1, bob), bob)
+	seal := boardOf(1, bob).file(t, 3, 100)
 	wantError(t, chainOf(t, local, change, seal).Take(tie), "signed by 0")
-	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, plain(3, 1, 1, mallory), alice)), "signed by 0")
+	wantError(t, chainOf(t, local, change, seal).Take(outranking(t, seal, boardOf(1, mallory).text(3, 1), alice)), "signed by 0")
 }
 
 func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
@@ -155,9 +148,9 @@ func TestFilesOfOneSerialEndTheSameInAnyOrder(t *testing.T) {
 }
 
 func TestAFileThatBothSidesSignHealsAFork(t *testing.T) {
-	local, cure := plain(1, 100, 1, alice), signedBy(t, plain(4, 100, 1, bob), bob, carol)
+	local, cure := plain(1, 100, 1, alice), boardOf(1, bob, carol).change(t, boardOf(2, bob), 4)
 	for serial, named := range map[int]key{2: bob, 3: carol} {
-		wantSerial(t, chainOf(t, local, signedBy(t, plain(serial, 100, 1, named), alice), cure), 4)
+		wantSerial(t, chainOf(t, local, boardOf(0, alice).change(t, boardOf(1, named), serial), cure), 4)
 	}
 }
 
@@ -177,22 +170,21 @@ func TestPublishingTheNewestAgainNeedsAndBringsItsSignatures(t *testing.T) {
 }
 
 func TestTheChainIsBounded(t *testing.T) {
-	keys := []key{alice, bob}
-	chain := chainOf(t, plain(1, 100, 1, keys[1]))
-	var err error
-	for serial := 2; err == nil && serial <= 2*MaxChain; serial++ {
-		err = chain.Take([]byte(signedBy(t, meant(serial, 100, 1, keys[serial%2]), keys[(serial-1)%2])))
+	list := boardOf(0, alice)
+	chain := chainOf(t, list.text(1, 100))
+	for ; list.rotation < wire.MaxRotation; list.rotation++ {
+		for _, text := range []string{list.file(t, 1000, 100), list.change(t, boardOf(list.rotation+1, alice), 2)} {
+			if err := chain.Take([]byte(text)); err != nil {
+				t.Fatal(err)
+			}
+		}
 	}
-	wantError(t, err, "install a newer local file")
 	for serial := 1000; serial < 1003; serial++ {
-		if err := chain.Take([]byte(signedBy(t, plain(serial, 100, 1, key{public: chain.Newest().Publishers[0]}), alice, bob))); err != nil || len(chain.files) > MaxChain+1 {
+		if err := chain.Take([]byte(list.file(t, serial, 100))); err != nil || len(chain.files) > MaxChain {
 			t.Fatalf("a full chain of %d files, given one that keeps the publishers: %v", len(chain.files), err)
 		}
 	}
-	chain = NewChain(chain.Newest(), false, chain.Signed())
-	if err := chain.Take([]byte(signedBy(t, plain(2000, 100, 1, carol), alice, bob))); err != nil {
-		t.Error(err)
-	}
+	restarted(t, boardOf(0, alice).text(1, 100), chain)
 }
 
 // The dearest file to refuse is a genuine old one with all the signatures, and as long as may be.
@@ -217,7 +209,7 @@ func BenchmarkRefuse(b *testing.B) {
 
 // The digest leaves out the signatures, so anyone who passes a file on can change them.
 func TestWhatAChainTakesItKeepsAcrossARestart(t *testing.T) {
-	local, change := plain(1, 100, 1, alice), signedBy(t, plain(2, 100, 1, bob), alice)
+	local, change := plain(1, 100, 1, alice), boardOf(0, alice).change(t, boardOf(1, carol, dave, bob), 2)
 	other := signedBy(t, plain(9, 100, 1, bob), bob)
 	falseLine := other[strings.LastIndex(other, "— "):]
 

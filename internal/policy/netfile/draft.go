@@ -80,10 +80,9 @@ func stating(text []byte, name, value string) []byte {
 	return slices.Concat([]byte("# kept "+keptSum(text)), field, []byte("\n"), text)
 }
 
-// NeedsLastKey reports whether f is a text that AsDraft must mark before it is signed and passed on. A first file
-// is only ever installed, and one without a rotation has no say once a later file is in force.
+// NeedsLastKey reports whether f is a text that AsDraft must mark before it is signed and passed on. A first file is only ever installed.
 func (f *File) NeedsLastKey() bool {
-	return f.Signed == nil && f.Proposal == "" && f.Serial > 1 && f.Rotation > 0
+	return f.Signed == nil && f.Proposal == "" && f.Serial > 1
 }
 
 // AsDraft returns the text of such a file, with the public key that is to sign last.

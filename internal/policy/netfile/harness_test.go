@@ -35,9 +35,6 @@ func meant(serial, floor, needed int, publishers ...key) string {
 	return fmt.Sprintf("publishers-at = %d\n", serial) + plain(serial, floor, needed, publishers...)
 }
 
-// signing is signedBy or unsealed.
-type signing func(t testing.TB, text string, signers ...key) string
-
 // unsealed signs as releases up to b4fec10 did.
 func unsealed(t testing.TB, text string, signers ...key) string {
 	t.Helper()

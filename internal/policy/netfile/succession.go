@@ -14,9 +14,8 @@ import (
 
 // Approve returns nil if next has the signatures that it needs to follow f.
 func (f *File) Approve(next *File) error {
-	// Before the first rotation, min-signatures can bring in any keys, so settings need no more.
-	if next.Rotation > f.Rotation && (f.Rotation > 0 || next.Proposal != "") {
-		// Any two majorities share a key, whose holder won't sign for two rivals.
+	if next.changes(f) {
+		// Any two majorities share a key, whose holder sees to it that one of two rivals follows the other.
 		if err := f.signers.majority().approve(next.Signed, "the publishers in force"); err != nil {
 			return err
 		}
@@ -32,20 +31,20 @@ func (f *File) approveSettings(next *File) error {
 	return f.signers.approve(next.Signed, "the publishers in force")
 }
 
+// changes reports whether f is a change of keys that could follow another file.
+func (f *File) changes(other *File) bool { return f.Proposal != "" && f.Rotation > other.Rotation }
+
 func (f *File) sameKeys(other *File) bool {
 	return f.Rotation == other.Rotation && f.signers.equal(other.signers) && f.timers.equal(other.timers)
 }
 
 // checkKeys refuses a file whose keys are neither those in force nor their successors.
-//
-// Earlier releases keep no change that leaves the publishers as they are. So a number may be missing, and
-// later settings of the same publishers can stand in for a change.
-func (c *Chain) checkKeys(f *File) error {
-	switch inForce := c.Newest(); {
-	case f.sameKeys(inForce), f.Rotation > inForce.Rotation && (f.Proposal != "" || f.signers.equal(inForce.signers)), c.changesUnnumbered(f):
+func (f *File) checkKeys(inForce *File) error {
+	switch {
+	case f.sameKeys(inForce), f.changes(inForce):
 		return nil
 	case f.Rotation > inForce.Rotation:
-		return fmt.Errorf("it has rotation %d, and is not a change of keys that could follow rotation %d", f.Rotation, inForce.Rotation)
+		return fmt.Errorf("it has rotation %d, and is not a change of keys that could follow rotation %d: wait until this node has that change, or %s", f.Rotation, inForce.Rotation, useRotate)
 	}
 	return errors.New("its keys are not those in force, as in an old draft: " + useRotate)
 }
@@ -54,7 +53,7 @@ const useRotate = "to change keys, use `peersample network rotate`"
 
 // CheckFollows refuses to publish a file that can't be the next one, whoever signs it.
 func (c *Chain) CheckFollows(f *File) error {
-	return cmp.Or(f.checkOrder(c.Newest()), c.checkKeys(f), f.checkNeeded(c.Newest()))
+	return cmp.Or(f.checkOrder(c.Newest()), f.checkKeys(c.Newest()), f.checkNeeded(c.Newest()))
 }
 
 // checkNeeded refuses a draft that raises min-signatures. A file that was published at the same time would then have too few,
@@ -75,8 +74,6 @@ func (f *File) checkOrder(inForce *File) error {
 		return nil
 	case f.Rotation < inForce.Rotation, f.Rotation == inForce.Rotation && f.Proposal != "":
 		return fmt.Errorf("it is an old draft, from before the keys changed to rotation %d", inForce.Rotation)
-	case f.Rotation > inForce.Rotation && inForce.Rotation > 0 && f.Proposal == "":
-		return fmt.Errorf("it has rotation %d, and is not a change of keys that could follow rotation %d: wait until this node has that change, or %s", f.Rotation, inForce.Rotation, useRotate)
 	case f.Rotation == inForce.Rotation && f.Serial <= inForce.Serial:
 		return fmt.Errorf("it has serial %d, and serial %d is in force; give it a higher one", f.Serial, inForce.Serial)
 	}
@@ -88,18 +85,14 @@ func (c *Chain) DoubtList(f *File) error {
 	switch newest := c.Newest(); {
 	case f.sameKeys(newest):
 		return nil
-	case f.Rotation == 0:
-		return errors.New("its publishers may be those of an old draft: " + useRotate)
-	case f.From() > newest.Rotation || f.Proposal == "":
+	case f.From() > newest.Rotation:
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
 	case f.Serial <= newest.Serial && !newest.spent() && (f.IsDraft() || !f.onlyStepsFrom(c.inForce)):
 		advice := "since it is complete and can't be made again, force it, and then run `peersample network set` with any value that it has taken back"
 		if f.IsDraft() {
 			advice = "run `peersample network rotate` again"
 		}
-		return fmt.Errorf("it was not made from the file in force, which has serial %d, so nodes of earlier releases would miss one of the two: %s", newest.Serial, advice)
-	case newest.Rotation == 0 && newest.Approve(f) == nil:
-		return c.doubtReach(f)
+		return fmt.Errorf("it was not made from the file in force, which has serial %d, so it could take back what has been published since: %s", newest.Serial, advice)
 	}
 	return nil
 }

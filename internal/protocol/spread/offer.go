@@ -35,7 +35,7 @@ func (s *Spreader) onOffer(caller prefix.Host, theirs wire.Rank, proof []byte) {
 		s.offers.exists, lots = theirs, &s.offers.proven
 	}
 	if lots.admits(now, s.x.Random) {
-		s.newTransfer(exchange.Contact{Host: caller}, false).askAfter(s.rank)
+		s.newTransfer(exchange.Contact{Host: caller}).askAfter(s.rank)
 	}
 }
 

@@ -28,7 +28,7 @@ func (s *Spreader) askPast(peer exchange.Contact) {
 	}
 	if lacks > 0 && s.pastAsked < pastTries && !s.Ignore && s.fromDrawn.Take(s.x.Now()) {
 		s.pastAsked++
-		s.newTransfer(peer, false).askFor(wanted{rank: lastOf(lacks - 1), take: Chain.TakePast})
+		s.newTransfer(peer).askFor(wanted{rank: lastOf(lacks - 1), take: Chain.TakePast})
 	}
 }
 
@@ -40,6 +40,6 @@ func (s *Spreader) askCopy(peer exchange.Contact) {
 	if now := s.x.Now(); s.Chain.Short() && now >= s.copyDue {
 		s.copyDue = now + copyGap
 		before := wire.Rank{Rotation: s.rank.Rotation, Edition: wire.Edition{Serial: s.rank.Serial}}
-		s.newTransfer(peer, false).askFor(wanted{rank: before, take: Chain.TakeCopy})
+		s.newTransfer(peer).askFor(wanted{rank: before, take: Chain.TakeCopy})
 	}
 }

@@ -44,9 +44,8 @@ type Chain interface {
 	// Short reports that the newest file lacks signatures, so that peers refuse it. TakeCopy replaces it.
 	Short() bool
 	TakeCopy(text []byte) error
-	// Trial copies the chain, and returns the copy's rank. Try takes a file into the copy, and keep makes the copy the chain.
-	// With rewind the copy starts at the last change of keys, and is kept only if it gets to a higher rotation.
-	Trial(rewind bool) (from wire.Rank, try func(text []byte) (wire.Rank, error), keep func())
+	// Trial copies the chain. Try takes a file into the copy and returns its rank, and keep makes the copy the chain.
+	Trial() (try func(text []byte) (wire.Rank, error), keep func())
 	// Proof returns the signers' word for the newest file's rank, and Proves checks a peer's.
 	Proof() []byte
 	Proves(r wire.Rank, proof []byte) bool
@@ -230,6 +229,6 @@ func (s *Spreader) OnFetch(from, local prefix.Host, p *wire.Packet) {
 	case ahead:
 		s.onOffer(from, asked.Rank, asked.Proof)
 	case s.offers.unproven.admits(s.x.Now(), s.x.Random):
-		s.newTransfer(exchange.Contact{Host: from}, false).askFor(wanted{rank: s.rank, nth: 1})
+		s.newTransfer(exchange.Contact{Host: from}).askFor(wanted{rank: s.rank, nth: 1})
 	}
 }

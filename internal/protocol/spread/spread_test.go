@@ -77,7 +77,7 @@ func (w *world) add(t testing.TB, host prefix.Host, serial int) *node {
 }
 
 func (n *node) publish(signed []byte) error {
-	_, try, keep := n.Chain.Trial(false)
+	try, keep := n.Chain.Trial()
 	_, err := try(signed)
 	keep()
 	n.SetChain(n.Chain)
@@ -180,13 +180,8 @@ func TestEitherEndOfADrawCatchesUp(t *testing.T) {
 func TestOneMeetingBringsEveryMissedFile(t *testing.T) {
 	w := newWorld()
 	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
-	nextSecret, nextPublic, _ := netfile.NewKey(rand.NewChaCha8([32]byte{1}))
-	for i, signer := range []string{secret, nextSecret} {
-		signed, _ := netfile.Sign(bytes.Replace(fileText(2+i), []byte(public), []byte(nextPublic), 1), signer)
-		if err := ahead.publish(signed); err != nil {
-			t.Fatal(err)
-		}
-	}
+	ahead.publishAs(t, 2, 1, change(1))
+	ahead.publishBy(t, 3, 1, "rotation = 1\n", 1)
 	behind.compare(exchange.Contact{Host: ahead.host})
 	w.run(5*time.Second, func() {})
 	if giver := behind.Giver(); behind.rank.Serial != 3 || giver != ahead.host {

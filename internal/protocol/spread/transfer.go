@@ -16,26 +16,25 @@ import (
 type transfer struct {
 	*Spreader
 	peer exchange.Contact
-	// held is the node's version when it began. The next three are from the chain's Trial.
+	// held is the node's version when it began. The next two are from the chain's Trial.
 	held  wire.Edition
-	from  wire.Rank
 	try   func(text []byte) (wire.Rank, error)
 	keep  func()
 	tries exchange.Tries
 }
 
-func (s *Spreader) newTransfer(peer exchange.Contact, rewind bool) *transfer {
+func (s *Spreader) newTransfer(peer exchange.Contact) *transfer {
 	t := &transfer{Spreader: s, peer: peer, held: s.version}
-	t.from, t.try, t.keep = s.Chain.Trial(rewind)
+	t.try, t.keep = s.Chain.Trial()
 	return t
 }
 
 // catchUp fetches from a drawn peer that has said what it has to give.
 //
-// The node may refuse the peer's next change of keys, and yet take a later one. And before its first rotation, an old
-// draft's serial may hide a change from it. So after a refusal each transfer tries one way, since trying all would multiply a liar's effect.
+// The node may refuse the peer's next change of keys, and yet take a later one.
+// So after a refusal each transfer tries one way, since trying all would multiply a liar's effect.
 func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
-	const skip, skipAll, rewind, ways = 0, 1, 2, 4
+	const skip, skipAll, ways = 0, 1, 4
 	own, ahead := s.rank.Rotation, said.Rank.Rotation-s.rank.Rotation
 	way := ways
 	if s.refused {
@@ -43,16 +42,11 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 	}
 	switch {
 	case ahead > 0 && way == skip:
-		s.newTransfer(peer, false).askAfter(lastOf(own + s.x.Random.IntN(ahead)))
+		s.newTransfer(peer).askAfter(lastOf(own + s.x.Random.IntN(ahead)))
 	case ahead > 0 && way == skipAll: // the change that joins rivals is mostly the last
-		s.newTransfer(peer, false).askAfter(lastOf(own + ahead - 1))
-	case said.Rank.Rotation == 0 && said.Rank.Serial > s.rank.Serial && way == skip:
-		s.newTransfer(peer, false).askAfter(wire.Rank{Edition: wire.Edition{Serial: said.Rank.Serial}})
-	case ahead > 0 && way == rewind && own == 0:
-		t := s.newTransfer(peer, true)
-		t.askAfter(t.from)
+		s.newTransfer(peer).askAfter(lastOf(own + ahead - 1))
 	default:
-		s.newTransfer(peer, false).fetch(wanted{rank: s.rank}, said.Size)
+		s.newTransfer(peer).fetch(wanted{rank: s.rank}, said.Size)
 	}
 }
 
@@ -84,7 +78,7 @@ func (s *Spreader) askMerged(peer exchange.Contact) {
 	}
 	s.ask(peer, exchange.Twice, body, func(piece *wire.PieceBody) {
 		if piece != nil && s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {
-			s.newTransfer(peer, false).fetch(first, piece.Size)
+			s.newTransfer(peer).fetch(first, piece.Size)
 		}
 	})
 }

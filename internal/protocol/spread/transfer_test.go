@@ -65,7 +65,7 @@ func (w *world) meet(t *testing.T, behind, ahead *node, often bool) {
 func TestOnlyTheNewestSettingsComeIntoForce(t *testing.T) {
 	w := newWorld()
 	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
-	ahead.publishAs(t, 2, 1, "")
+	ahead.publishAs(t, 2, 0, "")
 	ahead.publishAs(t, 3, 2, change(1))
 	ahead.publishAs(t, 4, 1, change(2))
 	ahead.publishAs(t, 5, 1, "rotation = 2\n")
@@ -79,31 +79,13 @@ func TestAChangeOfKeysReachesANodeWithTheLastSerial(t *testing.T) {
 	w.meet(t, behind, ahead, false)
 }
 
-func TestTheFirstNumberedChangeReachesANodeThatRefusesAnEarlierOne(t *testing.T) {
+func TestAChangeReachesANodeThatRefusesAnEarlierOne(t *testing.T) {
 	w := newWorld()
 	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
-	behind.publishAs(t, 2, 1, "publishers-at = 2\n")
-	ahead.publishAs(t, 3, 2, "")
+	behind.publishAs(t, 2, 1, change(1))
+	ahead.publishBy(t, 3, 2, change(2), 0, 2)
 	w.run(time.Minute, func() { behind.drawOften(ahead) }) // which uses up its budget
-	ahead.publishAs(t, 4, 2, change(1))
-	w.meet(t, behind, ahead, true)
-}
-
-// The node missed the change from key 1 to key 2, and took an old draft. Key 1 signs nothing after that.
-func TestTheFirstNumberedChangeReachesANodeThatAnOldDraftHasCarriedPastAnEarlierOne(t *testing.T) {
-	w := newWorld()
-	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
-	behind.publishBy(t, 2, 1, "", 0)
-	behind.publishBy(t, 1000, 1, "", 1)
-	ahead.publishBy(t, 2, 1, "", 0)
-	ahead.publishBy(t, 3, 2, "publishers-at = 3\n", 1)
-
-	// A peer that only claims a rotation must not take it back to a lower serial.
-	ahead.rank.Rotation = 1
-	if w.run(time.Minute, func() { behind.drawOften(ahead) }); behind.Chain.Rank().Serial != 1000 {
-		t.Fatalf("it went back to %v", behind.Chain.Rank())
-	}
-	ahead.publishBy(t, 4, 2, change(1), 2, 0)
+	ahead.publishAs(t, 4, 2, change(3))
 	w.meet(t, behind, ahead, true)
 }
 

@@ -31,7 +31,7 @@ func TestStatusShowsEachWarning(t *testing.T) {
 func TestTheAddressLineGivesNoVerdict(t *testing.T) {
 	for _, s := range []*pb.StatusResponse{{}, {Unconfirmed: true}, {PortRewritten: true}, {LastStrangerAge: durationpb.New(0)}} {
 		s.Address, s.Listen = "192.0.2.1:7946", "0.0.0.0:7946"
-		if text := Text(s); !strings.Contains(text, "Address:   192.0.2.1:7946 (listening on UDP 0.0.0.0:7946)\n") {
+		if text := Text(s); !strings.Contains(text, "Address:   192.0.2.1:7946 (listening on UDP 0.0.0.0:7946; keep that port open)\n") {
 			t.Error(text)
 		}
 	}
@@ -50,6 +50,23 @@ func TestStatusSaysWhatItHasSeenOfCallers(t *testing.T) {
 	} {
 		if s.Offered, s.LastSeatedAge = true, age; !strings.Contains(Text(s), want) {
 			t.Errorf("no %q in:\n%s", want, Text(s))
+		}
+	}
+}
+
+func TestStatusQuotesNoCountInACut(t *testing.T) {
+	cut := &pb.Refusal{Reason: pb.RefusalReason_REFUSAL_REASON_CUT_OFF}
+	for _, c := range []struct {
+		status *pb.StatusResponse
+		quoted bool
+	}{
+		{&pb.StatusResponse{Serving: true, RequiredPrefixes: 60}, true},
+		{&pb.StatusResponse{Serving: true, RequiredPrefixes: 80}, false},
+		{&pb.StatusResponse{Refusal: cut, RequiredPrefixes: 240}, false},
+	} {
+		c.status.LivePrefixes, c.status.Reach = 75, 0.75
+		if text := Text(c.status); strings.Contains(text, "75") != c.quoted || strings.Contains(text, "too few live") == c.quoted {
+			t.Error(text)
 		}
 	}
 }

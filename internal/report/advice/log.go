@@ -54,11 +54,11 @@ func (l *Log) logVisibility(last, s *Facts) {
 	if s.Address != last.Address && !s.Address.IsZero() {
 		l.log.Info("own address known", "address", s.Address.AddrPort())
 	}
-	switch {
-	case s.Trial == last.Trial:
-	case s.Trial == presence.Confirmed:
+	switch s.Trial {
+	case last.Trial, presence.Pending:
+	case presence.Confirmed:
 		l.log.Info("a call that tests this node's address has got through")
-	case s.Trial == presence.Unconfirmed:
+	case presence.Unconfirmed:
 		l.log.Warn("peers have not lately confirmed this node's address; open or forward its UDP port", "port", s.Port, "port_rewritten", s.PortRewritten)
 	}
 	if s.Offered != last.Offered {
@@ -82,7 +82,7 @@ func (l *Log) logWarnings(s *Facts) {
 	verdict := s.JudgeFloor()
 	warn(verdict.TooLow, "min-prefixes is under 70% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
 	warn(verdict.TooHigh && s.Refusal == nil, "min-prefixes is over 90% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
-	warn(s.Pressed, "too few prefixes answer, so the node draws more to stay fair", "required", s.Required, "live_prefixes", s.Live)
+	warn(s.Pressed, "too few prefixes answer, so the node draws more to stay fair", "required", s.Required)
 	warn(s.FileApart, fileApartWarning)
 	warn(s.Signals.Flood, "the node is being flooded")
 	warn(s.Signals.SuddenGrowth, "the network has grown suddenly; see peersample census")

@@ -1,6 +1,6 @@
 # Numbered lists of keys
 
-It supersedes what [signed-file.md](signed-file.md) and [one-decision.md](one-decision.md) say of changes of keys, of the limit on serials, and of offers.
+It supersedes what [signed-file.md](signed-file.md) and [one-decision.md](one-decision.md) say of changes of keys, of the limit on serials, and of offers. [last-signature.md](last-signature.md) supersedes what it says of `--abandon` and of changes without a rotation.
 
 ## The problem
 

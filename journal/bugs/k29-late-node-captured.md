@@ -1,6 +1,6 @@
 # A thief of replaced keys captures a node that missed the change
 
-Open. It is a limit, which [the threat model](../../docs/threat-model.md#publishers) states. Known from the design of signed files.
+Open for a thief of most keys. That is a limit, which [the threat model](../../docs/threat-model.md#publishers) states. Known from the design of signed files.
 
 ## How it showed
 
@@ -24,12 +24,14 @@ So a rule that frees a captured node breaks the promise that a replaced key has 
 
 With [numbered lists](../key-succession.md) the thief needs over half of the publishers' keys, which can stay offline. A timer's key captures nobody. TUF has the same limit for its root keys.
 
-## Two more forms
+## Honest rivals
 
-Both are the same choice between X and Y, so the argument covers them.
+Publishers could once make two such changes themselves. [Both ways are gone](../last-signature.md#rivals):
 
-- **Before the first rotation** `min-signatures` keys are enough, and so is an old draft. Earlier releases made real changes that look just so, and a newcomer that refused them would obey the first keys for good.
-- **Publishers can sign two changes themselves,** with `--abandon` or a key that was copied without its record. Without `--abandon`, one lost `proposal.key` would end all changes. And a copy of a key can't know what the original has signed.
+- A signer could give `--abandon`, and sign a second change with the same number. Now the second has a higher one, and needs most of the first one's publishers, so every node takes it.
+- Before the first rotation, an old draft could change the keys. Nodes no longer take a change without a rotation.
+
+A copy of a key that lacks its record can't know what the original has signed, and acts as a thief's would.
 
 ## Tries at refuting it
 
@@ -46,4 +48,4 @@ A second reader tried these, by reasoning.
 
 ## Tests
 
-`TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`, and `TestNodesAgreeInWhicheverOrderTwoChangesFromOneListCome`, which is expected to fail.
+`TestAThiefOfMostKeysCapturesANodeThatMissedTheChangeUntilItGetsANewLocalFile`, and `TestNodesAgreeInWhicheverOrderAThiefsChangeAndThePublishersCome`, which is expected to fail. For honest rivals, `TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge`.

@@ -1,6 +1,6 @@
 # A draft that `publish` refused can halt the network later
 
-Open for a node that has missed the later files, and is given the draft. The rest is mended. Found by a tester of [signed files](../files-at-once.md).
+Fixed, for drafts that 0.9.0 or a later release has made. Found by a tester of [signed files](../files-at-once.md).
 
 ## How it showed
 
@@ -8,24 +8,22 @@ Two publishers signed the floor 16, which `publish` refused after a loss. Later 
 
 ## Cause
 
-No person had set the floor since, so the draft had its latest origin. `publish` compared only values, and a local file was merged whatever its rank.
+No person had set the floor since, so the draft had its latest origin. To a node that is behind, it looked just like a cure that was published in a cut, which must count.
+
+## The first fix
+
+Nodes guessed which files had been published. A mark on the disk said that a node had only ever had its local file, which then did not count beside a later one. That left a node that had missed the later files and was given the draft.
 
 ## Fix
 
-`publish` works out the merger. If the file would count, it says so, and that setting the values again ends that.
+[A draft names a key that signs it last](../last-signature.md), when it is published. No node takes a file that lacks that signature, or starts from one. The mark is gone.
 
-A node marks on its disk every file that counts beside the newest, and after a start or a reload only those do. So installing an outranked file does no more than publishing it.
-
-A node that has never had another signed file than its local one drops that for a later one, unless it was published there. A mark on its disk tells a restart so.
+A network's first file is never published, and so counts only where it is installed. Without that rule, dropping the mark would have let a discarded first file with the same keys set the floor.
 
 ## Tests
 
-`TestInstallingAnOutrankedDraftDoesNotPublishIt` and `TestANewNodeThatStartsFromAnOutrankedDraftDoesNotPublishIt`. `TestALateNodeThatIsGivenAnOutrankedDraftDoesNotPublishIt` is expected to fail.
+`TestNoNodeTakesADraftThatWasGivenUp`, `TestADraftCountsOnlyOnceItsMakerHasPublishedIt` and `TestAFirstFileCountsOnlyWhereItIsInstalled`.
 
 ## Cost
 
-A few files are on the disk twice. A cure that is only shipped has no effect at a node that has a file of a higher rank, as on 0.7.1. Nor does it outlast such a file if only new nodes have it.
-
-## What is left
-
-To a node that is behind, the draft looks just like a cure that was published in a cut, which must count. Only a last signature at publication could tell them apart. Then installing a signed file would no longer publish it, as is promised, and no file that is signed already would count. Until then a draft with all its signatures is as good as published, and `publish` says how to end it.
+A draft must be published from its maker's folder, and installing it publishes nothing. A draft that an earlier release has signed can't gain the key's name, and dies only when its settings are published anew. Nodes of 0.8 take a draft, but those of 0.9 don't take it from them.

@@ -1,6 +1,6 @@
 # A change to more signatures takes back a cure
 
-Open. Found by a tester of [signed files](../files-at-once.md).
+Fixed, by removing such changes. Found by a tester of [signed files](../files-at-once.md).
 
 ## How it showed
 
@@ -10,11 +10,19 @@ At a cut-off node the publishers added two keys, and raised `min-signatures` to 
 
 A file counts beside the newest only with as many signatures as the keys in force demand.
 
+## Fix
+
+`min-signatures` [is fixed at launch](../last-signature.md#more-signatures). `network rotate` has no flag for it, and `publish` completes no draft that raises it, even with `--force`. Nodes still follow such a change that was completed before.
+
 ## Tests
 
-`TestAChangeThatAsksForMoreSignaturesLeavesACure` is expected to fail.
+`TestAChangeOfKeysThatCanBeCompletedLeavesACureByKeysThatStay`.
 
-## What is left
+## Cost
+
+A network that wants more signatures for its settings must ship a new first file. A change of keys needs over half of the publishers in any case.
+
+## Why nodes can't keep the cure
 
 Two keys can sign the same bytes before the change or after it, and a node that gets the change first can't tell which. So any rule that keeps the cure lets two keys set a floor where three are demanded.
 

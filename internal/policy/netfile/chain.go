@@ -174,6 +174,8 @@ func (c *Chain) admit(f *File, kept bool) error {
 		return newest.approveSettings(f)
 	case f.IsDraft():
 		return errDraft
+	case f.isFirst() && newest.Signed != nil:
+		return errors.New("it is a network's first file, which counts only where it is installed")
 	}
 	return cmp.Or(newest.Approve(f), f.checkKeys(newest))
 }

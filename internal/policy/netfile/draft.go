@@ -80,10 +80,11 @@ func stating(text []byte, name, value string) []byte {
 	return slices.Concat([]byte("# kept "+keptSum(text)), field, []byte("\n"), text)
 }
 
-// NeedsLastKey reports whether f is a text that AsDraft must mark before it is signed and passed on. A first file is only ever installed.
-func (f *File) NeedsLastKey() bool {
-	return f.Signed == nil && f.Proposal == "" && f.Serial > 1
-}
+// isFirst reports whether f is a network's first file. Nobody publishes that, so it has no say beside another.
+func (f *File) isFirst() bool { return f.Serial <= 1 && f.Proposal == "" }
+
+// NeedsLastKey reports whether f is a text that AsDraft must mark before it is signed and passed on.
+func (f *File) NeedsLastKey() bool { return f.Signed == nil && f.Proposal == "" && !f.isFirst() }
 
 // AsDraft returns the text of such a file, with the public key that is to sign last.
 func (f *File) AsDraft(last string) []byte { return stating([]byte(f.Text), lastName, last) }

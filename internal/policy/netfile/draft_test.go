@@ -122,3 +122,17 @@ func FuzzParseList(f *testing.F) {
 		}
 	})
 }
+
+// The publishers have made their first file twice, and one volunteer has the one that they gave up.
+func TestAFirstFileCountsOnlyWhereItIsInstalled(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	discarded := string(outranking(t, first.Text, trio.text(1, 6000), alice))
+	node, misled := chainOf(t, first.Text), chainOf(t, signedBy(t, discarded, bob))
+	catchUp(node, misled)
+	wantFloor(t, node, 100)
+	if err := node.Publish(made(t, first.Step, floorOf(101), trio.timer)); err != nil {
+		t.Fatal(err)
+	}
+	catchUp(misled, node)
+	wantFloor(t, misled, 101)
+}

@@ -64,7 +64,7 @@ The first stated list is the one in force. That tells a node which numbers were 
 
 If most keys of the rival's list are lost, no rule can move its nodes. Signers who know that it was never published take its line out of their records.
 
-`TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge` has three publishers, each with a node that hears no other, draft, sign and publish at random, and do as the errors say. In its five seeds, 8 complete changes have a rival. Nodes get them in ten random orders, and always end with the last. MUTATION
+`TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge` has three publishers, each with a node that hears no other, draft, sign and publish at random, and do as the errors say. In its five seeds, 9 complete changes have a rival. Nodes get them in ten random orders, and always end with the last. With the demand for the rival list's signatures taken out, it fails. Its first version did not, since its changes only added keys, and nearly everybody signed them.
 
 ## Changes without a rotation
 

@@ -13,7 +13,8 @@ import (
 type (
 	// Census says who holds the network's live prefixes: LivePrefixes, LiveIPv4 and
 	// LiveIPv6, the floor to publish (SuggestedMinPrefixes), the largest holders (TopAS,
-	// TopBlocks), what has Appeared lately, Signals, who has which of the network's Files,
+	// TopBlocks) and those with the MostHosts, what has Appeared lately and the Newest holders,
+	// Signals, who has which of the network's Files,
 	// and Advice for its publishers. Each estimate has its error.
 	Census = census.Report
 	// Holder is an AS (ASN) or an address Block, with its Prefixes and its Share of samples.
@@ -39,7 +40,7 @@ func (n *Node) censusSnapshot() (snapshot *census.Snapshot) {
 		prefixes, held := c.Prefixes()
 		snapshot = n.census.Snapshot(now, &census.Subject{
 			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held, Providers: c.Providers(),
-			Rank: n.policy.File.Rank(), Published: n.policy.Published(), OneFamily: c.OneFamily(cmp.Or(n.policy.Published(), status.Floor)),
+			Rank: n.policy.File.Rank(), Published: n.policy.Published, OneFamily: c.OneFamily(cmp.Or(n.policy.Published, status.Floor)),
 		})
 	})
 	return snapshot

@@ -49,13 +49,10 @@ func newNetworkUpdate() *cobra.Command {
 			next = inForce.Step
 		}
 		publish := func(counted *census.Report, values map[string]any) error {
-			rules, mapped := census.CountedBy(counted)
-			rules.Private = inForce.Private
-			unit := netfile.UnitOf(&rules, mapped)
-			if err := inForce.CheckCounted(unit); err != nil {
+			if err := checkCounted(inForce, counted); err != nil {
 				return err
 			}
-			draft, err := next(inForce.AsCountedIn(unit, values))
+			draft, err := next(values)
 			if err != nil {
 				return err
 			}
@@ -71,6 +68,15 @@ func newNetworkUpdate() *cobra.Command {
 		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
 		return publish(counted, map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
 	})
+}
+
+// checkCounted refuses a census that counts in another unit than the file in force. It does not say which map it has.
+func checkCounted(inForce *netfile.File, counted *census.Report) error {
+	rules, mapped := census.CountedBy(counted)
+	if unit := inForce.Unit(); rules.Family != unit.Family || mapped != unit.Mapped() {
+		return fmt.Errorf("nothing is published, since the network counts %v, and the census %s: install the newest file at its node", unit, counted.Grouping)
+	}
+	return nil
 }
 
 // laterIfAway turns the error of a daemon that is down or restarting into "try later". Nothing must have been published yet.
@@ -136,7 +142,7 @@ func agreedFloor(paths []string, network string, live int) (agreed int, counted 
 		return 0, nil, fmt.Errorf("%s was taken at %s, over an hour ago: take the censuses again", first.Name, first.TakenAt)
 	case comparison.SuggestedMinPrefixes == 0:
 		return 0, nil, errors.New("nothing is published. " + comparison.Advice)
-	case floor.Judge(comparison.SuggestedMinPrefixes, live, live).TooLow:
+	case floor.Judge(comparison.SuggestedMinPrefixes, live).TooLow:
 		// No force gets past this, since a confirmed floor that is too low is never meant.
 		return 0, nil, fmt.Errorf("nothing is published, since these censuses suggest a floor of %d, and this node now reaches %d prefixes: take them again in a minute, with this node's among them",
 			comparison.SuggestedMinPrefixes, live)

@@ -14,6 +14,7 @@ type Refusal struct {
 	// Have and Need count prefixes: verified ones for ErrTooFewPeers,
 	// remembered ones for ErrCatchingUp and live ones for ErrCutOff. A newcomer
 	// whose peers warn it of a cut can have all that it needs.
+	// Just after a cut Have rests on a few seconds of draws, and can be off by half or more, so no message quotes it.
 	Have, Need int
 	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
 	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
@@ -22,17 +23,22 @@ type Refusal struct {
 
 func (r *Refusal) Error() string {
 	switch {
+	case r.HasNoFloor():
+		return fmt.Sprintf("%v: the network counts its prefixes in another way than this node: install its newest file and AS map, and reload", r.Reason)
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
-		return fmt.Sprintf("%v: this caller is too slow: with only about %d live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Have, r.Pace)
+		return fmt.Sprintf("%v: this caller is too slow: with so few live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Pace)
 	case errors.Is(r.Reason, ErrCutOff) && r.Have >= r.Need && r.Need > 0:
-		return fmt.Sprintf("%v: about %d live prefixes in reach, and over a third of them say that they are cut off", r.Reason, r.Have)
+		return fmt.Sprintf("%v: over a third of the prefixes in reach say that they are cut off", r.Reason)
 	case errors.Is(r.Reason, ErrCutOff):
-		return fmt.Sprintf("%v: about %d live prefixes in reach, need %d", r.Reason, r.Have, r.Need)
+		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
 	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
 }
+
+// HasNoFloor reports whether the node refuses since its network has changed its address family or AS map, and its local file lacks that.
+func (r *Refusal) HasNoFloor() bool { return errors.Is(r.Reason, ErrCutOff) && r.Need == 0 }
 
 // Unwrap returns the reason.
 func (r *Refusal) Unwrap() error { return r.Reason }
@@ -49,7 +55,7 @@ func (r *Refusal) MarshalJSON() ([]byte, error) {
 // cutOff reports whether the node refuses for a cut, which it has counted or is warned of.
 // If the requirement has been lowered since the node fell short, it is only catching up.
 func (c *Core) cutOff() bool {
-	return c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
+	return c.barred || c.gate.Warned() || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
 // leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
@@ -69,6 +75,8 @@ func (c *Core) tooSlow(count int) *Refusal {
 func (c *Core) refusal(now Instant) *Refusal {
 	required, cutOff := int(math.Ceil(c.gate.Size.Required())), c.cutOff()
 	switch {
+	case c.barred:
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live())}
 	case c.gate.Warned():
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: required}
 	case cutOff && required > MinPeers:

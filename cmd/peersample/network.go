@@ -55,7 +55,7 @@ func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
 type publication struct {
 	keyFiles []string
 	force    bool
-	// unattended makes it an error to end with a draft, since nobody may be there to pass it on.
+	// unattended makes it an error to lack a key, since nobody may be there to pass a draft on.
 	unattended bool
 }
 
@@ -101,15 +101,18 @@ func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.
 		return err
 	}
 	if f.Rotation == 0 && !r.force {
-		return suggestForce(fmt.Errorf("%w: the network's keys have no rotation yet, so an old draft could bring a replaced one back: "+
+		return suggestForce(fmt.Errorf("%w: the network's keys have no rotation yet, so of two files that are published at once one would be lost: "+
 			"first run peersample network rotate, with over half of the keys", peersample.ErrFileDoubtful))
 	}
 	lacking := inForce.Approve(f)
 	if lacking == nil {
 		return publish(ctx, cmd, c, f, r.force)
 	}
+	if r.unattended {
+		return fmt.Errorf("the floor is not confirmed, since %w: give the timer a key that the file in force lists under timers", lacking)
+	}
 	if !f.IsDraft() && f.Signatures() == 0 {
-		return lacking // or a timer whose key has been replaced would seem to work
+		return lacking // or a key that has been replaced would seem to work
 	}
 	if err := rehearse(ctx, c, signed, r.force); err != nil {
 		return suggestForce(err)
@@ -121,8 +124,6 @@ func (r *publication) finish(ctx context.Context, cmd *cobra.Command, c *client.
 		return err
 	}
 	cmd.PrintErrf("peersample: this draft is not published, since %v; pass it on for sign, and then publish it from this folder\n", lacking)
-	if _, err = cmd.OutOrStdout().Write(draft); err == nil && r.unattended {
-		return errors.New("the floor is not confirmed: give the timer a key that the file in force lists under timers")
-	}
+	_, err = cmd.OutOrStdout().Write(draft)
 	return err
 }

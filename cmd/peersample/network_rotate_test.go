@@ -35,14 +35,15 @@ func TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge(t *testin
 	rivalries := 0
 	for seed := range uint64(5) {
 		at, random := apart(t), rand.New(rand.NewPCG(seed, 0))
-		first := at(0, "cat tessellate.signed").out
+		first := at(0, "for i in 0 1 2; do peersample keygen new$i.key > new$i.pub; done; cat tessellate.signed").out
 		var told [3]string
 		var changes []*netfile.File
-		for step, maker := 0, 0; step < 16; step++ {
-			r := at(maker, fmt.Sprintf("peersample network rotate --key $key --add $mail/new%d.key %s", random.IntN(4), told[maker]))
-			for _, signer := range []string{"alice", "bob", "carol", "new*"} {
-				if r.code == 0 && random.IntN(6) > 0 {
-					r = at(maker, fmt.Sprintf(`cp %s d; for k in $mail/%s.key; do peersample sign --key $k d > e; mv e d; done; cat d`, tempFile(t, r.out), signer))
+		for step, maker := 0, 0; step < 30; step++ {
+			names := []string{"alice", "bob", "carol", "new0", "new1", "new2"}
+			r := at(maker, fmt.Sprintf("peersample network rotate --key $key --remove $mail/%s.pub --add $mail/new%d.key %s", names[random.IntN(3)], maker, told[maker]))
+			for i, name := range names {
+				if r.code == 0 && (i%3 == maker || random.IntN(2) == 0) {
+					r = at(maker, fmt.Sprintf("peersample sign --key $mail/%s.key %s", name, tempFile(t, r.out)))
 				}
 			}
 			if flags := abandonFlags.FindString(r.err); flags != "" {
@@ -51,7 +52,7 @@ func TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge(t *testin
 			}
 			made := maker
 			maker = random.IntN(3)
-			if r.code != 0 || random.IntN(4) == 0 || at(made, "peersample publish --force "+tempFile(t, r.out)).code != 0 {
+			if r.code != 0 || at(made, "peersample publish --force "+tempFile(t, r.out)).code != 0 {
 				continue
 			}
 			f, err := netfile.Parse([]byte(at(made, "peersample network show").out))

@@ -78,7 +78,7 @@ func TestPublishStopsMistakes(t *testing.T) {
 			{alice.Sign(t, alice.File(2, 9, 0)), peersample.ErrFileRefused},
 			{alice.Sign(t, alice.File(3, 9, 0)), peersample.ErrFileRefused},
 			{alice.Sign(t, alice.File(netfile.MaxSerial, 9, 0)), peersample.ErrFileDoubtful},
-			{alice.Sign(t, mallory.File(4, 9, 0)), peersample.ErrFileDoubtful},
+			{alice.Sign(t, mallory.File(4, 9, 0)), peersample.ErrFileRefused},
 			{alice.Sign(t, alice.File(4, 90, 0)), peersample.ErrFileDoubtful},
 			{alice.Sign(t, alice.File(4, 2, 0)), peersample.ErrFileDoubtful},
 		} {
@@ -115,8 +115,8 @@ func TestANodeReturnsAMonthLater(t *testing.T) {
 		harness.CloseNode(t, away.Node)
 
 		long := append(carol.File(4, 8, 5), strings.Repeat("# a file of several packets\n", 200)...)
-		long = append(long, "shrunk-at = 4\nconfirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
-		for _, signed := range [][]byte{alice.Sign(t, bob.File(2, 14, 0)), bob.Sign(t, carol.File(3, 14, 0)), carol.Sign(t, long)} {
+		long = append(long, "rotation = 2\nshrunk-at = 4\nconfirmed = '"+time.Now().UTC().Format(time.RFC3339)+"'\n"...)
+		for _, signed := range [][]byte{alice.HandOver(t, bob, 1, 2, 14), bob.HandOver(t, carol, 2, 3, 14), carol.Sign(t, long)} {
 			harness.WantNoError(t, nodes[5].Publish(signed, peersample.PublishOptions{Force: true}))
 		}
 		for _, n := range slices.Delete(nodes, 5, 6) {

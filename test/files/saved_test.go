@@ -87,7 +87,7 @@ func TestAnEditedHandoverNeitherStartsNorReloads(t *testing.T) {
 		edited := bytes.Replace(handover, []byte("serial = 2"), []byte("serial = 20"), 1)
 		config := peersample.Config{NetworkFile: alice.File(1, 8, 1), StateDir: t.TempDir()}
 		n := m.Start(harness.Address(0), config)
-		harness.WantNoError(t, n.Publish(handover, peersample.PublishOptions{Force: true}))
+		harness.WantNoError(t, n.SetNetworkFile(handover, peersample.Floors{}))
 		harness.WantText(t, n.SetNetworkFile(edited, peersample.Floors{}), "edited")
 		harness.CloseNode(t, n.Node)
 

@@ -54,7 +54,7 @@ func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
 	return f.keeping(body, set), nil
 }
 
-// highestLeap is the highest serial to which nodes of 0.6.0 leap.
+// highestLeap is the highest serial that leaves enough for later files.
 const highestLeap = MaxSerial - 1<<24
 
 // spent reports whether a thief has left so few serials that the next change of keys starts them afresh.
@@ -83,14 +83,12 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 		"rotation": f.Rotation + 1, "proposal": proposal, "serial": f.Serial + 1, "publishers-at": nil,
 		"publishers": to.Publishers, "min-signatures": to.MinSignatures, "timers": to.Timers,
 	}
+	// A trusted file may be older than the last loss, whose sizes would then halt the network again.
 	if f.ShrunkAt != 0 {
 		values["shrunk-at"] = f.ShrunkAt
 	}
-	// Nodes of earlier releases go by serials alone, so those go on rising unless a thief has left too few.
 	if f.spent() {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network
-	} else {
-		values["publishers-at"] = f.Serial + 1 // without it, those nodes may take the change for an old draft
 	}
 	return values
 }

@@ -52,7 +52,7 @@ type Settings struct {
 	Timers []string `toml:"timers" reload:"yes"`
 	// Proposal is the key that signs a change of keys last. Other files lack it.
 	Proposal string `toml:"proposal" reload:"yes"`
-	// PublishersAt marks a change of keys for 0.6.0. It has no effect in a file with a Rotation.
+	// PublishersAt marked a change of keys in 0.6.0. It matters only in reading what that release has stored.
 	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
 
 	// These have no effect. Signed files that hold them can't be edited, and must still open.

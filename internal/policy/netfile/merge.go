@@ -15,7 +15,7 @@ import (
 
 // vouchesFor reports whether a file of a lower rank may count beside f. Keys that have been replaced have no say.
 func (f *File) vouchesFor(side *File) bool {
-	if side.Rotation == 0 || side.Network != f.Network || side.ambiguous != nil || side.IsDraft() {
+	if side.Rotation == 0 || side.Network != f.Network || side.ambiguous != nil || side.IsDraft() || side.isFirst() {
 		return false
 	}
 	if f.signers.approve(side.Signed, "") == nil {

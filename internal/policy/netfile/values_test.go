@@ -20,9 +20,3 @@ func TestAFileThatGivesAKeyTwiceOpensOnlyFromTheDiskAndIsEditedAsItIsRead(t *tes
 		}
 	}
 }
-
-func TestEveryChangeOfKeysIsMarkedForReleasesThatKnowNoRotation(t *testing.T) {
-	if at := parsed(t, trio.text(4, 100)).Rotate(Keys{}, proposer.public)["publishers-at"]; at != int64(5) {
-		t.Errorf("publishers-at is %v", at)
-	}
-}

@@ -86,7 +86,7 @@ type press struct {
 	trial  string // names its files, since trials share a directory
 	seeds  []string
 	more   string // lines that each file gets
-	// confirms says that each file confirms its floor.
+	// confirms says that each file confirms its floor, and the loss that serial 3 has accepted.
 	confirms bool
 	public   map[rune]string
 	err      error
@@ -126,7 +126,7 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 	}
 	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n%s", fileText(network, p.seeds, floor), serial, asJSON(keys), p.more)
 	if p.confirms {
-		file = fmt.Appendf(file, "confirmed = %q\n", time.Now().Format(time.RFC3339))
+		file = fmt.Appendf(file, "shrunk-at = 3\nconfirmed = %q\n", time.Now().Format(time.RFC3339))
 	}
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))

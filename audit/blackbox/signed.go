@@ -66,9 +66,9 @@ func (t *trial) planFiles(binary string) error {
 	p.confirms = true
 	t.add(230, expect(3, 20), followers...)
 	t.add(230, tell(record.Event{Kind: record.Reset}), followers...)
-	p.more = fmt.Sprintf("rotation = 1\nproposal = %q\n", p.public['p'])
+	p.change(1)
 	t.add(230.2, publish(p.file(networkName, 3, 20, "cde", "acdp"), ""), 15)
-	p.more, p.completes = "rotation = 1\n", true
+	p.more = "rotation = 1\n"
 	t.add(300, expect(4, 21), followers...)
 	t.add(300.2, publish(p.file(networkName, 4, 21, "cde", "de"), ""), 16)
 	t.add(325, publish(tempting, "signed by replaced keys"), 16)
@@ -86,12 +86,10 @@ type press struct {
 	trial  string // names its files, since trials share a directory
 	seeds  []string
 	more   string // lines that each file gets
-	// confirms says that each file confirms its floor.
+	// confirms says that each file confirms its floor, and the loss that serial 3 has accepted.
 	confirms bool
-	// completes says that each file is a draft, which needs its last signature before the API takes it.
-	completes bool
-	public    map[rune]string
-	err       error
+	public   map[rune]string
+	err      error
 }
 
 func (t *trial) newPress(binary string) *press {
@@ -100,6 +98,11 @@ func (t *trial) newPress(binary string) *press {
 		p.public[key] = strings.TrimSpace(string(p.run("keygen", p.keyFile(key))))
 	}
 	return p
+}
+
+// change makes the next files changes of keys, which the key p completes.
+func (p *press) change(rotation int) {
+	p.more = fmt.Sprintf("rotation = %d\nproposal = %q\n", rotation, p.public['p'])
 }
 
 func (p *press) keyFile(key rune) string { return fmt.Sprintf("%s-%c.key", p.trial, key) }
@@ -123,13 +126,14 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 	}
 	file := fmt.Appendf(nil, "%sserial = %d\npublishers = %s\nmin-signatures = 2\n%s", fileText(network, p.seeds, floor), serial, asJSON(keys), p.more)
 	if p.confirms {
-		file = fmt.Appendf(file, "confirmed = %q\n", time.Now().Format(time.RFC3339))
+		file = fmt.Appendf(file, "shrunk-at = 3\nconfirmed = %q\n", time.Now().Format(time.RFC3339))
 	}
 	for _, key := range signers {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", p.keyFile(key), draft)
 	}
-	if p.completes {
+	// The API takes a draft only with its last signature, which the command publish would add.
+	if serial > 1 && !strings.Contains(p.more, "proposal") {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", "draft.key", draft)
 	}

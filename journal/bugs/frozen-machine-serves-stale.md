@@ -1,6 +1,6 @@
 # After its machine was frozen, a node returns peers that are long dead
 
-Open until one of its clocks is set. It is fixed where the wall clock is set afterwards. Found by a tester who tried other projects' bugs.
+A limit for the first 2 s or so, in which no packet has told the node. The rest is mended by [peers' clocks](../peers-clocks.md), which replace the fix below. `TestPeersTellANodeThatItWasFrozen` and `TestNoStalePeerFollowsAFreezeAfterWhichTheDateIsSet` replace its tests. Found by a tester who tried other projects' bugs.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ A daemon stood still for 45 s that its monotonic clock left out. It then returne
 
 Only the monotonic clock aged a handshake.
 
-## Fix
+## The fix of 0.8
 
 `clock.CountingLeaps` reads both clocks at each use, and adds a leap of the wall clock of over half a second, up to a minute.
 
@@ -32,4 +32,4 @@ Peers could only shorten the 26 s, and today's packets do not allow that:
 - The replies that were due in the freeze are lost, or wait in a queue. The first looks like a link that drops out for a second, through which a node must serve, and the second like nothing.
 - That many seated peers have died shows only to one who challenges them again, which is the cost of halving the 30 s. It does not show that one has.
 
-A date in each Answer would bring it down to about a second, once most peers have upgraded. That is a new field of the protocol, and would let peers' clocks stop a node. Some hypervisors also keep an emulated hardware clock running. Neither was built, and no hypervisor was at hand.
+A date in each Answer would bring it down to about a second, once most peers have upgraded. That is a new field of the protocol, and would let peers' clocks stop a node. Some hypervisors also keep an emulated hardware clock running. The first has since been built, in a form that lets no minority stop a node. No hypervisor was at hand.

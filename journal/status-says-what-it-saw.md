@@ -48,4 +48,16 @@ The flag Unmet is still sent, since a young node of 0.8 waits for it. Peers stil
 
 ## Results
 
-RESULTS
+The testers' scripts ran on real daemons, with [a stand-in for the old word](finds/old-word.py). It takes the most hopeful report, that peers sample the node and nothing is amiss, for "reachable", which is stricter than the old verdict was.
+
+| Case | Result |
+|---|---|
+| A port closed or carried elsewhere among 3,500 prefixes, a mapped port behind a firewall, a firewalled host, and restarts behind closed routers | Each was told what to open, at the script's first reading |
+| A late forward among 1,100 prefixes | Noticed in 1 to 4 s |
+| Homes of eight kinds under faults | None of 24 recoveries was late |
+| [Liars' holes, and a lossy router that filters by address](finds/true-statements.py) | The first home was told after 68 s. None of 398 readings was false. Neither is warned from then on, and only the reminder names the port |
+| Every peer's firewall drops its knocks | All of 20 sampled the open home 12 s after its port was forwarded. On 0.8.2 none had in 140 s |
+| Homes of 0.8.2 among new peers | The two open ones said reachable, and the closed one unreachable |
+| A neighbour holds the node's port | The stand-in fails the script: the node is sampled at its detour, which no stranger can enter. `status` says only that it is sampled, which is true |
+
+`TestRouters`, `TestPortMapping` and the other tests on real routers pass.

@@ -143,7 +143,9 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	local.LastTag = cmp.Or(local.LastTag, saved.Usual.Unit)
+	if saved.Usual.Largest() > 0 {
+		local.LastTag = cmp.Or(local.LastTag, saved.Usual.Unit)
+	}
 	p := enforce.New(local, kept, c.WallClock)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())

@@ -88,7 +88,7 @@ func firstSettings(network string, args []string) ([]byte, error) {
 	if err := f.CheckMapChoice(); err != nil {
 		return nil, fmt.Errorf("give asmap=FILE or asmap=none: %w", err)
 	}
-	return text, errors.Join(policy.OwnDoubts(f), (&peersample.Config{NetworkFile: text}).Validate())
+	return text, errors.Join(policy.OwnDoubts(f), policy.DoubtCap(f), (&peersample.Config{NetworkFile: text}).Validate())
 }
 
 // placeMap copies the map that the arguments name into this folder, since nodes look for it beside the file.

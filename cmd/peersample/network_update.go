@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,10 +49,7 @@ func newNetworkUpdate() *cobra.Command {
 		if r.unattended {
 			next = inForce.Step
 		}
-		publish := func(counted *census.Report, values map[string]any) error {
-			if err := checkCounted(inForce, counted); err != nil {
-				return err
-			}
+		publish := func(values map[string]any) error {
 			draft, err := next(values)
 			if err != nil {
 				return err
@@ -65,18 +63,12 @@ func newNetworkUpdate() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		// Nodes of earlier releases know no confirmation, and accept a loss only by shrunk-at.
-		return publish(counted, map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
+		// Publishing checks that this node counts as the network does.
+		if own, err := c.Census(ctx); err != nil || own.Grouping != counted.Grouping {
+			return cmp.Or(err, errors.New("nothing is published, since these censuses count in another unit than this node: take them again, at nodes that have the newest file"))
+		}
+		return publish(map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
 	})
-}
-
-// checkCounted refuses a census that counts in another unit than the file in force. It does not say which map it has.
-func checkCounted(inForce *netfile.File, counted *census.Report) error {
-	rules, mapped := census.CountedBy(counted)
-	if unit := inForce.Unit(); rules.Family != unit.Family || mapped != unit.Mapped() {
-		return fmt.Errorf("nothing is published, since the network counts %v, and the census %s: install the newest file at its node", unit, counted.Grouping)
-	}
-	return nil
 }
 
 // laterIfAway turns the error of a daemon that is down or restarting into "try later". Nothing must have been published yet.
@@ -98,7 +90,7 @@ func checkFollowed(status *pb.StatusResponse) error {
 }
 
 // stepFloor publishes what the census of one node supports.
-func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status *pb.StatusResponse, publish func(counted *census.Report, values map[string]any) error) error {
+func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status *pb.StatusResponse, publish func(values map[string]any) error) error {
 	report, err := c.Census(ctx)
 	if err != nil {
 		return laterIfAway(cmd, err)
@@ -112,10 +104,10 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status
 		return err
 	}
 	if step.Confirmed {
-		return publish(&report, map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
+		return publish(map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
 	}
 	if step.Floor != report.MinPrefixes {
-		if err := publish(&report, map[string]any{"min-prefixes": step.Floor}); err != nil {
+		if err := publish(map[string]any{"min-prefixes": step.Floor}); err != nil {
 			return err
 		}
 	}

@@ -53,7 +53,7 @@ func (c Counting) rules(floor int, published float64) prefix.Rules {
 func (c Counting) differences(f, local *netfile.File) []string {
 	node := c.Unit()
 	// Local files of earlier releases lack the cap, so their nodes take the publishers'. But no signed file may lift it far.
-	if most := netfile.UsualCap(2 * f.Floor()); node.Cap == 0 && f.ASCap > most {
+	if most := netfile.MostCap(f.Floor()); node.Cap == 0 && f.ASCap > most {
 		node.Cap = most
 	}
 	return f.Unit().Differences(node, local.Unit())
@@ -73,7 +73,8 @@ func (l *Local) Next() Counting {
 }
 
 // hasTurned reports whether the node is to count as Next does, when the network's file stands so.
-// The publishers say when. But the node never turns back, or a stolen key could take its map away.
+// The publishers say when. But once it has seen a size hold there it never turns back, or a stolen key could take its map away.
+// Until then it may, since a node that was off has yet to hear whether the change was called off.
 func (l *Local) hasTurned(network *netfile.File) bool {
 	next := l.Next()
 	return l.File.Announces() && (l.LastTag == next.Tag() && l.LastTag != l.Tag() || next.differences(network, l.File.Turned()) == nil)

@@ -29,7 +29,7 @@ type Local struct {
 	Counting
 	// NextMap is the one that File announces. CensusMap only names holders. Each may be nil.
 	NextMap, CensusMap *asmap.Map
-	// LastTag is the Tag by which the node has counted until now, in this run or the last, or zero.
+	// LastTag is the Tag under which the node has last seen a size hold, in this run or an earlier one, or zero.
 	LastTag uint32
 	// Override holds the floor that the application has set, or is zero.
 	Override Override

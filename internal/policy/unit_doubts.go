@@ -44,10 +44,23 @@ func DoubtUnit(f, inForce *netfile.File, s Sight) error {
 	case !f.Announces(), f.Turned().Unit() == inForce.Turned().Unit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
 		return nil
 	}
+	if f.Turned().WholeUnit().Cap != is.Cap {
+		if err := DoubtCap(f.Turned()); err != nil {
+			return err
+		}
+	}
 	if err := doubtNextFloor(is, f.Turned().WholeUnit(), f.NextMinPrefixes, s); err != nil {
 		return fmt.Errorf("next-min-prefixes: as this node sees it, %w", err)
 	}
 	return nil
+}
+
+// DoubtCap finds fault with a new cap that leaves one provider a large share.
+func DoubtCap(f *netfile.File) error {
+	if f.ASCap <= netfile.MostCap(f.Floor()) {
+		return nil
+	}
+	return fmt.Errorf("a cap of %v lets one provider have too many samples: for a floor of %d the usual one is %v", f.ASCap, f.Floor(), netfile.UsualCap(f.Floor()))
 }
 
 // doubtNextFloor judges the floor of a new unit, as far as the node's count bounds the new one. A newer map changes that little.

@@ -64,6 +64,7 @@ func TestDoubtsAboutTheUnit(t *testing.T) {
 		"both families, announced":            {inForce: ipv4, file: ipv4 + next(300) + "next-family = 'both'\n", doubt: fine},
 		"with a lower floor":                  {inForce: ipv4, file: ipv4 + next(100) + "next-family = 'both'\n", doubt: "under 70%"},
 		"a first map, announced":              {file: next(80) + newMap, doubt: fine},
+		"with too high a cap":                 {file: next(80) + newMap + "next-as-cap = 4.5\n", doubt: "too many samples"},
 		"with a higher floor":                 {file: next(210) + newMap, doubt: "over the 200"},
 		"a newer map, with a lower floor":     {inForce: mapped, file: mapped + next(80) + newMap, doubt: "under 70%"},
 		"the timer's step before such a date": {inForce: next(210) + newMap, file: next(213) + newMap, floor: 162, doubt: fine},

@@ -177,6 +177,21 @@ func TestASignedFileNeitherGivesANodeAMapNorTakesItAway(t *testing.T) {
 	})
 }
 
+func TestAChangeThatIsCalledOffStopsNeitherANodeThatWasOffNorANewcomer(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice, date := harness.NewPublisher(t, 1), time.Now().Add(4*time.Minute)
+		_, next := cloudMap(t, 0, netfile.NextKey)
+		announced := fmt.Appendf(alice.File(1, 19, 0), "%snext-date = %q\nnext-min-prefixes = 11\n", next, netfile.DateOf(date))
+		nodes := startWithCloud(t, m, announced)
+		harness.CloseNode(t, nodes[1].Node)
+		harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, alice.File(2, 19, 0)), peersample.PublishOptions{}))
+		time.Sleep(time.Until(date) + time.Second)
+		nodes[1] = restart(t, m, nodes[1], announced)
+		nodes = append(nodes, m.Start(harness.Address(homes), peersample.Config{NetworkFile: announced}))
+		harness.AwaitAll(t, nodes, "all serve without the map", func(s peersample.Status) bool { return s.Serving && s.Floor == 19 })
+	})
+}
+
 func TestANewcomerAfterTheDateNeedsOnlyTheNewMap(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		former, unit := cloudMap(t, 0, "")

@@ -66,7 +66,6 @@ type Host struct {
 func New(local policy.Local, kept [][]byte, wallClock func() time.Time) *Enforcer {
 	e := &Enforcer{local: local, wallClock: wallClock, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
 	e.InForce = policy.Decide(&local, e.Chain.InForce(), wallClock())
-	e.local.LastTag = e.Rules.Unit
 	e.Source = e.sourceOf(e.File, Disk)
 	return e
 }
@@ -149,12 +148,16 @@ func (e *Enforcer) Run(ctx context.Context) {
 func (e *Enforcer) update(source string) {
 	var newest *netfile.File
 	var giver prefix.Host
-	e.Driver.Do(func(c *core.Core, _ core.Instant) { newest, giver = e.Chain.InForce(), c.FileGiver() })
+	e.Driver.Do(func(c *core.Core, now core.Instant) {
+		newest, giver = e.Chain.InForce(), c.FileGiver()
+		if c.Status(now).Largest > 0 {
+			e.local.LastTag = e.Rules.Unit
+		}
+	})
 	if !giver.IsZero() {
 		source = Peer
 	}
 	before, next := e.InForce, policy.Decide(&e.local, newest, e.wallClock())
-	e.local.LastTag = next.Rules.Unit
 
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
 		if newest.Version() != before.File.Version() || e.Source == Local {

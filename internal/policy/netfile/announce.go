@@ -82,9 +82,12 @@ func (f *File) Turned() *File {
 	return &t
 }
 
+// leastFloor is core.MinPeers, under which no node serves.
+const leastFloor = 8
+
 // NextFloorBeside returns the announced floor, grown or shrunk as the file's would be if it became another.
 func (f *File) NextFloorBeside(floor int) int {
-	return max(1, int(math.Round(float64(f.NextMinPrefixes)*float64(floor)/float64(max(f.Floor(), 1)))))
+	return max(leastFloor, int(math.Round(float64(f.NextMinPrefixes)*float64(floor)/float64(max(f.Floor(), 1)))))
 }
 
 // implied returns the values of an edit together with those that follow from them.

@@ -34,7 +34,7 @@ func TestAnAnnouncementReplacesTheUnitAndItsFloorOnItsDate(t *testing.T) {
 
 func TestTheAnnouncedFloorFollowsGrowthAndLoss(t *testing.T) {
 	f := announcing(t, parsed(t, trio.file(t, 1, 1000)))
-	for floor, want := range map[int]int{1020: 612, 2000: 1200, 500: 300} {
+	for floor, want := range map[int]int{1020: 612, 2000: 1200, 500: 300, 10: 8} {
 		if got := made(t, f.Step, floorOf(floor), trio.timer); got.NextMinPrefixes != want || got.NextASCap != 15 {
 			t.Errorf("under %d it is %d, with a cap of %v", floor, got.NextMinPrefixes, got.NextASCap)
 		}

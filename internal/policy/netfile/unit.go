@@ -106,3 +106,6 @@ func (f *File) lackingCap() map[string]any {
 	}
 	return nil
 }
+
+// MostCap returns the highest cap that suits a floor: twice the usual one.
+func MostCap(floor int) float64 { return 2 * UsualCap(floor) }

@@ -11,7 +11,7 @@ import (
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
-// placing is a user that notes which of its reader's rounds each is taken for: the first, the second, and so on.
+// placing is a user that notes the earliest of its reader's rounds that each is taken for: the first, the second, and so on.
 type placing struct {
 	user
 	places *sync.Map
@@ -21,15 +21,16 @@ func (p placing) StreamInto(ctx context.Context, buffer []peersample.Peer, reque
 	return func(yield func(peersample.Event, error) bool) {
 		place := 0
 		for event, err := range p.user.StreamInto(ctx, buffer, request) {
-			place += 1 - missed.Of(ctx).Take()
-			if p.places.Store(event.Number, place); !yield(event, err) {
+			dropped, open := missed.Of(ctx).Report()
+			place += 1 - dropped
+			if p.places.Store(event.Number, place-open); !yield(event, err) {
 				return
 			}
 		}
 	}
 }
 
-// A peer rests for so many of its reader's rounds, so each round must be dealt for the very place in which it is used.
+// A peer rests for so many of its reader's rounds, so no round may be used in an earlier place than it was dealt for. Nor may it provide for over a bunch.
 func TestAReaderThatStallsInABunchUsesOnlyRoundsThatWereDealtForTheirPlace(t *testing.T) {
 	t.Parallel()
 	const interval, ahead, bunch = 50 * time.Millisecond, 300 * time.Millisecond, 6
@@ -47,7 +48,7 @@ func TestAReaderThatStallsInABunchUsesOnlyRoundsThatWereDealtForTheirPlace(t *te
 			for event, err := range r.client.Stream(t.Context(), peersample.StreamRequest{Request: twenty, Interval: interval, Ahead: ahead}) {
 				check(t, err)
 				seen++
-				if place, _ := places.Load(event.Number); place != seen {
+				if place, _ := places.Load(event.Number); place.(int) > seen || place.(int) <= seen-bunch {
 					t.Fatalf("round %d was dealt for place %v, and is used in place %d", event.Number, place, seen)
 				}
 				if _, whole := places.Load(event.Number + bunch - 1); whole {

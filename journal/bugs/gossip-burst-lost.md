@@ -1,6 +1,12 @@
 # Gossip loses much of a burst
 
-Open at the receiver, and fixed at the sender. A lead from a tester of the connectors.
+Fixed, to no more than plain gossipsub loses, by [fetching in turns](../gossip-fetches.md). A lead from a tester of the connectors.
+
+## Fix
+
+The backlog is gone. An answer has one message to a frame, so a receiver takes a fetched burst as it does a pushed one. A quarter of the neighbours are outside the mesh, and fetch what a full queue has dropped. A sender with under four neighbours has none such, and needs `WithPeerOutboundQueueSize`, as plain gossipsub does. The tests are `TestABurstFromAHostThatIsNobodysNeighbourArrivesWhole` and `TestAsMuchComesAsWithPlainGossipsubAsSoonAndNothingTwice`.
+
+The rest tells of the time before.
 
 ## How it showed
 

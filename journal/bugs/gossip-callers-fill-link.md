@@ -27,3 +27,7 @@ A third try had callers wait only while most neighbours were being written to. T
 ## Tests
 
 `TestCallersWhoAskForEveryBlockTakeLittleOfAHostsLink`.
+
+## Read again
+
+[Fetching in turns](../gossip-fetches.md) has each honest caller ask one neighbour for a block, where it asked eight, so honest callers now need an eighth as much. A quota could be that much smaller, but would still refuse honest and hostile callers alike. No simpler rule was found.

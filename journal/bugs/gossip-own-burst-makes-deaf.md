@@ -21,3 +21,7 @@ A request that finds one of the host's own messages at the head of the queue is 
 ## Cost
 
 Such a request may be sent twice, and a host of 0.7.1 answers both. One that waits behind others' messages is still skipped on an overloaded link.
+
+## Since
+
+The backlog [has been deleted](../gossip-fetches.md). A request that has had no answer for a turn is made again ahead of the queue, whatever is in that. The test stays.

@@ -1,6 +1,12 @@
 # A slow gossip host with few, large blocks brings old ones back
 
-Open where a block passes several slow hosts in a row, and for a slow author of blocks that name none. Fixed for the rest. Found by a tester of gossip.
+Fixed for copies that are up to 20 minutes late, by [remembering for that long](../gossip-fetches.md). Found by a tester of gossip.
+
+## Fix
+
+A full queue of 32, at gossipsub's limit of 30 s for each write, is 16 minutes, so one overloaded link brings nothing back. Several in a row can still add up to more than 20. No block is skipped for its age any more. The test is `TestBlocksThatAreMinutesLateComeOnlyOnce`.
+
+The rest tells of the time before.
 
 ## How it showed
 

@@ -25,3 +25,7 @@ Under such a load a block may go to one neighbour only, and is lost if that pass
 ## What failed
 
 At first the 40 s held for any number of them. A tester of that had a host on 1 Mbit/s publish 12 blocks of 200 KB while another sent two small messages a second. That chatter kept each queue long, and 8 of the 12 reached nobody, for none on 0.8.1. `TestASmallBurstOfOwnBlocksGetsOutAmidChatter` has the case.
+
+## Since
+
+The backlog that caused this [has been deleted](../gossip-fetches.md), and with it this fix and its tests. A full queue drops a host's own blocks like any others, as in plain gossipsub.

@@ -1,6 +1,12 @@
 # A gossip host behind a NAT falls behind on a thin downlink
 
-Open, and worse than in 0.8.1. Found by a tester of gossip.
+Fixed by [fetching in turns](../gossip-fetches.md). Found by a tester of gossip.
+
+## Fix
+
+A host asks one neighbour at a time, and sends none a block that it has announced. `TestAHostThatIsNobodysNeighbourKeepsUpOnAThinLink` is now a plain test: its slowest message takes 0.8 s, for 20 s.
+
+The rest tells of the time before.
 
 ## How it showed
 

@@ -21,3 +21,7 @@ A message that the host has not had from a peer is its own too.
 ## Cost
 
 An entry in a table for each message that gossipsub holds.
+
+## Since
+
+The backlog that caused this [has been deleted](../gossip-fetches.md), and with it this fix and its tests. A full queue drops a host's own blocks like any others, as in plain gossipsub.

@@ -69,10 +69,10 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 	}()
 	// handOver is the one check that everything passes on its way to the caller.
 	handOver := func(event PollEvent) error {
-		if err := cmp.Or(n.driver.AwaitVerdict(ctx), ctx.Err()); err != nil {
-			return err
-		}
-		if n.driver.Age(began) > fresh.PollEnd(0, request.Timeout) || event.Expired(n.config.WallClock()) {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case n.driver.Age(began) > fresh.PollEnd(0, request.Timeout) || event.Expired(n.config.WallClock()):
 			return ErrExpired
 		}
 		if voted = voted || event.Arrived != nil; event.Votes == nil && !show(event) {

@@ -122,7 +122,7 @@ func (d *Driver) NewCore(config core.Config) {
 	if d.knocks {
 		config.Knock = d.knock
 	}
-	config.Paused = func() { d.pauses.pausedAt = d.now }
+	config.Paused = func() { d.pauses.signAt = d.now }
 	d.core, d.lastStep, d.network = core.New(config, d.now), d.now, config.Network
 }
 

@@ -29,8 +29,8 @@ type pauses struct {
 	seen, told time.Duration
 	// small has the latest steps of up to unseen, which are enough to add up to that.
 	small [5]dateStep
-	// pausedAt is when the core last found that time was lost.
-	pausedAt core.Instant
+	// signAt is when the date last gained, or peers' clocks showed a pause.
+	signAt core.Instant
 	// suspected has the loop give the sampler its next step at once.
 	suspected atomic.Bool
 	// settled, unless it is nil, is closed when the core is no longer in doubt.
@@ -41,7 +41,7 @@ type pauses struct {
 func (d *Driver) WatchDate(wall func() time.Time) { d.pauses.gains = clock.Gains(d.Now, wall) }
 
 func (p *pauses) init() {
-	p.gains, p.pausedAt = func() time.Duration { return 0 }, math.MinInt64
+	p.gains, p.signAt = func() time.Duration { return 0 }, math.MinInt64
 }
 
 // lookAtDate comes before every use of the core. The caller holds mu.
@@ -55,7 +55,7 @@ func (d *Driver) lookAtDate(now core.Instant) {
 		copy(p.small[1:], p.small[:])
 		p.small[0] = dateStep{now, gain}
 	}
-	if p.seen = gains; p.seen-p.told > core.PauseSlack {
+	if p.seen, p.signAt = gains, now; p.seen-p.told > core.PauseSlack {
 		p.told = p.seen
 		d.core.SuspectPause()
 		p.suspected.Store(true)
@@ -105,12 +105,12 @@ func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
 	return min(lost, unseen)
 }
 
-// Age returns the most time that can have passed since an instant. After a pause that is more than anything lasts.
-func (d *Driver) Age(since core.Instant) time.Duration {
+// Age returns the time since a poll began. After a sign of a pause it is more than any lasts, since even a short one makes votes stale.
+func (d *Driver) Age(began core.Instant) time.Duration {
 	now := d.lock()
 	defer d.mu.Unlock()
-	if since <= d.pauses.pausedAt {
-		return now - since + core.Validity
+	if began <= d.pauses.signAt {
+		return now - began + core.Validity
 	}
-	return now - since + d.Uncounted(since)
+	return now - began
 }

@@ -62,6 +62,8 @@ A key's record now holds the list of each draft that it has signed, since a make
 
 The first stated list is the one in force. That tells a node which numbers were skipped, and whose signatures the change before has, even if a file that was written by hand lies between.
 
+`publish` doubted a change at any node that did not serve, lest it had missed a rival, unless the node reached its usual size. A young node that a thief had halted has no such size, so his cure needed `--force`. The records now deal with rivals, and the doubt is only for a node that does not reach the change's floor.
+
 If most keys of the rival's list are lost, no rule can move its nodes. Signers who know that it was never published take its line out of their records.
 
 `TestAllChangesThatSignersCompleteWhileCutOffFromEachOtherConverge` has three publishers, each with a node that hears no other, draft, sign and publish at random, and do as the errors say. In its five seeds, 9 complete changes have a rival. Nodes get them in ten random orders, and always end with the last. With the demand for the rival list's signatures taken out, it fails. Its first version did not, since its changes only added keys, and nearly everybody signed them.

@@ -125,17 +125,6 @@ func TestTheTimerConfirmsNothingThatPeersRefuse(t *testing.T) {
 	}
 }
 
-func TestANodeThatOnlyItsFloorHaltsMayChangeKeys(t *testing.T) {
-	for sizes, want := range map[[3]int32]bool{{100, 100, 80}: true, {70, 100, 50}: false, {100, 100, 101}: false, {100, 0, 80}: false} {
-		if haltedByFloor(&pb.StatusResponse{LivePrefixes: sizes[0], UsualPrefixes: sizes[1]}, int(sizes[2])) != want {
-			t.Errorf("live, usual and next floor %v do not give %v", sizes, want)
-		}
-		if haltedByFloor(&pb.StatusResponse{LivePrefixes: sizes[0], LargestPrefixes: sizes[1]}, int(sizes[2])) != want {
-			t.Errorf("live, a size that is set aside and next floor %v do not give %v", sizes, want)
-		}
-	}
-}
-
 func TestCheckTellsOfANewerFileInTheState(t *testing.T) {
 	t.Parallel()
 	d := found(t, 1)

@@ -109,7 +109,7 @@ func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
 	at(2, "peersample publish --force $mail/second.signed; cp rotation-2.signed $mail/won").expect(t, 0, "is in force")
 
 	// She is back, and insists.
-	at(0, "peersample publish $mail/first.signed").expect(t, exitFailed, "may have missed another change")
+	at(0, "peersample publish $mail/first.signed").expect(t, exitFailed, "may have missed a file")
 	at(0, "peersample publish --force $mail/first.signed; peersample publish --force won; peersample network show").expect(t, 0, "rotation = 3")
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,11 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 // A draft names a key that signs last, at publication, and that stays in the folder in which the draft was made.
@@ -84,13 +81,6 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 	return signed, store.Remove(proposalFile)
 }
 
-// haltedByFloor reports whether a node that refuses still reaches its usual network, as under a thief's floor.
-// Such a floor's confirmation sets the usual size aside, and a halted node learns no other.
-func haltedByFloor(status *pb.StatusResponse, nextFloor int) bool {
-	usual := int(cmp.Or(status.GetUsualPrefixes(), status.GetLargestPrefixes()))
-	return usual > 0 && int(status.GetLivePrefixes()) >= max(nextFloor, core.RightFloor(usual))
-}
-
 // checkDraft asks a node whether a draft lacks only its last signature.
 func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, force bool) error {
 	status, err := c.Status(ctx)
@@ -104,8 +94,9 @@ func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, forc
 	if err := rehearse(ctx, c, []byte(draft.Text), force); err != nil {
 		return err
 	}
-	if err := inForce.Approve(draft); err != nil || status.GetServing() || haltedByFloor(status, draft.Floor()) || force {
+	// A thief's file can halt a node that hears everybody.
+	if err := inForce.Approve(draft); err != nil || status.GetServing() || int(status.GetLivePrefixes()) >= draft.Floor() || force {
 		return err
 	}
-	return fmt.Errorf("%w: this node does not serve, so it may have missed another change of keys", peersample.ErrFileDoubtful)
+	return fmt.Errorf("%w: this node reaches too few prefixes, so it may have missed a file that this change would take back", peersample.ErrFileDoubtful)
 }

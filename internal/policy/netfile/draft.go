@@ -73,8 +73,8 @@ func (f *File) readDraft(kept map[string]string) {
 // stating adds a statement to the kept line of a text that is not signed. A text without a line that fits gets one.
 func stating(text []byte, name, value string) []byte {
 	text, field := tidy(text), []byte(" "+name+":"+value)
-	if at := keptLine.FindSubmatchIndex(text); at != nil && string(text[at[2]:at[3]]) == keptSum(text[at[1]:]) {
-		return slices.Concat(text[:at[5]], field, text[at[5]:])
+	if _, end, fits := keptFields(text); fits {
+		return slices.Concat(text[:end], field, text[end:])
 	}
 	text = bare(text)
 	return slices.Concat([]byte("# kept "+keptSum(text)), field, []byte("\n"), text)

@@ -92,13 +92,22 @@ func keptSum(below []byte) string {
 	return fmt.Sprintf("%.4x", sum[:])
 }
 
+// keptFields returns where the fields of the kept line stand in a tidy text, if it has one that fits.
+func keptFields(body []byte) (start, end int, fits bool) {
+	at := keptLine.FindSubmatchIndex(body)
+	if at == nil {
+		return 0, 0, false
+	}
+	return at[4], at[5], string(body[at[2]:at[3]]) == keptSum(body[at[1]:])
+}
+
 // readOrigins needs the file's edition. It believes no origin above the file's serial, so the next file can set anything.
 func (f *File) readOrigins(body []byte) {
 	own, kept := f.ownOrigin(), map[string]string{}
 	body = tidy(body)
-	if at := keptLine.FindSubmatchIndex(body); at != nil && string(body[at[2]:at[3]]) == keptSum(body[at[1]:]) {
+	if start, end, fits := keptFields(body); fits {
 		f.amends = true
-		for field := range strings.FieldsSeq(string(body[at[4]:at[5]])) {
+		for field := range strings.FieldsSeq(string(body[start:end])) {
 			name, rank, _ := strings.Cut(field, ":")
 			kept[name] = rank
 		}

@@ -108,8 +108,6 @@ func (q quorum) equal(other quorum) bool {
 	return q.needed == other.needed && maps.EqualFunc(q.keys, other.keys, sameName)
 }
 
-func (q quorum) has(key string) bool { return q.keys[key] != nil }
-
 // majority returns a quorum that also needs over half of the keys.
 func (q quorum) majority() quorum {
 	q.needed = max(q.needed, len(q.keys)/2+1)

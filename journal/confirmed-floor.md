@@ -1,6 +1,8 @@
 # A confirmed floor, and sizes with dates
 
-It supersedes `shrunk-at`, and every conversion of the usual size for a map.
+Superseded by [one size](one-size.md), since a confirmed floor that had been outgrown made nodes unfair.
+
+It superseded `shrunk-at`, and every conversion of the usual size for a map.
 
 ## The problem
 

@@ -137,12 +137,13 @@ func shrinkTrial() *trial {
 	return t
 }
 
-// erodeTrial has an outgrown floor. A visit must not raise the usual size, nor a slow cut wear it down.
+// erodeTrial has an outgrown floor. A short visit must not raise the usual size, nor a slow cut wear it down.
+// A daemon that has lost its disk must go by the size that its peers state.
 func erodeTrial() *trial {
 	const founding, visitors, left = 36, 26, 18
 	t := newTrial(18954, founding+visitors, 10)
 	t.launch(0, between(0, founding)...)
-	t.launch(120, between(founding, founding+visitors)...)
+	t.launch(145, between(founding, founding+visitors)...)
 	t.add(180, stop(syscall.SIGKILL), between(founding, founding+visitors)...)
 	t.restart(185, syscall.SIGKILL, "good", 4)
 	for i := left; i < founding; i++ {
@@ -150,6 +151,7 @@ func erodeTrial() *trial {
 	}
 	t.restart(300, syscall.SIGKILL, "good", 5)
 	t.restart(380, syscall.SIGKILL, "good", 6)
+	t.restart(385, syscall.SIGKILL, "empty", 7)
 	return t
 }
 

@@ -93,6 +93,9 @@ func (r *run) findDuties() {
 			}
 		}
 		n.learnUsual()
+	}
+	r.hearPeers()
+	for _, n := range r.nodes {
 		n.bars = inner(r.seconds(func(s int) bool { return n.seconds[s].mustRefuse() }))
 		n.excuse(r.seconds(func(s int) bool { return n.seconds[s].mayRefuse() })...)
 		n.excuse(n.conditions[record.Congested]...) // linksRecover allows half of the usual time
@@ -112,7 +115,7 @@ func (r *run) findDuties() {
 func (l *life) keptMemory() bool { return l.disk == "good" }
 
 // learnUsual bounds the usual size by what was live in the node's first seconds of serving.
-// A lost memory, reset-reach and a file that tells of a loss begin that afresh. No run is long enough for it to rise or fade.
+// A lost memory, reset-reach and a file that tells of a loss begin that afresh. No trial has a later growth that could make it halt.
 func (n *node) learnUsual() {
 	forgets, starts, serves := map[int]bool{}, map[int]bool{}, map[int]bool{}
 	for _, l := range n.lives {
@@ -136,6 +139,25 @@ func (n *node) learnUsual() {
 		}
 		if s.mostUsual = most; served == learningTime {
 			s.leastUsual = least
+		}
+	}
+}
+
+// hearPeers gives a node that has no usual size, and was never reset, the one that half of the running nodes have.
+func (r *run) hearPeers() {
+	for s := range int(r.end) + 1 {
+		var sizes []float64
+		for _, n := range r.nodes {
+			if n.upAt(s) {
+				sizes = append(sizes, n.seconds[s].leastUsual)
+			}
+		}
+		slices.Sort(sizes)
+		for _, n := range r.nodes {
+			reset := slices.ContainsFunc(n.resets, func(at float64) bool { return at <= float64(s)+1 })
+			if now := &n.seconds[s]; now.mostUsual == 0 && !reset && len(sizes) > 0 {
+				now.leastUsual, now.mostUsual = sizes[len(sizes)/2], sizes[len(sizes)/2]
+			}
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # A crowd that stays for a minute stops young nodes
 
-Fixed in fd97b401 by [a confirmed floor](../confirmed-floor.md): the publishers state what no node can tell. A node whose floor is not confirmed, or whose confirmation has lapsed, still halts, and that is a limit. Known from earlier work, and shown on real daemons by a tester of the known bugs. What follows is from before the fix.
+A limit, by choice. [A confirmed floor](../confirmed-floor.md) ended it, but let nodes draw 18% in a cut after a growth. So [every node now goes by the largest size that has held](../one-size.md), until a person accepts the loss. Known from earlier work, and shown on real daemons by a tester of the known bugs. What follows is from before both.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Under a stale floor a newcomer's samples can all be hostile
 
-A limit, for a newcomer that reaches too few honest nodes which have known the whole network. Mended in 32f5efc for nodes that have served, and since then for newcomers among those. Known from earlier work, and shown on real daemons by a tester of the known bugs. Since fd97b401, [a confirmed floor](../confirmed-floor.md) takes the place of `shrunk-at` below.
+A limit, for a newcomer that reaches too few honest nodes which have known the whole network. Known from earlier work, and shown on real daemons by a tester of the known bugs. [One size](../one-size.md) has replaced the warnings and the fading below, and ended the confirmed floor under which even an old node drew 18%.
 
 ## How it showed
 
@@ -26,12 +26,12 @@ A reset was saved as 49.5 s of service without a size, and read back as 49 s, so
 
 ## What is left
 
-A newcomer still serves if two thirds of the peers in its reach are hostile, new, of an earlier release, or have yet to notice the cut. A node that is running heeds no warning, though its usual size can lag a day behind a growth.
+A newcomer still serves if two thirds of the peers in its reach are hostile, new, or of an earlier release.
 
 With only hostile seeds it draws 100%, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
 
-A cut that deepens over days, slowly enough for the node to go on serving, still wears the usual size down. It looks like a network that shrinks.
+A cut that deepens by 2% a day, and takes in the timer's node, still wears the usual size down. It looks like a network that shrinks.
 
 ## Tests
 
-`TestANewcomerInACutIsProtectedOnlyAsFarAsItsFloorIsRight` states the limit, among peers that send no warning. `TestPeersThatAreCutOffWarnANewcomerWithAStaleFloor`, `TestPeersWarnANodeThatReturnsWithAStaleSize`, `TestTheResetOfAYoungNodeIsSavedAsSuch`, `TestAttackersWarningsStopNoNewcomer`, `TestAnOperatorsWordOutranksWarnings`, `TestStaleFloorFailsNoNodeInASplit`, `TestNoFloorAloneLetsANodeServeInACut` and `TestALongCutWearsNothingDown` hold what is mended.
+`TestANewcomerInACutIsProtectedOnlyAsFarAsItsFloorIsRight` states the limit, among peers that state no size. `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord`, `TestAConfirmedFloorLetsNoNodeServeInACutAfterAGrowth`, `TestANewcomerWithAStaleFloorGoesByTheSizeThatItsPeersState` and `TestStaleFloorFailsNoNodeInASplit` hold what is mended.

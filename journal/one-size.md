@@ -1,0 +1,88 @@
+# One size, which only a word lowers
+
+It supersedes [the confirmed floor](confirmed-floor.md), the growing spans, the fading, the day-long sizes and the warnings.
+
+## The problem
+
+For two days after a confirmation a node went by its floor alone, and ignored its peers' warnings. A triage of the open bugs measured what that gives. The floor was confirmed for 900 prefixes, and the network then grew to 1,400, with attackers in a tenth:
+
+| Three seeds each | 0.8.2 | Now |
+|---|---|---|
+| An old node, cut to 780 | 17.7 to 18.6% hostile | Refuses, and serves within 60 s of the heal |
+| A newcomer, cut to 800 | 17.8 to 18.5% | Refuses |
+
+That broke the first promise under default settings. Each earlier mend had added a guess at whether a size was a crowd or a growth: spans of half the time served, a half-life, a size that held for a day, a floor that moved by more than six steps for a person's word. No guess can be right, since both send the same packets.
+
+Warnings had a fault of their own. They said only that a peer was short, so a young node with full reach refused on others' word. With two regions cut off from each other under a floor a tenth too low, 9 nodes of the third region stopped for minutes, and 32 starts took up to 291 s.
+
+## The rule
+
+A node requires four fifths of the largest size that it has seen hold for 50 s, or that over a third of its peers state. The timer lowers a size by 2% a day, and a person's `shrunk-at` sets it aside.
+
+## What lowers a size
+
+The timer must lower it, or a network that slowly shrinks halts, and every passing crowd takes some of the bearable loss for good. The triage's patch left the timer out. These ways were weighed by hand, and only the last was built:
+
+| Way | Why not |
+|---|---|
+| The file states a ceiling for all sizes | The timer's node may have missed a growth, and would then take all of it off in one run |
+| A size falls in step with the floor | After a crowd the floor does not move. And the timer lowers no floor under four fifths of the size, so neither would ever fall |
+| Each node takes 2% off when it gets a confirmation | A node that was off misses its steps, and halts when it returns. A thief's hundred files can't be undone |
+| 2% for each day between the dates | One run after a month's failure takes 45% |
+| A count of confirmations in the file | It is the cleanest, but a new key, which the commands of 0.8.2 refuse to edit and its timer would not raise. And a thief's high count marks sizes that no honest one would reach |
+| **One step for each file, and for each day at most, between the word under which a size was seen and the one in force** | Built. It needs no new key and no clock of the node's |
+
+Its weak spot: files that confirm nothing count toward the steps, up to the days between two confirmations. That matters only at a node that was cut off or down throughout, and only once the floor has been found right again.
+
+For a person's word, a date was weighed against `shrunk-at`, which is a serial. A date survives a restart of the serials, but a wrong one in the future would mark sizes for good, and 0.8.2's `network update` would have cured no new node. The serial costs one clause: a size that was seen under a `shrunk-at` over the serial in force is from an earlier series.
+
+**No file erases a size.** A node keeps up to 32, each with its word, so the result does not depend on which files it missed, and an earlier `shrunk-at` brings the sizes back. A full list drops the size nearest to its neighbour. Dropping the oldest would let a thief flush it with 32 files, and merging the two oldest, as before, would halt a network that had shrunk by half. `network rotate --from` keeps the `shrunk-at` in force, since the trusted file is mostly the launch file, and would take back every honest loss.
+
+A first version counted steps from no date for a network that had never confirmed. A test with the serial 1000 then lost its whole size at the first confirmation. Such a size now gets the day before that.
+
+## What peers state
+
+Each Answer has the peer's own size, never one that it was told. Every node listens, so there is no notion of a newcomer any more: an old node that was off during a growth needs it as much.
+
+- **A size is believed from a third, and until under a fifth.** With one threshold, a node among just a third of informed peers would serve half of the time. A quarter for both would be 4.3 standard errors over attackers in a loss, which is too little for 50,000 nodes.
+- **The third is of at least three quarters of the answers that the node requires.** Attackers answer first, and in a deep cut alone. They would otherwise be believed on a slow link.
+- **Answers count in the order of their draws,** so none gains by being held back.
+- **A peer that lacks the latest `shrunk-at` states nothing.** The Challenge names ours, since an Answer has no room. Otherwise a halted node, which draws 10 a second, would need about half a minute to outvote its peers' old sizes, and peers that ignore publishers could hold it for ever.
+
+Peers of 0.8.2 state no size, so their warning counts as one that can't be met, at a node that has none. The first try set Braced in every challenge, so as to hear only of peers that refuse. A newcomer among pressed peers of 0.8.2 then passed over standby peers as if nothing were lost, and drew 16.0%. It now waits while they warn at all. That costs time in a loss of over a fifth, at nodes with an empty disk, until two thirds have upgraded. New nodes still warn old ones.
+
+## Why the least of nine counts
+
+A count of 5.5 s has a standard error σ of 3% if nine tenths of the memory answer, and 7% if half do. The size is a maximum over all time, so its estimator must not creep upward. Worked out for normal errors:
+
+| Estimator | At first | Luckiest in a day | In a year |
+|---|---|---|---|
+| The mean of nine | 0 | +1.1σ | +1.5σ |
+| The third least of eleven | −0.7σ | +0.7σ | +1.2σ |
+| **The least of nine** | −1.5σ | +0.4σ | +0.9σ |
+
+Each point too many comes off the loss that every old node bears, so the least stays. The price is that a size which has held for only two minutes is about σ too low.
+
+## Results
+
+`TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` runs nine real gates through 26 events: growth, crowds, losses, cuts, restarts, lost disks, attackers who hide or lie, the timer and a person's word. It judges by the true sizes. A node must refuse under 70% of what it or a third of its peers have seen, and serve from 78% of the peak, from 60 s after each event.
+
+@RESULTS@
+
+| Simulated, one run each | Result |
+|---|---|
+| `regions-apart`, 600 nodes, seeds 882006 and 882011, which broke Steady and Recovers | Every promise held. No refusal outside the fault, and the slowest start took 39 and 35 s |
+| Twice the prefixes for 4 minutes, and then one file (200 nodes, seed 7201) | Halted when the crowd left. All served within 21 s of the file |
+| A tenfold crowd for 12 minutes, and 13 beside 30 for 75 minutes (seed 7202) | Both halt for good when the crowd leaves, where 0.8.2 served on |
+@SWING@
+| A newcomer among 1,000 that is told the size under half the floor, and one with the right floor (ten seeds) | 10.5 and 10.3 s to serve |
+
+## What it costs
+
+- A network halts a quarter under its peak, even in a daily swing, and whoever can add a third for 50 s can halt it. `min-reach = 0.01` goes by the floor alone, and gives up the promise under an outgrown floor.
+- A hand-written file that only lowers and confirms its floor no longer ends a halt. It needs `shrunk-at`, which `network update` and `network set` write.
+- Memory format 8, which 0.8.2 ignores after a downgrade.
+
+## Found on the way
+
+A fresh start kept the last 128 winners, and a halted node has few new ones. So it put up to 50 of the very dead back that it was to shed. After a crowd had left capped providers, 3 of 60 modelled nodes refused for over a minute before this change, and 4 with it. It now keeps only the winners since the halt, and none of the 60 is late.

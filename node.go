@@ -137,13 +137,13 @@ func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
 func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memory, kept [][]byte) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
-	d.Now = clock.CountingLeaps(d.Now, c.WallClock)
+	d.WatchDate(c.WallClock)
 	signer := sign.Ed25519{}.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	local.LastTag = saved.Usual.Unit
+	local.LastTag = cmp.Or(local.LastTag, saved.Usual.Unit)
 	p := enforce.New(local, kept, c.WallClock)
 	n.policy = p
 	n.census = census.New(p.Rules, p.Lookup(), newSecret())

@@ -52,7 +52,7 @@ type Settings struct {
 	Timers []string `toml:"timers" reload:"yes"`
 	// Proposal is the key that signs a change of keys last. Other files lack it.
 	Proposal string `toml:"proposal" reload:"yes"`
-	// PublishersAt marks a change of keys for 0.6.0. It has no effect in a file with a Rotation.
+	// PublishersAt marked a change of keys in 0.6.0. It matters only in reading what that release has stored.
 	PublishersAt int64 `toml:"publishers-at" reload:"yes"`
 
 	// These have no effect. Signed files that hold them can't be edited, and must still open.
@@ -143,7 +143,7 @@ func parse(body, signed []byte) (*File, error) {
 		return nil, explain(err)
 	}
 	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
-	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.Announcement.check())
+	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.checkAnnouncement())
 	_, f.ambiguous = KeysIn(body)
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {

@@ -2,6 +2,7 @@ package peersample_test
 
 import (
 	"flag"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -168,16 +169,13 @@ func TestANodeThatRefusesMostPeersFileSaysSo(t *testing.T) {
 	}
 }
 
-func TestAVisitJustAfterASignedFileStopsNobody(t *testing.T) {
+func TestOneFileEndsTheHaltAfterAVisitAtNewcomersToo(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs for 17 minutes of virtual time")
+		t.Skip("runs for 7 minutes of virtual time")
 	}
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		nodes := m.Following(alice.File(1, 8, 0), 11)
-		time.Sleep(12 * time.Minute)
-		harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, alice.File(2, 8, 0)), peersample.PublishOptions{}))
-		harness.AwaitSerial(t, nodes, 2)
 		var visitors []*harness.Node
 		for i := range 10 {
 			visitors = append(visitors, m.Start(harness.Address(20+i), harness.Member()))
@@ -186,7 +184,10 @@ func TestAVisitJustAfterASignedFileStopsNobody(t *testing.T) {
 		for _, n := range visitors {
 			harness.CloseNode(t, n.Node)
 		}
+		nodes = append(nodes, m.Start(harness.Address(11), peersample.Config{NetworkFile: alice.File(1, 8, 0)}))
 		time.Sleep(2 * time.Minute)
+		harness.AwaitAll(t, nodes, "all refuse", func(s peersample.Status) bool { return errors.Is(s.Refusal, peersample.ErrCutOff) })
+		harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, append(alice.File(2, 8, 0), "shrunk-at = 2\n"...)), peersample.PublishOptions{}))
 		harness.AwaitAll(t, nodes, "all serve", func(s peersample.Status) bool { return s.Serving })
 	})
 }

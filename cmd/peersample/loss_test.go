@@ -37,7 +37,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 		})
 	}
 
-	writeFile(t, file, "confirmed = '"+time.Now().Format(time.RFC3339)+"'\nmin-prefixes = 12\n")
+	writeFile(t, file, "serial = 1\nshrunk-at = 1\nmin-prefixes = 12\n")
 	lowered := time.Now()
 	for i, p := range c.nodes {
 		switch i % 3 {

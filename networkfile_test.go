@@ -1,8 +1,8 @@
 package peersample_test
 
 import (
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"

@@ -11,7 +11,6 @@ import (
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 )
@@ -63,8 +62,7 @@ const longestSkip = 3 * time.Second
 // the schedule that it replaces. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
-// until a second after its timeout is dropped. So the reader never acts on old votes. The results
-// that were drawn while it waited say TooSoon.
+// until a second after its timeout is dropped. So the reader never acts on old votes.
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
 // and [ErrExpired] if a poll goes stale that began when an event was already overdue.
@@ -98,8 +96,7 @@ type scheduler struct {
 	schedule PollSchedule
 	client   *Client
 	user     *driver.User
-	// dropped counts the results that the reader has taken and not used.
-	dropped *missed.Rounds
+	end      func()
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
@@ -131,14 +128,14 @@ func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *schedu
 	schedule.Interval = cmp.Or(schedule.Interval, DefaultInterval)
 	schedule.Timeout = cmp.Or(schedule.Timeout, DefaultPollTimeout)
 	schedule.Query = slices.Clone(schedule.Query)
-	user := c.reader(ctx, &c.schedules, schedule.Count, schedule.Interval, 0)
-	c.node.driver.Miss(user, schedule.Missed)
+	user, end := c.reader(ctx, &c.schedules, schedule.Request, schedule.Interval)
+	schedule.Missed = 0
 	now := c.node.driver.Now()
 	return &scheduler{
 		node:      c.node,
 		client:    c,
 		user:      user,
-		dropped:   missed.Of(ctx),
+		end:       end,
 		schedule:  schedule,
 		began:     now,
 		skipUntil: now + longestSkip,
@@ -153,7 +150,7 @@ func (s *scheduler) stop() {
 			p.end(false)
 		}
 	}
-	s.node.driver.Miss(s.user, s.dropped.Take())
+	s.end()
 }
 
 // next waits for the next event, and starts the polls that fall due meanwhile.
@@ -236,7 +233,6 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	}
 	p := &scheduledPoll{number: number, refusal: request.Validate(), began: s.node.driver.Now()}
 	if p.refusal == nil {
-		request.Missed = s.dropped.Take()
 		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
 	return p

@@ -47,7 +47,7 @@ Three things went wrong on the way:
 
 ## The prototype's other failure
 
-`TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` failed on 2 of 12 seeds, for none before. Dealing was not the cause. The test loses 25% of 12,000 prefixes with crowds and poor links, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md), and any change in the use of random numbers picks other nodes. STOPS
+`TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` failed on 2 of 12 seeds, for none before. Dealing was not the cause. The test loses 25% of 12,000 prefixes with crowds and poor links, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md), and any change in the use of random numbers picks other nodes. Of 900 seeds, 7 stopped in 0.8.2 and 6 in the prototype.
 
 ## What it costs
 

@@ -1,6 +1,6 @@
 # A stream beside a greedy caller had one peer marked `tooSoon`
 
-Not reproduced. Found by [the audit](../fault-check.md#a-whole-run-at-00e5e36d), in its trial `fast`.
+Never reproduced, and its setting is gone: since 0.9.0 [seats have no owner](../seats-have-no-owner.md), so such a stream has every seat that is drawn for the greedy caller. Found by [the audit](../fault-check.md#a-whole-run-at-00e5e36d), in its trial `fast`.
 
 ## How it showed
 

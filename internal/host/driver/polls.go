@@ -115,7 +115,7 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 	return p.poll.Done()
 }
 
-// End cancels a poll, unless it is done. If its outcome goes unused, its round is missed, as by Driver.Miss.
+// End cancels a poll, unless it is done. If its outcome goes unused, its round is missed.
 func (p *Poll) End(used bool) {
 	p.driver.Do(func(_ *core.Core, now core.Instant) {
 		p.driver.polls.Cancel(now, p.poll)

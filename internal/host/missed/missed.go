@@ -25,9 +25,6 @@ func (r *Rounds) Report() (dropped, open int) {
 	return r.Take(), open
 }
 
-// TakeRests is zero.
-func (r *Rounds) TakeRests() int { return 0 }
-
 type key struct{}
 
 // With returns a context for a stream whose reader adds to rounds.

@@ -1,6 +1,7 @@
 package peersample_test
 
 import (
+	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -222,8 +224,9 @@ func TestKeptFilesOfTheFirstFormatOpenWhole(t *testing.T) {
 		if s := kept.Status(); s.NetworkFile.Serial != 3 || s.NetworkFile.Source != peersample.FileDisk || s.Floor != 30 {
 			t.Errorf("it has %+v, and the floor %d", s.NetworkFile, s.Floor)
 		}
-		// That change has no rotation, so a new node needs a recent file.
-		recent := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte(kept.Status().NetworkFile.Text)})
-		harness.AwaitSerial(t, []*harness.Node{recent}, 3)
+		harness.CloseNode(t, kept.Node)
+		if was, is := store.KeptFiles("testdata/network-format1"), store.KeptFiles(dir); len(was) != 2 || !slices.EqualFunc(was, is, bytes.Equal) {
+			t.Errorf("of %q it has kept %q", was, is)
+		}
 	})
 }

@@ -102,6 +102,7 @@ func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
 	at(1, "ln -s $key link; peersample sign --key link $mail/second").expect(t, exitFailed, "would split the network")
 	refusal := at(1, "peersample sign --key $key $mail/second")
 	refusal.expect(t, exitFailed, "would split the network")
+	at(2, second+" --abandon 250").expect(t, exitFailed, "leaps from rotation 1 to 251")
 	at(2, second+" --abandon 2").expect(t, 0)
 	at(1, "peersample sign --key $key $mail/second").expect(t, exitFailed, "would split the network")
 	at(2, second+abandonFlags.FindString(refusal.err)).expect(t, 0)

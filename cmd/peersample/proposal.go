@@ -28,7 +28,10 @@ func folderKey(keyFile string) (string, error) {
 	if errors.Is(err, os.ErrExist) {
 		return publicKeyIn(keyFile)
 	}
-	return public, err
+	if err != nil {
+		return "", fmt.Errorf("a draft must be made in a folder that can keep its %s: %w", keyFile, err)
+	}
+	return public, nil
 }
 
 // asDraft returns a text that is to be signed and passed on, in a form that only this folder can publish.

@@ -54,6 +54,9 @@ func newSign() *cobra.Command {
 		if next := f.Turned(); f.Announces() {
 			cmd.PrintErrf("peersample: from %s nodes count %v, with min-prefixes %d\n", f.NextDate, next.Unit(), next.Floor())
 		}
+		if lacking := f.CheckReplacing(); lacking != nil {
+			cmd.PrintErrln("peersample: this change of keys is not ready, since", lacking)
+		}
 		cmd.PrintErrln("peersample: with that floor", policy.Needs(f.Floor()))
 		_, err = cmd.OutOrStdout().Write(signed)
 		return err

@@ -100,6 +100,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		before = f
 	}
 	follow(wire.MaxRotation)
+	// Only what counted before goes on counting. A draft that release 0.8 has signed looks like a published file.
 	c.beside = beside
 	c.settle(last...)
 	if f := c.Newest(); f.Signed != nil && f.Serial > 1 && c.approveCopy(f) != nil {

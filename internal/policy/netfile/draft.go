@@ -120,14 +120,14 @@ func (f *File) Replaces(list List) bool {
 	return slices.ContainsFunc(f.after, func(l List) bool { return l.String() == list.String() })
 }
 
-// approveReplacing demands the signatures of over half of each list that a change replaces. So
+// CheckReplacing demands the signatures of over half of each list that a change replaces. So
 // no node passes on a copy that those with another of the lists would refuse.
-func (f *File) approveReplacing() error {
+func (f *File) CheckReplacing() error {
 	for _, list := range f.after {
 		if len(list.Publishers) == 0 { // release 0.8 recorded only the rotation of a draft
 			continue
 		}
-		if err := list.majority(f.MinSignatures).approve(f.Signed, "the publishers of "+list.String()); err != nil {
+		if err := list.majority(f.MinSignatures).approve(f.Signed, fmt.Sprintf("the publishers of rotation %d (%s)", list.Rotation, strings.Join(list.Publishers, ", "))); err != nil {
 			return err
 		}
 	}

@@ -60,6 +60,16 @@ func TestADraftThatAnEarlierReleaseKeptGoesNoFurther(t *testing.T) {
 	wantFloor(t, upgraded, 100)
 }
 
+func TestInstallingAnOutrankedDraftOfAnEarlierReleaseDoesNotPublishIt(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	step, draft := made(t, first.Step, map[string]any{"serial": 5}, trio.timer), made(t, first.Next, floorOf(160), alice, bob)
+	node := chainOf(t, first.Text, step.Text, made(t, changeTo(step, first.Keys()), nil, alice, bob, proposer).Text)
+	for _, local := range []*File{draft, draft, first, draft, node.Newest()} {
+		node = restarted(t, local.Text, node)
+		wantFloor(t, node, 100)
+	}
+}
+
 func TestTheFileAfterACompletedDraftIsNoDraft(t *testing.T) {
 	first := parsed(t, trio.file(t, 1, 100))
 	second := parsed(t, signedBy(t, drafted(t, made(t, first.Next, floorOf(50)).Text), proposer))
@@ -108,7 +118,7 @@ func TestAChangeThatReplacesItsRivalReachesEveryNode(t *testing.T) {
 
 	body, _, _ := Split([]byte(change))
 	short := signedBy(t, strings.TrimPrefix(string(body), Heading), alice, bob, erin, proposer)
-	wantError(t, chainOf(t, local, toSecond).Take([]byte(short)), "signed by 0 of the publishers of 3,")
+	wantError(t, chainOf(t, local, toSecond).Take([]byte(short)), "signed by 0 of the publishers of rotation 3")
 }
 
 func FuzzParseList(f *testing.F) {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Which file may follow which. The rule for keys is that of The Update Framework's root:
@@ -17,7 +19,7 @@ func (f *File) Approve(next *File) error {
 		if err := f.signers.majority().approve(next.Signed, "the publishers in force"); err != nil {
 			return err
 		}
-		return cmp.Or(next.signers.majority().approve(next.Signed, "the publishers that it names"), next.approveReplacing())
+		return cmp.Or(next.signers.majority().approve(next.Signed, "the publishers that it names"), next.CheckReplacing())
 	}
 	return f.approveSettings(next)
 }
@@ -78,6 +80,9 @@ func (f *File) checkOrder(inForce *File) error {
 	return nil
 }
 
+// mostSkipped is more rival drafts than publishers would abandon in a row. Each takes a rotation.
+const mostSkipped = 8
+
 // DoubtList finds fault with a change of keys that `network rotate` did not make from the file in force.
 func (c *Chain) DoubtList(f *File) error {
 	switch newest := c.Newest(); {
@@ -85,6 +90,8 @@ func (c *Chain) DoubtList(f *File) error {
 		return nil
 	case f.From() > newest.Rotation:
 		return fmt.Errorf("it has rotation %d, and is not the change that follows rotation %d: %s", f.Rotation, newest.Rotation, useRotate)
+	case f.Rotation > newest.Rotation+mostSkipped:
+		return fmt.Errorf("it leaps from rotation %d to %d, and there is none after %d", newest.Rotation, f.Rotation, wire.MaxRotation)
 	case f.Serial <= newest.Serial && !newest.spent() && (f.IsDraft() || !f.onlyStepsFrom(c.inForce)):
 		advice := "since it is complete and can't be made again, force it, and then run `peersample network set` with any value that it has taken back"
 		if f.IsDraft() {

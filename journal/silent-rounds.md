@@ -25,6 +25,20 @@ We guessed that a node short of CPU should not repeat, and that cost a tenth of 
 
 A round waits for a third of its timeout first, since a slow link's caller is told to wait three times as long as most replies take. On a link 500 ms slower with 10% loss, repeats stayed at 49% and 37% of the queries for timeouts of 2 and 3 s.
 
+A second reader split 40 real daemons 16 to 24, at 10% loss one way. Until the refusal 8 of 694 votes were missing, which two losses explain, where 0.8.2 missed 8%. Two flaws then showed in 54777267:
+
+- It repeated only if a far peer's whole round trip still fitted, so under a timeout of 662 ms never. With 12 of 20 near peers in reach that gave 88% of the votes at 400 ms, where 0.8.2 gave all. The condition went.
+- Where packets are reordered before a modem, the meter is slow to find the link full, and the repeats filled it further. A queue delays every reply, while a split leaves some prompt. So a round with no reply at all is not repeated while the node's pings are late too.
+
+| `TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue`, 140 ms and 450 kbit/s | Votes that fit and come in time, mean of 12 seeds |
+|---|---|
+| Never ask again | 76% |
+| 54777267 | 68%, and the same if any limit on the link forbids repeats |
+| Not if the pings' last round trip is longer than the wait | 74% |
+| Not while pings are late or lost, which they are in a split too | 74% |
+| Not if nobody has replied, which would lose a router's new mapping | 76% |
+| **Not if both hold** | 74% |
+
 ## Cost
 
 A caller whose rounds stay mostly silent sends each query up to twice, until its meter finds the link full. At 60% loss that is 84% more queries, where it was 4%. It gets 37% of its votes for that, not 25%, and the attackers' excess share of them falls from 31 points to 17.

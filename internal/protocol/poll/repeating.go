@@ -9,8 +9,8 @@ import (
 
 // Only honest peers lose packets, so each lost vote raises the attackers' share of those counted. So silent peers
 // are asked again, twice. If most of a round is silent the link may only be slow, or full, or the network may
-// have split. Such a round is asked again just once, after a third of its timeout, and only if there is time for
-// a round trip. A node that has measured its link to be full does not ask it again.
+// have split. Such a round is asked again just once, after a third of its timeout, and not
+// if the node has measured a queue on its link, or the timeout is under a far peer's round trip.
 
 const (
 	// longestPatience is the round trip to the far side of the world, and a peer's gathering. A peer that is
@@ -66,7 +66,7 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 	c.tail.watch(p)
 	waited, timeout := p.due-p.began, p.request.Timeout
 	lastChance := p.repeats == 0 && waited >= timeout/3
-	if !p.mostlySilent() || lastChance && waited+longestPatience <= timeout && !c.LinkStrained() {
+	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.queued(p) {
 		c.askSilent(p)
 	}
 	next := (now - p.began) * 3 / 2
@@ -78,6 +78,11 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 		next = max(next, timeout/2)
 	}
 	p.due = min(p.began+next, p.deadline())
+}
+
+// queued reports whether the node has measured a queue on its link. That would hold up all of a poll's replies, and its pings too.
+func (c *Core) queued(p *Poll) bool {
+	return c.LinkStrained() || c.uplink.gauge.high && len(p.Settled) == 0
 }
 
 func (c *Core) askSilent(p *Poll) {

@@ -1,0 +1,27 @@
+# Tests that changed with the one size
+
+A second reader's verdicts on the tests that [the rule](../one-size.md) replaced. The reader did not write it.
+
+| Changed or deleted | Verdict |
+|---|---|
+| `reach`: spans, fading, day-long sizes and lapsing confirmations (25 tests) | Rule replaced. `TestASizeCountsOnceItHasHeldFor50Seconds`, `TestNeitherTimeNorARestartNorAFloorLowersASize` and the tests of the timer's steps cover the new one. `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` is stricter than any of the old, since it judges by true sizes. |
+| `core`: the 11 tests of warnings | Each has a twin of stated sizes in `stated_test.go`, with the same limits. `TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers` is new. As strict. |
+| `core`: `confirmed_test.go`, `passed_crowd_test.go` | Rule replaced, by `sizes_test.go`. Two tests now demand the halt that they used to forbid, which is the decision itself. |
+| `TestVisitStopsNobody`, and the two of visits after a restart or a reset | **Weaker, by the rule.** Only visits of 30 s, or of under 30%, must stop nobody. Nothing tests a visit just under 50 s. |
+| `TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo` | **Weaker.** A newcomer among pressed peers of 0.8 now waits, where it served. That costs time and no fairness, and ends with the upgrade. Its floors were narrowed from 600–800 to 600–700, and the restart is gone. |
+| `TestSecondLossIsBorneSoonAfterTheFirstIsAccepted` | As strict for a person's word. The timer's half moved to `TestAConfirmedFloorLetsNoNodeServeInACutAfterAGrowth`. |
+| Five tests that had a confirmed floor, and now `MinReach: floorAlone` | The same assertions, but no longer under the defaults. Under those, a crowd that leaves now halts. |
+| `TestAVisitJustAfterASignedFileStopsNobody` | Rule replaced. It now demands the halt and its cure, at a newcomer too. |
+| `test/files`: confirmations, resets, upgrades | Rule replaced, case for case. The upgrade test covers two more formats. The test of a map that comes during a visit went without a successor, and its case now halts. |
+| `store`: formats 6 and 7 | As strict: both fixtures open, with every size. |
+| The lab's `cuts.go` and `borne.go` | Stricter under a stale floor, where it now demands refusal and service alike. Its new allowance is the rule: a node may go by visitors after 45 s, and must after 3 minutes. |
+
+## On real daemons
+
+A network of 21 with a floor of 16 grew to 40. All were killed 3 s after they had taken that size, and 20 came back. All refused, as did three newcomers, one of which ignored publishers and one had a lower floor of its own. A reload changed nothing. One `network set` had them serve in 14 s, and the one that ignored publishers within a minute. The cure outlasted a reload, a restart, `SetMinPrefixes`, a node's being off and a disk from before it.
+
+## The limits
+
+We could refute neither. A crowd that leaves and a cut after a growth differ in no packet, and nor do an eclipsed newcomer and one in a small network.
+
+**A long cut wears the second down.** Of 40 daemons with a floor of 16, 22 were left, and were replaced one by one with empty disks. Newcomers refused until only 5 of the 22 knew the size, and then served beside old nodes that still refused. At 3% churn a minute, under a third know it after about half an hour. To leave those who state nothing out of the count would mend that, but at a launch only attackers state anything.

@@ -57,7 +57,7 @@ type origin struct {
 	heard time.Duration
 }
 
-// The daemon's clock may run slower than the client's, or its link may get longer. So latest moves on by one part in creep.
+// The daemon's clock may run slower than the client's, so latest moves on by one part in creep.
 const creep = 100
 
 // date notes a message that has just been read, and returns the earliest that it can have been drawn.

@@ -131,6 +131,24 @@ func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
 	})
 }
 
+func TestRoundsComeAgainSoonAfterTheLinkHasGrownLonger(t *testing.T) {
+	t.Parallel()
+	for _, ahead := range []time.Duration{0, 200 * time.Millisecond} {
+		t.Run(ahead.String(), func(t *testing.T) {
+			t.Parallel()
+			address, move := newRig(t).farAway(t, "tcp", 100*time.Millisecond)
+			request := peersample.StreamRequest{Request: twenty, Interval: 100 * time.Millisecond, Ahead: ahead}
+			unbroken(t, 16, func(ctx context.Context, got func(uint64) bool) {
+				for event, err := range peersample.WhenDue(ctx, newClient(t, address), request, nil) {
+					if move(1200 * time.Millisecond); err != nil || !got(event.Number) {
+						return
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestFarReaderThatStallsReportsWhatWasOnItsWay(t *testing.T) {
 	t.Parallel()
 	r, told := newHeedingRig(t)

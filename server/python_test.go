@@ -79,3 +79,25 @@ func TestPythonExampleWaitsForAFullQueue(t *testing.T) {
 		t.Errorf("%v: %s", err, out)
 	}
 }
+
+// stallOnce reads polls, and stalls after the third or has its date set. It prints how many more the stream gave.
+const stallOnce = `
+import itertools, sys, time, voter
+for fault in (lambda: None), (lambda: time.sleep(2.5)), (lambda: setattr(time, "time", lambda: 4e9)):
+    stream = voter.Pipe(sys.argv[1], "StreamPolls").stream({"poll": {"count": 20}}, voter.STALE)
+    list(itertools.islice(stream, 3))
+    fault()
+    print(len(list(itertools.islice(stream, 3))), end=" ")
+`
+
+func TestPythonVoterTakesNoPollThatMayBeStale(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip(err)
+	}
+	python := exec.Command("python3", "-B", "-c", stallOnce, newRig(t).path)
+	python.Dir = "../examples/python"
+	if out, err := python.CombinedOutput(); err != nil || string(out) != "3 0 0 " {
+		t.Errorf("%v: %s", err, out)
+	}
+}

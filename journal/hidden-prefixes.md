@@ -58,6 +58,16 @@ The property test found two more ways to a false ± 0. An estimate from a few dr
 
 Daemons showed a third: "30 ± 0" for 29, at 4 of 40 censuses in the 2 minutes after a loss. The likely cause is a dead prefix that the memory had dropped, so that no draw tried it again. A counted prefix that the memory lacks is now in the interval too, and the next run had none.
 
+## A lossy link
+
+A tester gave halted daemons inbound loss. At 40% they counted 672 ± 18 of 700, and advised 538 for 560. At 65% they counted 716 ± 12 of 1,000, and advised 573 for 800.
+
+A prefix was live at every draw before its last answer, so the misses among those draws show how often a live one seems silent. That share is now hidden too, at the top of its interval: without that margin a modelled network of 12,000 still got advice 6% low. The daemons then advised 564 to 571 in the first case, and nothing under 800 in the second. At such a loss the interval can still end 3% short, since a node also forgets live prefixes.
+
+## A false split
+
+For a few seconds of a plain loss, 7 of 204 comparisons said `split`: one node had noticed the loss, and another still counted the dead. Adding the second one's error to the margin left 3 of 40 in a model. So a count that is not firm now shows no split. In an even split of a large network the verdict is `unsure` for up to 3 minutes, which also means "wait".
+
 ## Cost
 
 After a true loss that halts nobody, the advice comes an hour late, also at nodes that serve under their floor. `network set` does not wait.

@@ -22,6 +22,8 @@ type ideal struct {
 	live, dead []prefix.Host
 	status     core.Status
 	unasked    uint64
+	// loss is the share of the draws of live prefixes that miss.
+	loss float64
 }
 
 func newIdeal(seed uint64, lookup Lookup, live []prefix.Host) *ideal {
@@ -63,10 +65,13 @@ func (w *ideal) run(span time.Duration, eachSecond func()) {
 func (w *ideal) draw() {
 	population := len(w.live) + len(w.dead)
 	i := w.random.IntN(population)
-	if i < len(w.live) {
-		w.Drawn(w.now, w.live[i], float64(population), w.rules.AS != nil)
-	} else {
+	switch {
+	case i >= len(w.live):
 		w.Missed(w.now, w.dead[i-len(w.live)])
+	case w.loss > 0 && w.random.Float64() < w.loss:
+		w.Missed(w.now, w.live[i])
+	default:
+		w.Drawn(w.now, w.live[i], float64(population), w.rules.AS != nil)
 	}
 }
 

@@ -270,3 +270,14 @@ func TestAComparisonFollowsAGrowthAtOnce(t *testing.T) {
 		t.Errorf("%+v, %v", got, err)
 	}
 }
+
+func TestANodeThatIsSlowerToNoticeALossMakesNoSplit(t *testing.T) {
+	all := scattered(0, 44)
+	for seed := range uint64(20) {
+		for ago := 7 * time.Second; ago < 15*time.Second; ago += time.Second {
+			if slow := seenBy(seed, all, 0, 28, ago); !slow.firm() {
+				wantVerdict(t, []Named{slow, seenBy(99, all, 0, 28, time.Minute)}, Unsure)
+			}
+		}
+	}
+}

@@ -23,15 +23,15 @@ const (
 
 // doubts returns how many prefixes may be live beyond the count, and how many of those that it has counted one by one may have gone.
 func (s *Snapshot) doubts(p *present) (hidden, forgotten int) {
-	behindDead := s.silentInCaps(p)
+	unseen := s.silentInCaps(p) + p.silentByLoss()
 	if node := &s.subject; !s.halted() && node.Relearned != 0 && s.now-node.Relearned < evidence {
 		// It has seen a crowd leave, and can't tell which prefixes that has emptied. A halted node has learned them anew.
-		behindDead = math.MaxInt
+		unseen = math.MaxInt
 	}
 	if p.counted {
 		hidden, forgotten = s.justSilent(p)
 	}
-	return max(min(behindDead, s.highest()-p.live), hidden), forgotten
+	return max(min(unseen, s.highest()-p.live), hidden), forgotten
 }
 
 // halted reports whether the node has refused for long enough to have set its dead aside.
@@ -79,6 +79,30 @@ func (s *Snapshot) silentInCaps(p *present) int {
 		}
 	}
 	return round(float64(p.live) * float64(silent) / float64(len(p.winners)))
+}
+
+// silentByLoss returns what lost packets take from an estimate. A prefix was live at every draw before its last
+// answer, so the misses among those draws show how often a live one seems silent.
+func (p *present) silentByLoss() int {
+	if p.counted {
+		return 0
+	}
+	var answered, missed float64
+	lastAnswer := map[prefixID]core.Instant{}
+	for _, d := range p.winners {
+		lastAnswer[d.prefix] = d.began
+	}
+	for _, d := range p.tries {
+		switch {
+		case d.began+settleTime >= lastAnswer[d.prefix]: // a draw so soon after can use an earlier answer again
+		case d.answered():
+			answered++
+		default:
+			missed++
+		}
+	}
+	// A large network has few such draws, so this goes by the top of their interval.
+	return round(float64(p.live) * (missed + z95*math.Sqrt(missed)) / max(answered, 1))
 }
 
 // justSilent counts the prefixes that may only have lost some packets: those that a count one by one leaves out,

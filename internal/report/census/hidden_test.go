@@ -65,6 +65,24 @@ func TestAPrefixThatTheMemoryHasDroppedIsNotCountedAsSure(t *testing.T) {
 	})
 }
 
+func TestAHaltedNodeOnALossyLinkSuggestsARightFloorOrNone(t *testing.T) {
+	for seed, c := range []struct {
+		size, left int
+		missed     float64
+	}{{1000, 700, 0.05}, {1000, 1000, 0.28}, {1000, 600, 0.15}, {12_000, 7200, 0.1}, {12_000, 12_000, 0.3}} {
+		w := newIdeal(uint64(seed), nil, scattered(0, c.size))
+		w.status.Floor, w.loss = core.RightFloor(c.size), c.missed
+		w.kill(c.size - c.left)
+		w.halt()
+		for range 20 {
+			w.run(30*time.Second, nil)
+			if r := w.report(); 100*r.SuggestedMinPrefixes < 96*core.RightFloor(c.left) {
+				t.Errorf("%+v: it counts %d ± %d, and suggests %d", c, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
+			}
+		}
+	}
+}
+
 // afterALoss is a node that has served for long among 1,000 prefixes, and of which some have just gone.
 func afterALoss(seed uint64, floor, lost int) *ideal {
 	w := newIdeal(seed, nil, scattered(0, 1000))

@@ -40,7 +40,7 @@ func warnings(r *census.Report) (list []string) {
 		list = append(list, "This node reaches fewer prefixes than it requires, and serves by drawing more. It may see only part of the network.")
 	}
 	if r.HiddenPrefixes > 0 {
-		list = append(list, fmt.Sprintf("Up to %d more prefixes may be live, since lost packets or hosts that have left can hide them. The floor to publish allows for that.", r.HiddenPrefixes))
+		list = append(list, fmt.Sprintf("The count may be up to %d too low, since lost packets or hosts that have left can hide live prefixes. The floor to publish allows for that.", r.HiddenPrefixes))
 	}
 	if s.LargeHolder {
 		list = append(list, fmt.Sprintf("%s got %s of the recent samples. The promises hold while attackers have at most 10%%.", s.Holder, percent(s.HolderShare)))

@@ -62,7 +62,7 @@ Daemons showed a third: "30 ± 0" for 29, at 4 of 40 censuses in the 2 minutes a
 
 A tester gave halted daemons inbound loss. At 40% they counted 672 ± 18 of 700, and advised 538 for 560. At 65% they counted 716 ± 12 of 1,000, and advised 573 for 800.
 
-A prefix was live at every draw before its last answer, so the misses among those draws show how often a live one seems silent. That share is now hidden too, at the top of its interval: without that margin a modelled network of 12,000 still got advice 6% low. The daemons then advised 564 to 571 in the first case, and nothing under 800 in the second. At such a loss the interval can still end 3% short, since a node also forgets live prefixes.
+A prefix was live at every draw before its last answer, so the misses among those draws show how often a live one seems silent. That share is now hidden too, at the top of its interval: without that margin a modelled network of 12,000 still got advice 6% low. The daemons then advised 563 to 575 in the first case, and nothing under 800 in the second. At such a loss the interval can still end 3% short, since a node also forgets live prefixes.
 
 ## A false split
 

@@ -4,7 +4,7 @@ A second reader's verdicts, from the diffs. The decisions are [hidden prefixes](
 
 | Tests | Verdict |
 |---|---|
-| `capped_test.go`, `own_cap_test.go`, `TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap` | Rule replaced: no floor moves the cap. `TestAHaltedNodeAdvisesARightFloorOrNoneWheneverACrowdLeaves` holds the new one, on a real core. It lets advice be 6% low, where the last of those allowed 5%, but judges every reading and not one |
+| `capped_test.go`, `own_cap_test.go`, `TestTheFloorThatEndsAHaltIsRightUnderItsOwnCap` | Rule replaced: no floor moves the cap. `TestAHaltedNodeAdvisesARightFloorOrNoneWheneverACrowdLeaves` holds the new one, on a real core. It let advice be 6% low, where the last of those allowed 5%, and has since been tightened to 5%. It judges every reading and not one |
 | The rows on sudden growth in `TestJudge`, `TestAdvice`, `TestAdviceIsSteady…`, `TestSuddenGrowthIsSignalled…`, `TestSuddenGrowthGivesOneAdviceOnTheFloor` | Rule replaced, by `TestAdviceFollowsAFastGrowthAtOnceAndStaysSo` and `TestAComparisonFollowsAGrowthAtOnce`, which demand the exact floor. The suggested floor no longer leaves out a crowd that may leave; only the warning guards against that |
 | Those that now run an hour before they expect a lower floor, and the timer's rows with `quiet` | As strict. New rows demand that nothing is lowered before |
 | `TestASmallNetworkDoubtsAPrefixAtItsFirstMiss` | Rule replaced: ± 1 for ± 0. `TestACountIsExactAgainSoonAfterAPrefixHasGoneAndAmongGhosts` bounds how long |
@@ -24,4 +24,4 @@ Two daemons ran among 200 to 5,000 played peers, and their censuses were read ev
 | 700 of 1,000 left, with 40% lost | The halted node counted 672 ± 18, and suggested 538 for 560 |
 | All 1,000 there, with 65% lost | It halted, counted 716 ± 12, and suggested 573 for 800, with the advice to compare other nodes first |
 
-The last three were as the census first stood. Played peers never announce themselves again, which adds to the drift.
+The last three were as the census first stood. It [now allows for a lossy link](../hidden-prefixes.md#a-lossy-link), and advises 563 to 575 and nothing under 800 in the last two. Played peers never announce themselves again, which adds to the drift.

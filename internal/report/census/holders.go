@@ -54,12 +54,14 @@ func (r *Report) listHolders(rules *prefix.Rules, lookup Lookup, known map[uint3
 	}
 	room := r.roomInBlocks(rules)
 	all := r.holders(func(addr netip.Addr) holderID { return holderOf(addr, lookup(addr)) }, room)
-	for i := range all {
-		all[i].KnownPrefixes = round(known[all[i].ASN])
+	for i, h := range all {
+		if h.ASN != 0 {
+			all[i].KnownPrefixes = round(known[h.ASN])
+		}
 	}
 	r.TopBlocks = top(r.holders(blockOf, room), byDraws)
 	r.TopAS = top(slices.DeleteFunc(slices.Clone(all), func(h Holder) bool { return h.ASN == 0 }), byDraws)
-	r.MostHosts = top(slices.DeleteFunc(slices.Clone(all), func(h Holder) bool { return h.Hosts <= h.Prefixes }), func(h Holder) float64 { return float64(h.Hosts) })
+	r.MostHosts = top(slices.DeleteFunc(slices.Clone(all), countsInFull), func(h Holder) float64 { return float64(h.Hosts) })
 	r.Newest = top(slices.DeleteFunc(all, func(h Holder) bool { return h.NewPrefixes == 0 }), func(h Holder) float64 { return float64(h.NewPrefixes) })
 }
 
@@ -109,6 +111,11 @@ func (r *Report) holders(holder func(netip.Addr) holderID, room map[holderID]flo
 		holders = append(holders, h)
 	}
 	return holders
+}
+
+// countsInFull reports whether a holder has shown only one host in each prefix, and no more prefixes than it counts for.
+func countsInFull(h Holder) bool {
+	return h.Hosts <= h.UncappedPrefixes && h.KnownPrefixes <= h.Prefixes+h.PrefixesError
 }
 
 func byDraws(h Holder) float64 { return h.Share }

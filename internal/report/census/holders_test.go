@@ -43,6 +43,13 @@ func TestACappedCloudAndCrowdedPrefixesStandOutAmongEqualShares(t *testing.T) {
 	}
 }
 
+func TestLuckPutsNobodyAmongTheMostHosts(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 1000))
+	if w.run(Window, nil); len(w.report().MostHosts) > 0 {
+		t.Errorf("%+v", w.report().MostHosts)
+	}
+}
+
 func TestEveryHolderOfAGrowthIsListedForAnHour(t *testing.T) {
 	w := newIdeal(1, nil, scattered(0, 30))
 	w.run(Window, nil)

@@ -37,7 +37,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/spread"
 	"github.com/tessellate/peersample/internal/report/advice"
 	"github.com/tessellate/peersample/internal/report/census"
@@ -131,14 +130,16 @@ func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 	return store.State{Memory: memory, Files: &files}, nil
 }
 
-func newSecret() keyed.Hash { return keyed.New(rand.NewChaCha8(keyed.Fresh())) }
-
 // run makes the core and starts the node's goroutines.
 func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memory, kept [][]byte) {
 	c, d := &n.config, n.driver
 	c.Resolver = cmp.Or[Resolver](c.Resolver, net.DefaultResolver)
 	d.WatchDate(c.WallClock)
-	signer := sign.Ed25519{}.Signer(n.disk.Key)
+	censusSecret := keyed.Fresh()
+	if d.Secrets != nil {
+		n.disk.Key, censusSecret = d.Secrets(), d.Secrets()
+	}
+	signer := d.Scheme.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
@@ -148,13 +149,13 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	}
 	p := enforce.New(local, kept, c.WallClock)
 	n.policy = p
-	n.census = census.New(p.Rules, p.Lookup(), newSecret())
+	n.census = census.New(p.Rules, p.Lookup(), keyed.New(rand.NewChaCha8(censusSecret)))
 	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
 	p.Host = enforce.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, Count: n.count, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
 	n.address = address.Proposer{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: advertise.Host}}
 	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
 	d.NewCore(core.Config{
-		Network: c.Network, Scheme: sign.Ed25519{}, Signer: signer, KeySeed: n.disk.Key,
+		Network: c.Network, Scheme: d.Scheme, Signer: signer, KeySeed: n.disk.Key,
 		Rules: p.Rules, Families: families, Advertise: advertise.Host,
 		ServicePort: c.ServicePort, ServiceKey: c.ServiceKey,
 		MinPrefixes: p.Floors.All, WallClock: c.WallClock(),

@@ -21,6 +21,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/memnet"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -133,11 +134,7 @@ func replay(nth uint64) driver.Replay {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], *PuppetSeed)
 	binary.LittleEndian.PutUint64(seed[8:], nth)
-	source := rand.NewChaCha8(seed)
-	return func() (entropy [32]byte) {
-		_, _ = source.Read(entropy[:]) // it never fails
-		return entropy
-	}
+	return driver.Replay{Entropy: memnet.Secrets(seed)}
 }
 
 func (p puppetPort) ReadBatch(packets []peersample.Packet) (count int, _ error) {

@@ -57,21 +57,13 @@ func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries
 		queries = p.Take(now)
 		return nil
 	}
-	giveUp := time.NewTimer(longestTake)
-	defer giveUp.Stop()
+	patience, giveUp := context.WithTimeout(ctx, longestTake)
+	defer giveUp()
 	for {
-		if err := d.usePolls(exchange); err != nil || len(queries) > 0 {
+		if err := d.usePolls(exchange); err != nil || len(queries) > 0 || patience.Err() != nil {
 			return queries, err
 		}
-		select {
-		case <-queriesWait:
-		case <-giveUp.C:
-			err := d.usePolls(exchange) // the lease runs from now
-			return queries, err
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-d.done.Done():
-			return nil, ErrClosed
-		}
+		// However the wait ends, the next exchange says so, and the lease runs from then.
+		_ = d.Await(patience, queriesWait)
 	}
 }

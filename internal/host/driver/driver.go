@@ -17,7 +17,6 @@ import (
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -33,12 +32,10 @@ type Transport interface {
 	Close() error
 }
 
-// Replay stands in for the system's randomness, so that a test can be run again from its seed. A transport
-// gives it by a method of that name, which no program outside this module can declare.
-type Replay func() [32]byte
-
 // Driver owns a core, its transport and the goroutines that work for it. It is safe for concurrent use.
 type Driver struct {
+	// Replay is zero, but for its Entropy and Scheme, unless the transport gives one.
+	Replay
 	// Now reads the steady clock, which never leaps.
 	Now func() core.Instant
 	// Wakeups counts the loop's steps. TransportErrors counts failed reads, packets that
@@ -51,8 +48,6 @@ type Driver struct {
 	pacer   pacer
 	// knocks is false on a custom Transport, whose addresses may mean nothing to the kernel.
 	knocks bool
-	// entropy gives the seed of the core's next secrets. The caller holds mu.
-	entropy func() [32]byte
 	// newSleeper makes a timer that suits the clock.
 	newSleeper func() (clock.Sleeper, error)
 
@@ -84,10 +79,7 @@ type Driver struct {
 // Open binds listen, unless it is given a transport. If now is nil, it uses the system's clock.
 // The driver then owns the transport, which it closes also if Open fails.
 func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (_ *Driver, err error) {
-	d := &Driver{Now: now, transport: transport, ready: make(chan struct{}), entropy: keyed.Fresh}
-	if t, ok := transport.(interface{ Replay() Replay }); ok {
-		d.entropy = t.Replay()
-	}
+	d := &Driver{Now: now, transport: transport, ready: make(chan struct{}), Replay: replayOf(transport)}
 	if transport == nil {
 		// One byte more than any valid packet lets the core see an oversized one.
 		socket, err := udp.Listen(listen, wire.MaxPacket+1)
@@ -100,13 +92,13 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 	if now == nil {
 		d.Now, d.newSleeper, d.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
 	}
-	if err = seal.Check(); err == nil {
+	if err, d.pacer.sleeper = seal.Check(), d.Sleeper; err == nil && d.Sleeper == nil {
 		d.pacer.sleeper, err = d.newSleeper()
 	}
 	if err != nil {
 		return nil, errors.Join(err, d.transport.Close())
 	}
-	d.done, d.stop = context.WithCancel(context.Background())
+	d.done, d.stop = context.WithCancel(d.Turns.In(context.Background()))
 	context.AfterFunc(d.done, d.pacer.sleeper.Stop)
 	d.now = d.Now()
 	d.pauses.init()
@@ -118,7 +110,7 @@ func (d *Driver) LocalAddr() netip.AddrPort { return d.transport.LocalAddr() }
 
 // NewCore makes the core, and must come before Do.
 func (d *Driver) NewCore(config core.Config) {
-	config.Port, config.OnePort, config.Entropy = d.LocalAddr().Port(), !d.knocks, d.entropy()
+	config.Port, config.OnePort, config.Entropy = d.LocalAddr().Port(), !d.knocks, d.Entropy()
 	if d.knocks {
 		config.Knock = d.knock
 	}
@@ -129,12 +121,15 @@ func (d *Driver) NewCore(config core.Config) {
 // Run starts the loop. It calls stepped at the end of each step, as Do would.
 func (d *Driver) Run(stepped func(c *core.Core, now core.Instant)) {
 	// Names are being looked up already, and those goroutines move the time that the loop begins from.
-	d.Do(func(*core.Core, core.Instant) { d.workers.Go(newLoop(d, stepped).run) })
+	d.Do(func(*core.Core, core.Instant) { d.Go(newLoop(d, stepped).run) })
 }
 
 // Go runs work that may block, until its ctx ends with Close, which waits for it. It may be
 // called before Close, or from a function that Do runs while Closed is false.
-func (d *Driver) Go(work func(ctx context.Context)) { d.workers.Go(func() { work(d.done) }) }
+func (d *Driver) Go(work func(ctx context.Context)) {
+	awaitTurn := d.Turns.Take()
+	d.workers.Go(func() { awaitTurn(); work(d.done) })
+}
 
 // Do runs a quick function on the core, ahead of the loop's next packet. No two run at
 // once, so they can also guard state that must change together with the core's.
@@ -161,6 +156,19 @@ func (d *Driver) Close() error {
 	return d.transport.Close()
 }
 
+// Await waits for an event, unless ctx ends or the driver is closed.
+func (d *Driver) Await(ctx context.Context, event <-chan struct{}) error {
+	defer d.Turns.Take()()
+	select {
+	case <-event:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-d.done.Done():
+		return ErrClosed
+	}
+}
+
 // NewSleeper returns a function that waits for a time, unless ctx ends or the driver is
 // closed. It is for one goroutine, which must then call release.
 func (d *Driver) NewSleeper(ctx context.Context) (sleep func(time.Duration) error, release func(), err error) {
@@ -171,6 +179,7 @@ func (d *Driver) NewSleeper(ctx context.Context) (sleep func(time.Duration) erro
 	stop := sync.OnceFunc(sleeper.Stop)
 	forgetCaller, forgetDriver := context.AfterFunc(ctx, stop), context.AfterFunc(d.done, stop)
 	sleep = func(span time.Duration) error {
+		defer d.Turns.Take()()
 		if span > 0 && !sleeper.Sleep(span) {
 			return cmp.Or(ctx.Err(), ErrClosed)
 		}

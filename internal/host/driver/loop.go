@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"context"
 	"runtime"
 	"time"
 
@@ -65,7 +66,7 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	return l
 }
 
-func (l *loop) run() {
+func (l *loop) run(context.Context) {
 	for pause := core.Step; ; {
 		began := l.Now()
 		packets := l.step(began)
@@ -157,7 +158,7 @@ func (l *loop) step(now core.Instant) int {
 func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lockLast(now)
 	defer l.mu.Unlock()
-	l.core.Reseed(l.entropy)
+	l.core.Reseed(l.Entropy)
 	l.core.SetLate(now - max(l.due, l.pacer.alarm))
 	if l.polls != nil {
 		l.polls.BeginStep(now, l.due)

@@ -78,7 +78,7 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 		if err := p.HasRoom(now, request); err != nil {
 			return err
 		}
-		d.core.Reseed(d.entropy)
+		d.core.Reseed(d.Entropy)
 		dealt, err := d.deal(now, round)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package driver
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -37,19 +38,16 @@ func (d *Driver) WaitReady(ctx context.Context) error {
 	case serving:
 		return nil
 	}
-	select {
-	case <-ready:
-		return nil
-	case <-d.done.Done():
-		return ErrClosed
-	case <-ctx.Done():
-		var refusal *core.Refusal
-		d.Do(func(c *core.Core, now core.Instant) { refusal = c.Status(now).Refusal })
-		if refusal != nil {
-			return fmt.Errorf("%w: %w", ctx.Err(), refusal)
-		}
-		return nil
+	err := d.Await(ctx, ready)
+	if err == nil || errors.Is(err, ErrClosed) {
+		return err
 	}
+	var refusal *core.Refusal
+	d.Do(func(c *core.Core, now core.Instant) { refusal = c.Status(now).Refusal })
+	if refusal != nil {
+		return fmt.Errorf("%w: %w", err, refusal)
+	}
+	return nil
 }
 
 // noteServing keeps d.ready in step with the core. The caller holds mu.

@@ -1,0 +1,60 @@
+package peersampletest
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+// Node is an honest node, from a start until it is killed.
+type Node struct {
+	*peersample.Node
+	// Index numbers the nodes from 0. One that restarts or moves keeps its number, and a newcomer gets another.
+	Index int
+	// Wiped says that it starts with an empty disk, as each does at first. A rule should then forget what it kept for this Index.
+	Wiped bool
+	// Rand is the node's own, and follows the seed.
+	Rand *rand.Rand
+
+	run  *run
+	lane *lane
+	// ctx is the rule's.
+	ctx context.Context //nolint:containedctx // it is the life of the process
+}
+
+// Go runs f on a new goroutine, in its turn. Like the rule, f must return once the rule's context ends.
+func (n *Node) Go(f func()) {
+	awaitTurn := n.lane.take()
+	n.run.rules.Add(1)
+	go func() {
+		defer n.run.rules.Add(-1)
+		defer func() {
+			if cause := recover(); cause != nil {
+				n.run.t.Errorf("the rule of node %d panicked at %v: %v\n%s", n.Index, n.Elapsed(), cause, debug.Stack())
+			}
+		}()
+		awaitTurn()
+		f()
+	}()
+}
+
+// Sleep waits for a time and then for its turn. It returns an error as soon as the rule's context ends.
+func (n *Node) Sleep(span time.Duration) error {
+	awaitTurn := n.lane.take()
+	select {
+	case <-time.After(span):
+	case <-n.ctx.Done():
+	}
+	awaitTurn()
+	return n.ctx.Err()
+}
+
+// Elapsed returns the time since the run began, by which the scenario dates its faults.
+func (n *Node) Elapsed() time.Duration { return n.run.now() }
+
+// Hostile reports whether a peer is an attacker, which no real node could tell.
+func (n *Node) Hostile(peer peersample.Peer) bool { return n.run.plan.Hostile(prefix.From(peer.Addr)) }

@@ -1,0 +1,188 @@
+package peersampletest
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/memnet"
+	"github.com/tessellate/peersample/lab/adversary"
+	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/scenario"
+	"github.com/tessellate/peersample/lab/standin"
+)
+
+const (
+	networkName = "peersampletest"
+	// grace is how long rules may take to return after the run.
+	grace = time.Minute
+)
+
+// run plays a plan's timetable.
+type run struct {
+	Network
+	conductor
+	t    *testing.T
+	plan *plan.Plan
+	army *adversary.Army
+	net  *memnet.Network
+	// disks holds the state directories.
+	disks string
+
+	// machines has one for each lineage, and stations finds the running ones by their ports.
+	machines []machine
+	stations map[*memnet.Port]*station
+	history  History
+	// rules counts their goroutines.
+	rules atomic.Int64
+}
+
+// machine is the place of a lineage: a node, and those that replace it.
+type machine struct {
+	// station is nil while the node is down.
+	station *station
+	// index is the node's, and key the seed of its lasting secrets.
+	index int
+	key   [32]byte
+	// restarts says that a start will read the disk. Only then is there one.
+	restarts bool
+	disk     string
+}
+
+func newRun(t *testing.T, n Network, p *plan.Plan) *run {
+	r := &run{Network: n, t: t, plan: p, army: adversary.New(p, networkName, standin.Scheme{}), disks: t.TempDir(), stations: map[*memnet.Port]*station{}}
+	r.net = memnet.New(func(from *memnet.Port, packet peersample.Packet) {
+		if s := r.stations[from]; s != nil {
+			s.route(packet)
+		}
+	})
+	r.machines = make([]machine, len(p.Nodes))
+	for i := range p.Nodes {
+		if slices.ContainsFunc(p.Nodes[i].Events, func(e plan.Event) bool { return e.Disk == scenario.GoodDisk }) {
+			r.machines[p.Nodes[i].Lineage].restarts = true
+		}
+	}
+	return r
+}
+
+func (r *run) play() {
+	r.epoch, r.added = time.Now(), make(chan struct{}, 1)
+	timetable := r.newLane()
+	for node := range r.plan.Nodes {
+		for i, e := range r.plan.Nodes[node].Events {
+			timetable.schedule(e.At, func() {
+				if err := r.apply(node, e, i == 0); err != nil {
+					r.t.Errorf("peersampletest: node %d, %v at %v: %v", node, e.Kind, e.At, err)
+				}
+			})
+		}
+	}
+	r.playUntil(r.plan.Duration)
+	timetable.setPaused(true)
+	for i := range r.machines {
+		r.kill(&r.machines[i])
+	}
+	if r.playUntil(r.plan.Duration + grace); r.rules.Load() > 0 {
+		r.t.Errorf("peersampletest: %d goroutines of the rule still run, %v after their context ended", r.rules.Load(), grace)
+	}
+}
+
+// apply plays an event of one of the plan's nodes.
+func (r *run) apply(node int, e plan.Event, first bool) error {
+	m := &r.machines[r.plan.Nodes[node].Lineage]
+	switch {
+	case e.Kind == plan.Up:
+		if first {
+			m.index = node
+		}
+		return r.start(m, node, e.Disk == scenario.EmptyDisk)
+	case m.station == nil: // it failed to start
+	case e.Kind == plan.Down:
+		// A node saves as it closes, and a killed one would not have. So the next start gets a copy.
+		defer r.kill(m)
+		if old := m.disk; old != "" {
+			m.disk = r.newDisk()
+			return os.CopyFS(m.disk, os.DirFS(old))
+		}
+	case e.Kind == plan.Pause || e.Kind == plan.Resume:
+		m.station.node.lane.setPaused(e.Kind == plan.Pause)
+	case e.Kind == plan.Arrive:
+		m.station.settle(node)
+	}
+	return nil
+}
+
+func (r *run) newDisk() string { return filepath.Join(r.disks, strconv.Itoa(r.newLane().rank)) }
+
+func (r *run) start(m *machine, node int, wiped bool) (err error) {
+	planned, s := &r.plan.Nodes[node], r.plan.Scenario
+	// Each use of chance has a source of its own, so that one more draw in a rule moves no other.
+	secrets := memnet.Secrets(sha256.Sum256(fmt.Append(nil, s.Seed, node, r.now())))
+	if wiped {
+		if m.key = secrets(); m.restarts {
+			m.disk = r.newDisk()
+		}
+	}
+	n := &Node{Index: m.index, Wiped: wiped, Rand: rand.New(rand.NewChaCha8(secrets())), run: r, lane: r.newLane()}
+	st := newStation(n, node, secrets())
+	st.replay = driver.Replay{
+		Entropy: memnet.Secrets(secrets()), Secrets: memnet.Secrets(m.key), Scheme: standin.Scheme{},
+		Sleeper: n.lane.newSleeper(), Turns: n.lane.take,
+	}
+	// Nodes' clocks differ, so that nothing periodic in them lines up by accident.
+	boot := time.Duration(st.chance.Uint64() % uint64(24*time.Hour))
+	config := peersample.Config{
+		Network: networkName, StateDir: m.disk, Transport: st, Clock: func() time.Duration { return boot + r.now() },
+		MinPrefixes: r.plan.Floors.At(r.now()), DrawsPerSecond: s.Node.DrawsPerSecond, ASMap: s.ASMap,
+		Votes: s.Clients.VoteEvery.Duration > 0, Logger: slog.New(slog.DiscardHandler),
+	}
+	if s.ASMap == "" {
+		config.ASMapSHA256 = "none"
+	}
+	if st.nat == nil {
+		config.Advertise = planned.Addr.String()
+	}
+	for _, seed := range planned.Seeds {
+		config.Seeds = append(config.Seeds, seed.String())
+	}
+	if n.Node, err = peersample.Start(context.Background(), config); err != nil {
+		return err
+	}
+	m.station, r.stations[st.Port] = st, st
+	if n.ctx, st.cancel = context.WithCancel(context.Background()); !planned.NoClient {
+		n.Go(func() { r.Rule(n.ctx, n) })
+	}
+	return nil
+}
+
+// kill cuts a node off at once, and lets its goroutines end in their turns.
+func (r *run) kill(m *machine) {
+	st := m.station
+	if st == nil {
+		return
+	}
+	m.station = nil
+	delete(r.stations, st.Port)
+	st.cancel()
+	synctest.Wait()
+	st.node.lane.setPaused(false)
+	awaitTurn := st.node.lane.take()
+	go func() {
+		awaitTurn()
+		if err := st.node.Close(); err != nil {
+			r.t.Errorf("peersampletest: closing node %d: %v", st.node.Index, err)
+		}
+	}()
+}

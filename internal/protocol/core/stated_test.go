@@ -333,3 +333,21 @@ func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 		}
 	}
 }
+
+// Attackers are all that it reaches, so it believes them.
+func TestALieThatANewcomerHasBelievedEndsWithItsEclipse(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+		reply.Facts.Size = math.MaxUint16
+		return 0
+	}
+	s.blocked = s.prefixes - s.hostile
+	s.join(Config{})
+	if s.passWhile(false, 3*time.Minute); s.victim.status().Stated != math.MaxUint16 {
+		t.Fatal(s.describe())
+	}
+	s.blocked = 0
+	s.passUntil(true, 40*time.Second)
+	s.passWhile(true, time.Minute)
+}

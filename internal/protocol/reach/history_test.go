@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -13,7 +14,7 @@ import (
 
 var (
 	firstHistory = flag.Uint64("history-seed", 0, "the seed of the first history")
-	histories    = flag.Uint64("histories", 3, "how many histories to run")
+	histories    = flag.Uint64("histories", 4, "how many histories to run")
 )
 
 const (
@@ -57,6 +58,8 @@ type network struct {
 	lie                     uint16
 	// peak is the largest size that anybody can have seen, as the publishers have since lowered it.
 	peak float64
+	// quiet is the least that the timer's node has reached in an era since the timer last ran.
+	quiet float64
 	log  []string
 	// These count the eras in which a node had to refuse for its own size or only for its peers', had to serve, or was cured.
 	ownHalts, toldHalts, serves, cures int
@@ -159,6 +162,8 @@ func (h *network) pass(event string, args ...any) {
 		_, honest, hostile := h.reached(n)
 		h.peak = max(h.peak, honest+hostile)
 	}
+	_, honest, hostile := h.reached(h.nodes[0])
+	h.quiet = min(cmp.Or(h.quiet, math.Inf(1)), honest+hostile)
 	for i, n := range h.nodes {
 		if n.fileDue <= h.now {
 			h.judge(n, served[i])
@@ -207,18 +212,18 @@ func (h *network) publish(floor int, share float64) {
 	}
 }
 
-// runTimer lets days pass. It then does as the timer does at the first node, which is to confirm only a floor that it finds right.
+// runTimer lets days pass. It then does as the timer does at the first node, which is to confirm only a floor that was right at its quietest.
 func (h *network) runTimer(days int) {
 	h.date = h.date.AddDate(0, 0, days)
 	for _, n := range h.nodes {
 		n.Size.SetWallClock(h.date)
 	}
 	n, most := h.nodes[0], TimerStep(h.file.All)
-	_, honest, hostile := h.reached(n)
-	floor := min(max(RightFloor(int(max(n.Size.Usual(), honest+hostile))), h.file.All-most), h.file.All+most)
-	if n.Open() && !n.Pressed() && float64(floor) >= 0.97*FloorShare*(honest+hostile) {
+	floor := min(max(RightFloor(int(max(n.Size.Usual(), h.quiet))), h.file.All-most), h.file.All+most)
+	if n.Open() && !n.Pressed() && float64(floor) >= 0.97*FloorShare*h.quiet {
 		h.publish(floor, 1-max(1.0/stepParts, 1/FloorShare/h.peak))
 	}
+	h.quiet = 0
 }
 
 // accept is a person's word, in a network that is whole. A newcomer starts, and one node takes no file for an era.
@@ -247,37 +252,42 @@ func (h *network) happen() {
 	case 0:
 		h.resize(factor * h.size())
 		h.pass("it grows to %.0f", h.size())
-	case 1:
+		fallthrough
+	case 1, 2:
+		h.runTimer([]int{1, 30}[r.IntN(2)])
+		apart := 1 + r.IntN(members/2)
+		for i, nth := range r.Perm(members) {
+			h.nodes[nth].side = min(max(apart-i, 0), 1)
+		}
+		h.pass("%d of %d are cut off, just as the timer leaves %+v", apart, members, h.file)
+		fallthrough
+	case 3:
+		// Those that keep their disks can be as few as a third.
+		wiped := r.IntN(1 + 2*members/3)
+		for i, nth := range r.Perm(members) {
+			if n := h.nodes[nth]; i < wiped {
+				h.wipe(n)
+			} else {
+				h.start(n, n.Size.Lasting())
+			}
+		}
+		h.pass("all restart, %d without their disks", wiped)
+	case 4:
 		before := h.size()
 		h.resize(factor * before)
 		h.pass("a crowd makes it %.0f", h.size())
 		h.resize(before)
 		h.pass("the crowd leaves")
-	case 2:
+	case 5:
 		h.resize(h.size() / factor)
 		h.pass("it shrinks to %.0f", h.size())
-	case 3, 4:
-		apart := r.IntN(members / 2)
-		for i, nth := range r.Perm(members) {
-			h.nodes[nth].side = min(max(apart+1-i, 0), 1)
-		}
-		h.pass("%d of %d are cut off", apart+1, members)
-		fallthrough
-	case 5:
-		restarted, wiped := h.nodes[r.IntN(members)], h.nodes[r.IntN(members)]
-		h.start(restarted, restarted.Size.Lasting())
-		h.wipe(wiped)
-		h.pass("a node restarts, and one is replaced")
-	case 6:
+	case 6, 7:
 		for _, n := range h.nodes {
 			n.side = 0
 		}
 		h.hiding = r.IntN(2) == 0
 		h.pass("it heals, and attackers hide: %v", h.hiding)
-	case 7, 8:
-		h.runTimer([]int{1, 1, 30}[r.IntN(3)])
-		h.pass("the timer leaves %+v", h.file)
-	case 9:
+	case 8, 9:
 		h.accept()
 	}
 }
@@ -289,7 +299,7 @@ func TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := newNetwork(t, seed)
 			h.pass("it is launched with %.0f", h.size())
-			for range 25 {
+			for range 20 {
 				h.happen()
 			}
 			h.accept()

@@ -207,7 +207,7 @@ func (s *siege) stating(percent int, size uint16) {
 }
 
 // Its peers have seen 1,400 prefixes, and its floor is confirmed for 900. Attackers have a sixth of those in its reach.
-func TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers(t *testing.T) {
+func TestANewcomerInACutNeverServesIfHalfOfItsPeersAreInformed(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
 		s := newSiege(t, 1400, seed)
@@ -216,6 +216,19 @@ func TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers(t *testing.T) 
 		s.join(Config{})
 		s.victim.SetFloors(s.now, Floors{All: s.floor, Confirmed: today})
 		s.passWhile(false, 3*time.Minute)
+	}
+}
+
+// Chance then has it believe them, and it must not forget that again.
+func TestANewcomerAmongJustAThirdOfInformedPeersSoonStopsForGood(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := newSiege(t, 1400, seed)
+		s.floor, s.blocked = RightFloor(900), 1400-800
+		s.stating(45, 1400)
+		s.join(Config{})
+		s.pass(time.Minute)
+		s.passWhile(false, 10*time.Minute)
 	}
 }
 

@@ -45,7 +45,7 @@ A first version counted steps from no date for a network that had never confirme
 Each Answer has the peer's own size, never one that it was told. Every node listens, so there is no notion of a newcomer any more: an old node that was off during a growth needs it as much.
 
 - **A size is believed from a third, and until under a fifth.** With one threshold, a node among just a third of informed peers would serve half of the time. A quarter for both would be 4.3 standard errors over attackers in a loss, which is too little for 50,000 nodes.
-- **The third is of at least three quarters of the answers that the node requires.** Attackers answer first, and in a deep cut alone. They would otherwise be believed on a slow link.
+- **The third is of at least three quarters of the prefixes that the node requires.** Attackers answer first, and in a deep cut alone. A first version took the memory for that if it was smaller. An eclipsed newcomer then believed their 65,535, and took 21 s to serve after the heal, for 10. That is now so only under a floor of less than half the right one.
 - **Answers count in the order of their draws,** so none gains by being held back.
 - **A peer that lacks the latest `shrunk-at` states nothing.** The Challenge names ours, since an Answer has no room. Otherwise a halted node, which draws 10 a second, would need about half a minute to outvote its peers' old sizes, and peers that ignore publishers could hold it for ever.
 
@@ -65,21 +65,30 @@ Each point too many comes off the loss that every old node bears, so the least s
 
 ## Results
 
-`TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` runs nine real gates through 26 events: growth, crowds, losses, cuts, restarts, lost disks, attackers who hide or lie, the timer and a person's word. It judges by the true sizes. A node must refuse under 70% of what it or a third of its peers have seen, and serve from 78% of the peak, from 60 s after each event.
+`TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` runs nine real gates through 20 turns of events: growth, crowds, losses, cuts, restarts, lost disks, attackers who hide or lie, the timer and a person's word. It judges by the true sizes. A node must refuse under 70% of what it or a third of its peers have seen, and serve from 78% of the peak, from 60 s after each event.
 
-@RESULTS@
+It held on seeds 0 to 59, in which nodes had to refuse 4,629 times for their own size and 861 times for their peers', and to serve 9,111 times. A person's word ended 1,134 refusals. `TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson` uses the same model, whose timer is a short copy of the real one.
+
+The model took three tries:
+
+- At first each memory held the whole network's ghosts, even those of a crowd beyond a cut, so that only two draws in five were answered. Three seeds of 60 then failed. In two a size of 150 s was 6 to 8% too low, and a node served at 69 to 70% of the true one. In one a start at 79% took over a minute. **The low size is real wherever most of a memory is dead,** and the model's memories now have at most a third of ghosts beside the lost.
+- It then passed even if a restart forgot every size, since peers made up for that. Now all nodes restart together.
+- Its four usual seeds now fail if peers are ignored, a confirmed floor counts alone, the timer takes no step, a tenth is believed, a person's word is ignored, or a restart forgets. Steps by days alone, and one threshold for believing, pass it. Other tests fail on those.
+
+On real daemons, 21 of 0.8.2 ran for 80 s, and 12 were upgraded and kept their size. 14 more came, and 16 were stopped. The new ones refused within 6 s, and so did a new newcomer, while the old ones served on at 54%. One `network set` had all serve in 13 s, taking its `shrunk-at` back stopped them in 7 s, and 0.8.2's own `network update` cured them in 15 s. The audit's trials `erode`, `shrink`, `signed` and `cures` held every check.
 
 | Simulated, one run each | Result |
 |---|---|
 | `regions-apart`, 600 nodes, seeds 882006 and 882011, which broke Steady and Recovers | Every promise held. No refusal outside the fault, and the slowest start took 39 and 35 s |
 | Twice the prefixes for 4 minutes, and then one file (200 nodes, seed 7201) | Halted when the crowd left. All served within 21 s of the file |
 | A tenfold crowd for 12 minutes, and 13 beside 30 for 75 minutes (seed 7202) | Both halt for good when the crowd leaves, where 0.8.2 served on |
-@SWING@
+| The daily swing of 70 to 100, squeezed into 100 minutes (seed 7202) | Halts in the evening |
 | A newcomer among 1,000 that is told the size under half the floor, and one with the right floor (ten seeds) | 10.5 and 10.3 s to serve |
 
 ## What it costs
 
 - A network halts a quarter under its peak, even in a daily swing, and whoever can add a third for 50 s can halt it. `min-reach = 0.01` goes by the floor alone, and gives up the promise under an outgrown floor.
+- In a long cut, churn replaces the nodes that know the size. Under a stale floor, newcomers serve after about half an hour.
 - A hand-written file that only lowers and confirms its floor no longer ends a halt. It needs `shrunk-at`, which `network update` and `network set` write.
 - Memory format 8, which 0.8.2 ignores after a downgrade.
 

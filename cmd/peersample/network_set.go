@@ -34,16 +34,14 @@ func newNetworkSet() *cobra.Command {
 			"  peersample network set --key alice.key --key bob.key next-date=2027-03-01T12:00:00Z next-family=ipv4 next-min-prefixes=720",
 		Args: cobra.ArbitraryArgs,
 	}
-	return newPublication(cmd).command(cmd, nextByPerson)
-}
-
-// nextByPerson takes a floor that is no higher than the one in force for her word that the network has shrunk.
-func nextByPerson(inForce *netfile.File, values map[string]any) ([]byte, error) {
-	_, given := values["shrunk-at"]
-	if floor, ok := values["min-prefixes"].(int); ok && !given && floor <= inForce.Floor() {
-		values["shrunk-at"] = inForce.Serial + 1
-	}
-	return inForce.Next(values)
+	return newPublication(cmd).command(cmd, func(inForce *netfile.File, values map[string]any) ([]byte, error) {
+		_, given := values["shrunk-at"]
+		if floor, ok := values["min-prefixes"].(int); ok && !given && floor <= inForce.Floor() {
+			values["shrunk-at"] = inForce.Serial + 1
+			cmd.PrintErrln("peersample: this floor is no higher than the one in force, so it raises shrunk-at, and nodes set aside the sizes that they have seen")
+		}
+		return inForce.Next(values)
+	})
 }
 
 // readValues reads arguments of the form KEY=VALUE, for netfile.Edit. A value is spelt as for the flag of run.

@@ -26,7 +26,7 @@ A reset was saved as 49.5 s of service without a size, and read back as 49 s, so
 
 ## What is left
 
-A newcomer still serves if two thirds of the peers in its reach are hostile, new, or of an earlier release.
+A newcomer still serves if two thirds of the peers in its reach are hostile, new, or of an earlier release. Churn brings that about in a cut of half an hour, as [a second reader showed](../changed-tests/size.md#the-limits). A node that refuses could pass on the size that it was told. But a lie would then keep itself up among those who had believed it.
 
 With only hostile seeds it draws 100%, and no rule in the node can mend that. Take a small, honest network whose size makes the floor right. Its newcomers must serve within a minute. Attackers with as many prefixes can run honest nodes there, and hide the rest. The newcomer then gets the same packets in both worlds, and has the same file, so it serves in both. Only outside knowledge helps: a fresh floor, or an honest seed. A date in the file would halt every newcomer of a healthy network whose publishers are late.
 

@@ -5,10 +5,10 @@ A second reader's verdicts on the tests that [the rule](../one-size.md) replaced
 | Changed or deleted | Verdict |
 |---|---|
 | `reach`: spans, fading, day-long sizes and lapsing confirmations (25 tests) | Rule replaced. `TestASizeCountsOnceItHasHeldFor50Seconds`, `TestNeitherTimeNorARestartNorAFloorLowersASize` and the tests of the timer's steps cover the new one. `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` is stricter than any of the old, since it judges by true sizes. |
-| `core`: the 11 tests of warnings | Each has a twin of stated sizes in `stated_test.go`, with the same limits. `TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers` is new. As strict. |
+| `core`: the 11 tests of warnings | Each has a twin of stated sizes in `stated_test.go`, with the same limits. `TestANewcomerInACutNeverServesIfHalfOfItsPeersAreInformed` is new. As strict. |
 | `core`: `confirmed_test.go`, `passed_crowd_test.go` | Rule replaced, by `sizes_test.go`. Two tests now demand the halt that they used to forbid, which is the decision itself. |
-| `TestVisitStopsNobody`, and the two of visits after a restart or a reset | **Weaker, by the rule.** Only visits of 30 s, or of under 30%, must stop nobody. Nothing tests a visit just under 50 s. |
-| `TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo` | **Weaker.** A newcomer among pressed peers of 0.8 now waits, where it served. That costs time and no fairness, and ends with the upgrade. Its floors were narrowed from 600–800 to 600–700, and the restart is gone. |
+| `TestVisitStopsNobody`, and the two of visits after a restart or a reset | **Weaker, by the rule.** Only visits of 30 s, or of under 30%, must stop nobody. A visit of 44 s was added after this reading. |
+| `TestNodeThatStartsAmongOlderPeersServesOnlyWhileTheyDo` | **Weaker.** A newcomer among pressed peers of 0.8 now waits, where it served. That costs time and no fairness, and ends with the upgrade. The restart is gone. Its floors had been narrowed, and were restored after this reading. |
 | `TestSecondLossIsBorneSoonAfterTheFirstIsAccepted` | As strict for a person's word. The timer's half moved to `TestAConfirmedFloorLetsNoNodeServeInACutAfterAGrowth`. |
 | Five tests that had a confirmed floor, and now `MinReach: floorAlone` | The same assertions, but no longer under the defaults. Under those, a crowd that leaves now halts. |
 | `TestAVisitJustAfterASignedFileStopsNobody` | Rule replaced. It now demands the halt and its cure, at a newcomer too. |

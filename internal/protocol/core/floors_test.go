@@ -142,6 +142,7 @@ func TestAVisitThatIsShortOrSmallStopsNobody(t *testing.T) {
 		after, length time.Duration
 	}{
 		{40, 3 * time.Minute, 30 * time.Second},
+		{40, 3 * time.Minute, 44 * time.Second},
 		{40, 0, 30 * time.Second},
 		{200, 0, 30 * time.Second},
 		{7, 0, 10 * time.Minute},

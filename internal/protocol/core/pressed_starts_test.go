@@ -86,7 +86,7 @@ func TestNewcomerAmongOlderPeersWaitsWhileTheyWarn(t *testing.T) {
 			return 0
 		}
 		o.lose(22)
-		o.join(Config{MinPrefixes: 600 + o.random.IntN(100)})
+		o.join(Config{MinPrefixes: 600 + o.random.IntN(200)})
 		o.passWhile(false, 2*time.Minute)
 		warn = false
 		o.passUntil(true, time.Minute)

@@ -347,20 +347,24 @@ func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 	}
 }
 
-// Attackers are all that it reaches, so it believes them.
+// Attackers are all that it reaches. They are a third of only a very stale floor.
 func TestALieThatANewcomerHasBelievedEndsWithItsEclipse(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 1000, 1)
-	s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
-		reply.Facts.Size = math.MaxUint16
-		return 0
+	for floor, believed := range map[int]int{800: 0, 200: math.MaxUint16} {
+		s := newSiege(t, 1000, 1)
+		s.tell(lies[0])
+		list := s.tactic
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			reply.Facts.Size = math.MaxUint16
+			return list(fake, request, reply)
+		}
+		s.blocked = s.prefixes - s.hostile
+		s.join(Config{MinPrefixes: floor})
+		if s.passWhile(false, 3*time.Minute); s.victim.status().Stated != believed {
+			t.Fatal(s.describe())
+		}
+		s.blocked = 0
+		s.passUntil(true, 40*time.Second)
+		s.passWhile(true, time.Minute)
 	}
-	s.blocked = s.prefixes - s.hostile
-	s.join(Config{})
-	if s.passWhile(false, 3*time.Minute); s.victim.status().Stated != math.MaxUint16 {
-		t.Fatal(s.describe())
-	}
-	s.blocked = 0
-	s.passUntil(true, 40*time.Second)
-	s.passWhile(true, time.Minute)
 }

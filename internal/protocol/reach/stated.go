@@ -19,7 +19,7 @@ const (
 	mostAnswers, fewestAnswers = 160, 64
 	// statedDraws hold those answers even if most of the memory is dead.
 	statedDraws = 512
-	// Attackers answer first, and in a deep cut alone. So the answers are taken to be at least leastAnswered of those that the node requires.
+	// Attackers answer first, and in a deep cut alone. So the third is of at least leastAnswered of the prefixes that the node requires.
 	leastAnswered = 0.75
 	// Peers of release 0.8 state no size, but warn while they lack a fifth of theirs.
 	// A node that has no size takes that for warnedTimes its memory, which it can't meet.
@@ -48,7 +48,7 @@ func (s *statements) draw(tick int64) (nth uint64) {
 
 func (s *statements) holds(nth uint64) bool { return nth > s.void && s.made-nth < statedDraws }
 
-// revise returns the size to believe in place of another, at a tick. Required is the share of the draws that must be answered.
+// revise returns the size to believe in place of another, at a tick. Required is what the node requires, as a share of its memory.
 func (s *statements) revise(believed float64, tick int64, required float64) float64 {
 	var sizes [mostAnswers]uint16
 	var answers, draws, more, asMany int
@@ -71,7 +71,13 @@ func (s *statements) revise(believed float64, tick int64, required float64) floa
 		return believed
 	}
 	slices.Sort(sizes[:])
-	return min(max(believed, float64(sizes[mostAnswers-1-believing])), float64(sizes[mostAnswers-1-keeping]))
+	statedByOver := func(count int) float64 {
+		if count >= answers {
+			return 0
+		}
+		return float64(sizes[mostAnswers-1-count])
+	}
+	return min(max(believed, statedByOver(believing)), statedByOver(keeping))
 }
 
 // listen takes in what peers have stated.
@@ -83,7 +89,7 @@ func (g *Gate) listen() {
 			m.barred = m.newest // it must not start before it has heard its peers again
 		}
 	}
-	s.stated = m.statements.revise(s.stated, m.newest, min(s.ownRequired()/m.population, 1))
+	s.stated = m.statements.revise(s.stated, m.newest, s.ownRequired()/max(m.population, 1))
 }
 
 // Heard records the size that a try's answer has stated, or zero, and whether it held a warning in place of that.

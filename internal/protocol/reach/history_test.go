@@ -60,7 +60,7 @@ type network struct {
 	peak float64
 	// quiet is the least that the timer's node has reached in an era since the timer last ran.
 	quiet float64
-	log  []string
+	log   []string
 	// These count the eras in which a node had to refuse for its own size or only for its peers', had to serve, or was cured.
 	ownHalts, toldHalts, serves, cures int
 }

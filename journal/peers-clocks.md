@@ -56,9 +56,14 @@ From `go test ./internal/protocol/core -v -run 'WasFrozen|StepOfTheDate|Attacker
 
 In 200 node-minutes of lying clocks, with an eighth of the network lost, no node was stopped.
 
+A second reader stopped one of 24 real daemons, with all its clocks set back by the pause. After a silent 45 s it returned a dead peer for 1.0 to 1.6 s, and none if its date was set at the thaw. With steps of +4 s, +1 h and -4 s every 32 s, all 512 calls of `Sample` were served, and 500, 499 and 512 polls.
+
+The reader also found a hole. With four witnesses kept of each second, a freeze in a proof's first 3 s went unnoticed, and a peer that was dead for 45 s was dealt 12 s after the thaw. Twelve are now kept of each (`TestAFreezeEarlyInAProofIsNoticed`).
+
 ## What is left
 
 - Until its peers have answered, a node is in the very state that it would have without the freeze. No rule can end that first moment.
 - A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
-- A node that has drawn for under 3 s has too few witnesses to notice a freeze without a sign.
-- Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof.
+- A freeze in about the first second of a proof leaves too few witnesses from before it. If no date is set, that second's winners can be seated. To bar them would add a second to every start.
+- A silent freeze of 3 s costs a whole new proof, about 11 s, though no peer is yet too old.
+- Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. A cure would be a second rule, only for old peers.

@@ -165,3 +165,18 @@ func TestAttackersClocksStopNoNode(t *testing.T) {
 		}
 	})
 }
+
+func TestAFreezeEarlyInAProofIsNoticed(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed := range uint64(12) {
+			c := newClocks(t, prefixes, seed, dates["right dates"])
+			c.victim.KeepNeighbours(4)
+			c.lost += 5 * time.Second
+			c.passUntil(false, 6*time.Second)
+			c.idle(1250*time.Millisecond + time.Duration(seed)*Step)
+			if stale := c.thaw(35*time.Second, false); stale > 6*time.Second || c.voided != 2 {
+				t.Errorf("seed %d: stale peers for %v, voided %d times", seed, stale, c.voided)
+			}
+		}
+	})
+}

@@ -31,7 +31,7 @@ func (r *Refusal) Error() string {
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
-	return fmt.Sprintf("%v: still learning the network, %d prefixes known", r.Reason, r.Have)
+	return fmt.Sprintf("%v: still learning the network or proving its peers, with %d prefixes known", r.Reason, r.Have)
 }
 
 // HasNoFloor reports whether the node refuses since its network has changed its address family or AS map, and its local file lacks that.

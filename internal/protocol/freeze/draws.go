@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// keptEach random draws are kept of each of the last keptSeconds.
-	keptEach, keptSeconds = 4, 16
+	// keptEach random draws are kept of each of the last keptSeconds. So a proof has enough witnesses from its first second on.
+	keptEach, keptSeconds = 12, 16
 	// The draws of the latestSeconds, the present one included, are no witnesses. They may follow the freeze.
 	latestSeconds = 2
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.

@@ -23,7 +23,12 @@ func anySpan(random *rand.Rand) time.Duration {
 	return between(random, least, 2*least)
 }
 
-func eitherWay(random *rand.Rand) time.Duration { return time.Duration(1 - 2*random.IntN(2)) }
+func eitherWay(random *rand.Rand) time.Duration {
+	if random.IntN(2) == 0 {
+		return -anySpan(random)
+	}
+	return anySpan(random)
+}
 
 func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)))
@@ -81,6 +86,9 @@ func (counts tally) wantPace(t *testing.T, faults func()) {
 func inEveryWay(t *testing.T, property func(w *world, random *rand.Rand)) {
 	t.Parallel()
 	t.Run("every interface", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("it takes over a minute")
+		}
 		t.Parallel()
 		w := newWorld(t, clock.Now)
 		w.serve()
@@ -88,7 +96,7 @@ func inEveryWay(t *testing.T, property func(w *world, random *rand.Rand)) {
 	})
 	t.Run("the library", func(t *testing.T) {
 		t.Parallel()
-		for run := range uint64(8) {
+		for run := range map[bool]uint64{false: 8, true: 1}[testing.Short()] {
 			synctest.Test(t, func(t *testing.T) {
 				began := time.Now()
 				property(newWorld(t, func() time.Duration { return time.Since(began) }), rand.New(rand.NewPCG(*harness.PuppetSeed, 1+run)))
@@ -109,10 +117,10 @@ func (w *world) stepDates(near, far time.Duration) {
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	inEveryWay(t, func(w *world, random *rand.Rand) {
 		w.read().wantPace(w.t, func() {
-			for _, way := range []time.Duration{1, eitherWay(random)} {
+			for _, step := range []func(*rand.Rand) time.Duration{anySpan, eitherWay} {
 				before := between(random, 0, period/2)
 				time.Sleep(before)
-				w.stepDates(way*anySpan(random), way*anySpan(random))
+				w.stepDates(step(random), step(random))
 				time.Sleep(period - before)
 			}
 		})
@@ -143,7 +151,7 @@ func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
 		}
 		for _, i := range random.Perm(len(faults)) {
 			// Steps come before each fault, and may hide it or be taken for it.
-			w.stepDates(eitherWay(random)*anySpan(random), eitherWay(random)*anySpan(random))
+			w.stepDates(eitherWay(random), eitherWay(random))
 			time.Sleep(between(random, 2*time.Second, 3*time.Second))
 			harness.WaitReady(w.t, w.node, time.Minute)
 			faults[i]()

@@ -63,6 +63,7 @@ const longestSkip = 3 * time.Second
 //
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
 // until a second after its timeout is dropped. So the reader never acts on old votes.
+// The polls that are open when the date is set forward are dropped too, with one [ErrExpired].
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
 // and [ErrExpired] if a poll goes stale that began when an event was already overdue.
@@ -157,12 +158,12 @@ func (s *scheduler) stop() {
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	s.awaited = s.node.driver.Now()
 	for waited := false; ctx.Err() == nil; waited = true {
-		if err := s.node.driver.AwaitVerdict(ctx); err != nil {
-			return PollEvent{}, err
-		}
-		s.dropStale()
-		held := s.behind()
+		held := s.dropStale() || s.behind()
 		if !held {
+			if err := s.node.driver.AwaitVerdict(ctx); err != nil {
+				return PollEvent{}, err
+			}
+			waited = waited || s.node.driver.Now()-s.awaited > s.schedule.Interval
 			if err := s.startDue(ctx, waited); err != nil {
 				return PollEvent{}, err
 			}
@@ -240,13 +241,16 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 
 // timeLeft returns how long it is until a poll is stale.
 func (s *scheduler) timeLeft(p *scheduledPoll) time.Duration {
-	return fresh.PollEnd(0, s.schedule.Timeout) - s.node.driver.Age(p.began)
+	return fresh.PollEnd(p.began, s.schedule.Timeout) - s.node.driver.Now()
 }
 
-// dropStale drops the polls that are too old. One that is owed is left, as a refusal.
-func (s *scheduler) dropStale() {
+// dropStale drops the polls that are too old. One that is owed is left, as a refusal. So is the first of those that
+// a sign of a pause has caught, which it reports: a daemon's reader must hear soon, to look at its own date.
+func (s *scheduler) dropStale() (paused bool) {
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
-		if s.timeLeft(p) >= 0 {
+		if s.node.driver.PausedSince(p.began) {
+			p.owed, paused = p.owed || !paused, true
+		} else if s.timeLeft(p) >= 0 {
 			return false
 		}
 		if p.refusal == nil {
@@ -255,6 +259,7 @@ func (s *scheduler) dropStale() {
 		}
 		return !p.owed
 	})
+	return paused
 }
 
 // takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep

@@ -72,7 +72,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case n.driver.Age(began) > fresh.PollEnd(0, request.Timeout) || event.Expired(n.config.WallClock()):
+		case n.driver.Now() > fresh.PollEnd(began, request.Timeout) || n.driver.PausedSince(began) || event.Expired(n.config.WallClock()):
 			return ErrExpired
 		}
 		if voted = voted || event.Arrived != nil; event.Votes == nil && !show(event) {

@@ -196,13 +196,16 @@ func (s *pollStream) deliver(m pollMessage) (keep bool) {
 	if s.asked = m.origin.earliest; event.Arrived == nil {
 		s.giveUp(number) // outcomes keep their order, so the daemon has dropped any before this
 	}
+	if s.client.frozenSince(m.began) {
+		return false
+	}
 	p, known := s.open[number]
 	if !known {
 		p.moment = m.began
 	}
 	// The daemon's word that a poll has expired is late by its nature, and stays true.
 	if !errors.Is(event.Refusal, ErrExpired) && !s.client.admitVotes(&event, &p.pollStart, s.schedule.Timeout) {
-		if s.timeLeft(m.began) >= 0 && !s.client.frozenSince(m.began) { // a peer has expired
+		if s.timeLeft(m.began) >= 0 { // a peer has expired
 			s.open[number] = openPoll{p.pollStart, true}
 		}
 		return false

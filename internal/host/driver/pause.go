@@ -105,12 +105,8 @@ func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
 	return min(lost, unseen)
 }
 
-// Age returns the time since a poll began. After a sign of a pause it is more than any lasts, since even a short one makes votes stale.
-func (d *Driver) Age(began core.Instant) time.Duration {
-	now := d.lock()
-	defer d.mu.Unlock()
-	if began <= d.pauses.signAt {
-		return now - began + core.Validity
-	}
-	return now - began
+// PausedSince reports whether there has been a sign of a pause since an instant. Even a short one makes votes stale.
+func (d *Driver) PausedSince(since core.Instant) (paused bool) {
+	d.Do(func(*core.Core, core.Instant) { paused = since <= d.pauses.signAt })
+	return paused
 }

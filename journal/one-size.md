@@ -67,7 +67,7 @@ Each point too many comes off the loss that every old node bears, so the least s
 
 `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` runs nine real gates through 20 turns of events: growth, crowds, losses, cuts, restarts, lost disks, attackers who hide or lie, the timer and a person's word. It judges by the true sizes. A node must refuse under 70% of what it or a third of its peers have seen, and serve from 78% of the peak, from 60 s after each event.
 
-It held on seeds 0 to 59, in which nodes had to refuse 4,629 times for their own size and 861 times for their peers', and to serve 9,111 times. A person's word ended 1,134 refusals. `TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson` uses the same model, whose timer is a short copy of the real one.
+It held on the fresh seeds 200 to 259, in which nodes had to refuse 4,827 times for their own size and 919 times for their peers', and to serve 9,125 times. A person's word ended 1,093 refusals. `TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson` uses the same model, whose timer is a short copy of the real one.
 
 The model took three tries:
 

@@ -24,7 +24,7 @@ With a map, a node whose capped providers are cut off repeatedly can now start a
 
 A node that does not get to serve between the two still waits. With a crowd of 8,000 that left over a minute, a modelled node refused for over a minute on 10 seeds of 30, and once for 145 s. Over 150 s it did on 2. With 3,000 it did on none of 40.
 
-A shorter wait within a halt would mend that. But liars can feign the dead, and could then break off the 65 s that a start under the floor takes. It was not built.
+A shorter wait within a halt would mend that. But liars can feign the dead, and could then break off the 65 s that a start under the floor takes. With a wait of 75 s the test's node refused for 100 s, for 144. That is still over a minute, and leaves such a start only 10 s to spare, so it was not kept.
 
 A fresh start can also keep a last part of the crowd that is [too small to be noticed](left-crowd-keeps-the-caps.md). Three daemons of twelve counted under 900 a minute after the last had left, and gained about 30 a minute.
 

@@ -207,7 +207,7 @@ func (s *siege) stating(percent int, size uint16) {
 }
 
 // Its peers have seen 1,400 prefixes, and its floor is confirmed for 900. Attackers have a sixth of those in its reach.
-func TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers(t *testing.T) {
+func TestANewcomerInACutNeverServesIfHalfOfItsPeersAreInformed(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(12) {
 		s := newSiege(t, 1400, seed)
@@ -216,6 +216,19 @@ func TestANewcomerInACutServesNotOnceAmongHalfAsManyInformedPeers(t *testing.T) 
 		s.join(Config{})
 		s.victim.SetFloors(s.now, Floors{All: s.floor, Confirmed: today})
 		s.passWhile(false, 3*time.Minute)
+	}
+}
+
+// Chance then has it believe them, and it must not forget that again.
+func TestANewcomerAmongJustAThirdOfInformedPeersSoonStopsForGood(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		s := newSiege(t, 1400, seed)
+		s.floor, s.blocked = RightFloor(900), 1400-800
+		s.stating(45, 1400)
+		s.join(Config{})
+		s.pass(time.Minute)
+		s.passWhile(false, 10*time.Minute)
 	}
 }
 
@@ -331,5 +344,27 @@ func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 		if warns < steps/2 {
 			t.Errorf("at %v%% lost it warns in %d of %d steps", loss, warns, steps)
 		}
+	}
+}
+
+// Attackers are all that it reaches. They are a third of only a very stale floor.
+func TestALieThatANewcomerHasBelievedEndsWithItsEclipse(t *testing.T) {
+	t.Parallel()
+	for floor, believed := range map[int]int{800: 0, 200: math.MaxUint16} {
+		s := newSiege(t, 1000, 1)
+		s.tell(lies[0])
+		list := s.tactic
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+			reply.Facts.Size = math.MaxUint16
+			return list(fake, request, reply)
+		}
+		s.blocked = s.prefixes - s.hostile
+		s.join(Config{MinPrefixes: floor})
+		if s.passWhile(false, 3*time.Minute); s.victim.status().Stated != believed {
+			t.Fatal(s.describe())
+		}
+		s.blocked = 0
+		s.passUntil(true, 40*time.Second)
+		s.passWhile(true, time.Minute)
 	}
 }

@@ -178,7 +178,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 		if held && !s.behind() {
 			continue // what held the next poll back has just gone stale
 		}
-		if err := s.node.awaitChange(ctx, s.changed); err != nil {
+		if err := s.node.driver.Await(ctx, s.changed); err != nil {
 			return PollEvent{}, err
 		}
 	}

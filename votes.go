@@ -94,7 +94,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 				return p.result, nil
 			}
 		default:
-			err = n.awaitChange(ctx, changed)
+			err = n.driver.Await(ctx, changed)
 			p.collect(func(vote Vote) {
 				if eager && !errors.Is(vote.Err, ErrNotAwaited) {
 					arrived = append(arrived, vote)
@@ -103,15 +103,4 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		}
 	}
 	return PollResult{}, err
-}
-
-func (n *Node) awaitChange(ctx context.Context, changed clock.Signal) error {
-	select {
-	case <-changed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.driver.Done():
-		return ErrClosed
-	}
 }

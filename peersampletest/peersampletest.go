@@ -20,6 +20,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/dchest/siphash"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -50,6 +53,10 @@ type Network struct {
 type History uint64
 
 func (h History) String() string { return fmt.Sprintf("%016x", uint64(h)) }
+
+func (h *History) add(now time.Duration, from, to prefix.Host, packet []byte) {
+	*h = History(siphash.Hash(uint64(*h)+uint64(now), from.Lo<<32^to.Lo, packet))
+}
 
 // Run plays the scenario to its end, and returns once every rule has. If the test fails, then or later, it logs how to
 // replay the run. Rules run in a bubble of testing/synctest, so their time.Now is virtual, and they must not wait for anything outside it.

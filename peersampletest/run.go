@@ -18,10 +18,10 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/memnet"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
-	"github.com/tessellate/peersample/lab/standin"
 )
 
 const (
@@ -34,10 +34,11 @@ const (
 type run struct {
 	Network
 	conductor
-	t    *testing.T
-	plan *plan.Plan
-	army *adversary.Army
-	net  *memnet.Network
+	t      *testing.T
+	plan   *plan.Plan
+	army   *adversary.Army
+	scheme scheme
+	net    *memnet.Network
 	// disks holds the state directories.
 	disks string
 
@@ -62,7 +63,9 @@ type machine struct {
 }
 
 func newRun(t *testing.T, n Network, p *plan.Plan) *run {
-	r := &run{Network: n, t: t, plan: p, army: adversary.New(p, networkName, standin.Scheme{}), disks: t.TempDir(), stations: map[*memnet.Port]*station{}}
+	r := &run{Network: n, t: t, plan: p, disks: t.TempDir(), stations: map[*memnet.Port]*station{}}
+	r.scheme = scheme{signers: map[[32]byte]sign.Signer{}}
+	r.army = adversary.New(p, networkName, r.scheme)
 	r.net = memnet.New(func(from *memnet.Port, packet peersample.Packet) {
 		if s := r.stations[from]; s != nil {
 			s.route(packet)
@@ -138,7 +141,7 @@ func (r *run) start(m *machine, node int, wiped bool) (err error) {
 	n := &Node{Index: m.index, Wiped: wiped, Rand: rand.New(rand.NewChaCha8(secrets())), run: r, lane: r.newLane()}
 	st := newStation(n, node, secrets())
 	st.replay = driver.Replay{
-		Entropy: memnet.Secrets(secrets()), Secrets: memnet.Secrets(m.key), Scheme: standin.Scheme{},
+		Entropy: memnet.Secrets(secrets()), Secrets: memnet.Secrets(m.key), Scheme: r.scheme,
 		Sleeper: n.lane.newSleeper(), Turns: n.lane.take,
 	}
 	// Nodes' clocks differ, so that nothing periodic in them lines up by accident.

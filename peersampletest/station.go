@@ -15,7 +15,6 @@ import (
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
-	"github.com/tessellate/peersample/lab/standin"
 )
 
 const (
@@ -94,7 +93,7 @@ func (s *station) ReadBatch(packets []peersample.Packet) (int, error) {
 // route decides the fate of a packet that the node sends.
 func (s *station) route(p peersample.Packet) {
 	r, now, from, to := s.run, s.run.now(), s.planned.Addr, prefix.From(p.Remote)
-	r.history = History(standin.Hash(standin.Fold(standin.Fold(uint64(r.history)^uint64(now), from.Lo), to.Lo), p.Data))
+	r.history.add(now, from, to, p.Data)
 	if s.nat != nil {
 		from = s.nat.Send(now, to)
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/lab/standin"
 )
 
 func TestLettersKeepEveryByte(t *testing.T) {
@@ -43,7 +44,7 @@ func TestPaddingIsNotStored(t *testing.T) {
 }
 
 func TestStandInFailsAsARealSignatureWould(t *testing.T) {
-	signer, other := standIn{}.Signer([32]byte{1}), standIn{}.Signer([32]byte{2})
+	signer, other := standin.Scheme{}.Signer([32]byte{1}), standin.Scheme{}.Signer([32]byte{2})
 	message := []byte("a message that is longer than a few words, and odd")
 	signature := signer.Sign(message)
 	claims := []sign.Claim{
@@ -58,7 +59,7 @@ func TestStandInFailsAsARealSignatureWould(t *testing.T) {
 		altered[i] ^= 0x80
 		claims = append(claims, sign.Claim{Key: signer.Key(), Signature: signature, Message: altered})
 	}
-	standIn{}.Verify(claims)
+	standin.Scheme{}.Verify(claims)
 	for i, c := range claims {
 		if c.Valid != (i == 0) {
 			t.Errorf("claim %d: valid is %v", i, c.Valid)

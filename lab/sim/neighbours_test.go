@@ -18,6 +18,7 @@ import (
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
+	"github.com/tessellate/peersample/lab/standin"
 )
 
 var (
@@ -75,10 +76,10 @@ func newStage(t *testing.T, seed uint64) *stage {
 		}
 		s.addrs, s.at[addr], s.homes[s.homeOf[key]] = append(s.addrs, addr), i, append(s.homes[s.homeOf[key]], i)
 	}
-	config := core.Config{Network: networkName, Scheme: standIn{}, Advertise: s.self.Addr, MinPrefixes: p.Floors.At(0), Seeds: s.self.Seeds}
+	config := core.Config{Network: networkName, Scheme: standin.Scheme{}, Advertise: s.self.Addr, MinPrefixes: p.Floors.At(0), Seeds: s.self.Seeds}
 	binary.LittleEndian.PutUint64(config.Entropy[:], seed)
-	config.Signer = standIn{}.Signer(config.Entropy)
-	s.node, s.agent = core.New(config, 0), adversary.New(p, networkName, standIn{}).Agent(setting.Nodes-1, 0)
+	config.Signer = standin.Scheme{}.Signer(config.Entropy)
+	s.node, s.agent = core.New(config, 0), adversary.New(p, networkName, standin.Scheme{}).Agent(setting.Nodes-1, 0)
 	return s
 }
 
@@ -163,7 +164,7 @@ func (s *stage) answer(i int, data []byte) {
 		reply.Kind, reply.Tips = wire.Peers, s.list(request.Flags&wire.Crawl != 0)
 		s.gossip += 2 // a real node is pulled as often as it pulls
 	case wire.Challenge:
-		var signer standInSigner
+		var signer standin.Signer
 		binary.LittleEndian.PutUint64(signer[:], from.Lo)
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
 		reply.ReturnToken(&request)

@@ -21,6 +21,7 @@ import (
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"
+	"github.com/tessellate/peersample/lab/standin"
 )
 
 const (
@@ -70,7 +71,7 @@ type simulation struct {
 // Run simulates a plan to its end, and returns the record of what clients and
 // the network saw in its world.
 func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*check.Part, error) {
-	s := &simulation{plan: p, judge: check.New(world), army: adversary.New(p, networkName, standIn{}), sampler: o.Sampler}
+	s := &simulation{plan: p, judge: check.New(world), army: adversary.New(p, networkName, standin.Scheme{}), sampler: o.Sampler}
 	if s.sampler == nil {
 		s.sampler = func(config core.Config, now core.Instant) Node { return core.New(config, now) }
 	}

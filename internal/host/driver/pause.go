@@ -84,14 +84,7 @@ func (d *Driver) AwaitVerdict(ctx context.Context) error {
 	if settled == nil {
 		return nil
 	}
-	select {
-	case <-settled:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-d.done.Done():
-		return ErrClosed
-	}
+	return d.Await(ctx, settled)
 }
 
 // Uncounted returns how much time since an instant the clock may have left out, unseen by peers.

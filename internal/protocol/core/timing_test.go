@@ -66,7 +66,8 @@ func TestAnswersTimedToAClientsRhythmBuyNoSamples(t *testing.T) {
 		for _, lag := range []time.Duration{0, 1500 * time.Millisecond} {
 			t.Run(fmt.Sprint(every, lag), func(t *testing.T) {
 				t.Parallel()
-				s, clients := newSiege(t, 2000, 1), make([]Client, 8)
+				// They are one caller's, so that each has other seats.
+				s, clients := newSiege(t, 2000, 1), slices.Repeat([]Client{{Kin: new(Kin)}}, 8)
 				s.settle(Config{})
 				s.lag = lag
 				s.answerOnBeat(every)

@@ -30,8 +30,10 @@ type router struct {
 	// enrolled has the oldest first, and call is set while they are asked.
 	enrolled []witness
 	call     *hearing
-	// calledFrom is when the calls in a row began.
+	// calledFrom is when the calls in a row began. The draws since then are compared with the least share that was present in any,
+	// since a cut may have healed before the last.
 	calledFrom time.Duration
+	present    float64
 	// Until surgeEnds the router may hold the flows of a pressed node's draws, which are not its usual traffic.
 	surgeEnds time.Duration
 	// The router counts as too small until smallUntil, which is smallFor after it was last full.
@@ -58,18 +60,18 @@ func (v *View) watchRouter(elapsed float64) {
 	if r.call == nil && !v.atEase() && len(r.enrolled) >= rollSize {
 		roll := r.enrolled[:rollSize]
 		r.call = &hearing{collapse: v.gate.Before(now-roll[0].at, now-roll[rollSize-1].at), called: roll, began: now}
-		r.enrolled, r.calledFrom = nil, now
+		r.enrolled, r.calledFrom, r.present = nil, now, 1
 	}
 	h := r.call
 	if h == nil || !v.callWitnesses(h, rollTime, elapsed) {
 		return
 	}
 	r.call = nil
-	present := float64(h.present) / float64(h.asked)
-	if h.stalled || present < leastPresent {
+	r.present = min(r.present, float64(h.present)/float64(h.asked))
+	if h.stalled || r.present < leastPresent {
 		return
 	}
-	if v.gate.FallenTo(h.collapse, reach.CollapsedShare*math.Pow(present, absentWeight), now-r.calledFrom) {
+	if v.gate.FallenTo(h.collapse, reach.CollapsedShare*math.Pow(r.present, absentWeight), now-r.calledFrom) {
 		r.smallFor = min(max(4*r.smallFor, routerTime), longestSmall)
 		r.smallUntil = now + r.smallFor
 	} else if now-r.calledFrom < longestCalls && !v.atEase() {

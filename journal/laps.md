@@ -1,0 +1,1 @@
+# Laps under the floor

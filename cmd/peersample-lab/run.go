@@ -6,12 +6,14 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/report"
 	"github.com/tessellate/peersample/lab/testbed"
@@ -20,23 +22,63 @@ import (
 // testbedFlags are what run and host have in common.
 type testbedFlags struct {
 	scenarioFlags
-	state, nodeProgram string
-	plainFlood         bool
+	state, nodeProgram, lie string
+	plainFlood              bool
 }
 
 func (f *testbedFlags) register(cmd *cobra.Command) {
 	f.scenarioFlags.register(cmd)
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		named, _ := splitAtDash(cmd, args)
+		if len(named) > 1 {
+			return fmt.Errorf(`unexpected argument %q: your program's command goes after "--"`, named[1])
+		}
+		return nil
+	}
+	cmd.Flags().StringVar(&f.lie, "lie", "", "the attackers' vote in your program's polls, as `text` (default: the query itself)")
 	cmd.Flags().StringVar(&f.state, "state", "", "keep the nodes' state directories and logs in this `directory` (default: temporary)")
 	cmd.Flags().StringVar(&f.nodeProgram, "node-program", "", "run the nodes from this `file`, a build of peersample-lab with another release's daemon")
 	cmd.Flags().BoolVar(&f.plainFlood, "plain-flood", false, "give every flood packet its own datagram, at a far higher cost while nodes join")
 }
 
+func splitAtDash(cmd *cobra.Command, args []string) (before, after []string) {
+	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+		return args[:dash], args[dash:]
+	}
+	return args, nil
+}
+
+// takeProgram gives config the user's program, if there is one, and adds it to the command that replays the run.
+func (f *testbedFlags) takeProgram(config *testbed.Config, program []string) error {
+	switch {
+	case len(program) == 0 && (f.lie != "" || f.cmd.ArgsLenAtDash() >= 0):
+		return errors.New(`give your program's command after "--"`)
+	case len(program) == 0:
+		return nil
+	case len(f.lie) > peersample.MaxPollBytes:
+		return fmt.Errorf("--lie has %d bytes, and the limit is %d", len(f.lie), peersample.MaxPollBytes)
+	case f.lie != "":
+		config.Command += " --lie " + shellWord(f.lie)
+	}
+	config.Program, config.Lie = program, []byte(f.lie)
+	config.Command += " --"
+	for _, word := range program {
+		config.Command += " " + shellWord(word)
+	}
+	_, err := exec.LookPath(program[0])
+	return err
+}
+
 // play completes config from the flags and plays this host's share of the run.
 func (f *testbedFlags) play(args []string, config testbed.Config) (result *testbed.Result, err error) {
+	args, program := splitAtDash(f.cmd, args)
 	if config.Scenario, err = f.load(args); err != nil {
 		return nil, err
 	}
 	config.Command, config.NodeProgram = f.replay("run", config.Scenario), f.nodeProgram
+	if err := f.takeProgram(&config, program); err != nil {
+		return nil, err
+	}
 	config.OutDir, config.Trace, config.StateDir, config.PlainFlood = f.out, f.trace, f.state, f.plainFlood
 	stop, err := f.startProfile()
 	if err != nil {
@@ -59,9 +101,13 @@ func describe(p testbed.Progress) string {
 		p.Up, p.Serving, p.Samples, 100*float64(p.Hostile)/float64(max(1, p.Samples)))
 }
 
-func crashes(result *testbed.Result) error {
+// mishaps reports what went wrong that no promise covers.
+func mishaps(result *testbed.Result) error {
 	if result.Crashes > 0 {
 		return fmt.Errorf("%d node processes crashed; --state keeps their logs", result.Crashes)
+	}
+	if result.Failures > 0 {
+		return errBroken // a note has said why
 	}
 	return nil
 }
@@ -69,11 +115,16 @@ func crashes(result *testbed.Result) error {
 func newRunCommand() *cobra.Command {
 	var flags testbedFlags
 	cmd := &cobra.Command{
-		Use:   "run [SCENARIO]",
+		Use:   "run [SCENARIO] [-- PROGRAM [ARG]...]",
 		Short: "Run a scenario with real node processes on this machine",
 		Long: "Start one daemon process for each node, the attackers and a client for each node,\n" +
-			"on an emulated network. Apply churn and faults, and judge each promise.",
-		Example: "  peersample-lab run flood --nodes 100 --duration 1m",
+			"on an emulated network. Apply churn and faults, and judge each promise.\n\n" +
+			"A PROGRAM runs beside each daemon, and votes in place of the lab's client. It is killed and\n" +
+			"started again with its node. In its arguments {api} becomes the daemon's API, {index} the\n" +
+			"node's number, and {state} a folder on its disk. Its output goes to programINDEX.log among\n" +
+			"the results. If it ends by itself with a status other than 0, the run fails.",
+		Example: "  peersample-lab run flood --nodes 100 --duration 1m\n" +
+			"  peersample-lab run voting --nodes 40 -- python3 -u voter.py {api}",
 		RunE: func(cmd *cobra.Command, args []string) error {
 			result, err := flags.play(args, testbed.Config{Hosts: testbed.Loopback(1)})
 			if err != nil {
@@ -86,7 +137,7 @@ func newRunCommand() *cobra.Command {
 			if err := report.Write(flags.out, summary); err != nil {
 				return err
 			}
-			return errors.Join(conclude(cmd, summary, flags.out), crashes(result))
+			return errors.Join(conclude(cmd, summary, flags.out), mishaps(result))
 		},
 	}
 	flags.register(cmd)
@@ -100,7 +151,7 @@ func newHostCommand() *cobra.Command {
 	var hostsFile, startAt, bind string
 	var port uint16
 	cmd := &cobra.Command{
-		Use:   "host [SCENARIO] --hosts FILE --index I --start-at TIME",
+		Use:   "host [SCENARIO] --hosts FILE --index I --start-at TIME [-- PROGRAM [ARG]...]",
 		Short: "Run this host's share of a scenario on many hosts",
 		Long: "Run this host's share of the nodes, attackers and clients, and write its part of the\n" +
 			"results. Give every host the same command, apart from --index. Hosts need no\n" +
@@ -125,7 +176,7 @@ func newHostCommand() *cobra.Command {
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "host %d of %d was %.0f%% busy; its part of the results is in %s\n",
 				config.Index, len(config.Hosts), 100*result.Part.Host.CPUShare, filepath.Clean(flags.out))
-			return crashes(result)
+			return mishaps(result)
 		},
 	}
 	flags.register(cmd)

@@ -32,6 +32,10 @@ import (
 const asCommand = "PEERSAMPLE_LAB_TEST_AS_COMMAND"
 
 func TestMain(m *testing.M) {
+	if len(os.Args) == 4 && os.Args[1] == asVoter {
+		fmt.Println(vote(os.Args[2], os.Args[3]))
+		os.Exit(1)
+	}
 	if os.Getenv(asCommand) != "" {
 		os.Exit(execute())
 	}

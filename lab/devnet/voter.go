@@ -10,11 +10,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/tessellate/peersample/client"
@@ -98,9 +96,7 @@ var announcement = regexp.MustCompile(`--service-port (\d+) --service-key ([[:xd
 
 // programVoter is the user's own application.
 type programVoter struct {
-	cmd   *exec.Cmd
-	log   string
-	ended chan struct{}
+	*machine.Program
 	// votes says that it has announced that it answers polls.
 	votes bool
 }
@@ -108,34 +104,18 @@ type programVoter struct {
 // startProgramVoter runs a command with {index}, {api} and {listen} replaced by the node's.
 func startProgramVoter(command []string, index int, node *machine.Daemon, logPath string) (*programVoter, error) {
 	fill := strings.NewReplacer("{index}", strconv.Itoa(index), "{api}", node.API, "{listen}", node.Listen)
-	v := &programVoter{cmd: exec.Command(command[0]), log: logPath, ended: make(chan struct{})}
-	for _, arg := range command[1:] {
-		v.cmd.Args = append(v.cmd.Args, fill.Replace(arg))
-	}
-	log, err := os.Create(logPath)
+	program, err := machine.StartProgram(command, fill, logPath)
 	if err != nil {
 		return nil, err
 	}
-	defer log.Close()
-	// A group of its own keeps Ctrl-C from it, and lets stop reach its children.
-	v.cmd.Stdout, v.cmd.Stderr, v.cmd.SysProcAttr = log, log, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := v.cmd.Start(); err != nil {
-		return nil, fmt.Errorf("start the voter: %w", err)
-	}
-	go func() {
-		_ = v.cmd.Wait() // fault reports it
-		// The devnet goes on, so the voter's children must not keep its port.
-		_ = syscall.Kill(-v.cmd.Process.Pid, syscall.SIGKILL) // there may be none
-		close(v.ended)
-	}()
-	return v, nil
+	return &programVoter{Program: program}, nil
 }
 
 func (v *programVoter) service(ctx context.Context) (machine.Service, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, announceTime, errors.New(`the voter has not printed "--service-port N --service-key HEX" in a minute`))
 	defer cancel()
 	for {
-		printed, err := os.ReadFile(v.log)
+		printed, err := os.ReadFile(v.Log)
 		if err := errors.Join(err, v.fault()); err != nil {
 			return machine.Service{}, err
 		}
@@ -161,17 +141,10 @@ func (*programVoter) greet(context.Context, *client.Client) error { return nil }
 func (*programVoter) attach() error { return nil }
 
 func (v *programVoter) fault() error {
-	select {
-	case <-v.ended:
-		return fmt.Errorf("a voter stopped (%s): %s", v.cmd.ProcessState, machine.LastLine(v.log))
-	default:
-		return nil
+	if outcome := v.Outcome(); outcome != nil {
+		return fmt.Errorf("a voter stopped (%s): %s", outcome, machine.LastLine(v.Log))
 	}
+	return nil
 }
 
-func (v *programVoter) stop() {
-	if v.fault() == nil {
-		_ = syscall.Kill(-v.cmd.Process.Pid, syscall.SIGKILL) // it may just have ended
-	}
-	<-v.ended
-}
+func (v *programVoter) stop() { v.Stop() }

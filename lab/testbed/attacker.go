@@ -52,6 +52,9 @@ type attackerSpec struct {
 	First, Count int
 	Hosts        int
 	PlainFlood   bool
+	// Program says that a user's program votes, and Lie is Config.Lie.
+	Program bool
+	Lie     []byte
 }
 
 type attacker struct {
@@ -116,7 +119,7 @@ func runAttacker(spec *childSpec) error {
 		return err
 	}
 	turns := pollsPerStep
-	if a.plan.Scenario.Clients.VoteEvery.Duration > 0 {
+	if a.plan.Scenario.Clients.VoteEvery.Duration > 0 || a.spec.Program {
 		turns = votingPollsPerStep
 	}
 	period := floodStep / time.Duration(turns)
@@ -181,7 +184,7 @@ func (a *attacker) answer(now time.Duration, l letter) {
 	case !ok || v == nil:
 	case a.plan.IsFake(e.to) && wire.KindOf(packet).IsQuery():
 		v.leaves, v.plain = e.due, plainPerStep
-		v.agent.Vote(now, e.to, e.from, packet, a.vote(now), v)
+		v.agent.Vote(now, e.to, e.from, packet, a.vote(now, packet), v)
 	case a.plan.IsFake(e.to):
 		v.leaves, v.plain = e.due, plainPerStep
 		v.agent.Respond(now, e.to, e.from, packet, v)

@@ -33,7 +33,7 @@ const (
 
 // calls reports whether a node's client calls Sample for each round.
 func (h *host) calls(node *plan.Node) bool {
-	return !node.NoClient && h.Scenario.Clients.VoteEvery.Duration <= 0 && node.Lineage%plainEvery == 0
+	return !node.NoClient && !h.votes() && node.Lineage%plainEvery == 0
 }
 
 // startClients starts the applications of a node's process. stop waits for them.
@@ -52,7 +52,7 @@ func (h *host) startClients(ctx context.Context, s *subject, node *plan.Node, po
 	use := h.stream
 	if h.calls(node) {
 		use = h.ask
-	} else if h.Scenario.Clients.VoteEvery.Duration > 0 {
+	} else if h.votes() {
 		use = h.vote
 	}
 	clients.Go(func() { use(ctx, c, s, period, period*time.Duration(port%phases)/phases) })

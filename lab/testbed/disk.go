@@ -19,6 +19,9 @@ func (d disk) dir() string       { return string(d.Disk) }
 func (d disk) memory() string    { return filepath.Join(d.dir(), "memory") }
 func (d disk) oldMemory() string { return d.dir() + ".old" }
 
+// programDir is the part of the disk that a user's program has.
+func (d disk) programDir() string { return d.dir() + ".program" }
+
 func (d disk) exists() bool {
 	_, err := os.Stat(d.dir())
 	return err == nil
@@ -35,7 +38,7 @@ func (d disk) keepFirstMemory() bool {
 func (d disk) prepare(state scenario.Disk) error {
 	switch state {
 	case scenario.EmptyDisk:
-		return os.RemoveAll(d.dir())
+		return errors.Join(os.RemoveAll(d.dir()), os.RemoveAll(d.programDir()))
 	case scenario.FullDisk:
 		// In the plan a node has its key from its first instant. A slow process may have been killed sooner.
 		s, err := store.Open(d.dir(), slog.New(slog.DiscardHandler))

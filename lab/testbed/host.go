@@ -57,6 +57,10 @@ type Config struct {
 	StateDir string
 	// NodeProgram, if set, is another build of this executable, which plays the nodes.
 	NodeProgram string
+	// Program, if set, is the command of a user's application, which runs beside each daemon. In its arguments {api}, {index}
+	// and {state} are replaced. Attackers answer its queries with Lie, or with the query itself if that is empty.
+	Program []string
+	Lie     []byte
 	// PlainFlood gives every packet of the flood a datagram of its own. Otherwise
 	// those past 256 a second at one node pass through shared memory, and so do its replies.
 	PlainFlood bool
@@ -85,6 +89,8 @@ type Result struct {
 	Part  *check.Part
 	// Crashes counts the node processes that ended when the plan did not say so.
 	Crashes int
+	// Failures counts the times that Config.Program ended by itself, and without success.
+	Failures int
 }
 
 const (
@@ -118,6 +124,7 @@ type host struct {
 	vitals   vitals
 	observer *observer
 	crashes  atomic.Int32
+	failures atomic.Int32
 	abort    context.CancelCauseFunc
 }
 
@@ -171,7 +178,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	if h.handover != nil {
 		part.Sightings = h.handover.Swap(ctx, part.Sightings)
 	}
-	return &Result{h.observer.world, part, int(h.crashes.Load())}, h.save(part)
+	return &Result{h.observer.world, part, int(h.crashes.Load()), int(h.failures.Load())}, h.save(part)
 }
 
 func (h *host) prepare() (err error) {
@@ -220,6 +227,9 @@ func (h *host) prepare() (err error) {
 		return err
 	}
 	if err := os.MkdirAll(h.OutDir, 0o755); err != nil {
+		return err
+	}
+	if err := h.clearProgramLogs(); err != nil {
 		return err
 	}
 	if err := h.openHandover(fmt.Sprintf("%x", id)); err != nil {
@@ -304,6 +314,7 @@ func (h *host) startAttackers() error {
 		spec.Attacker = &attackerSpec{
 			Listen: h.socket(ports + i), Base: h.local,
 			First: first, Count: min(nodesPerAttacker, ports-first), Hosts: len(h.Hosts), PlainFlood: h.PlainFlood,
+			Program: len(h.Program) > 0, Lie: h.Lie,
 		}
 		p, err := machine.Start(machine.Self, ChildCommand, spec, h.attackerLog(i), h.shared[:])
 		if err != nil {

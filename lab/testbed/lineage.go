@@ -38,6 +38,7 @@ type lineage struct {
 	subject     *subject
 	disk        disk
 	stopClients func()
+	stopProgram func()
 	paused      bool
 	cpu         float64
 	// wantsOld is set until the first saved memory is kept for an OldDisk.
@@ -171,6 +172,9 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 	}
 	l.subject.queue = l.process.Queue()
 	l.vitals.follow(l.port, l.subject.queue)
+	if len(l.Program) > 0 && !l.plan.Nodes[s.node].NoClient {
+		l.stopProgram = l.startProgram(ctx, s.first)
+	}
 	l.stopClients, err = l.startClients(ctx, l.subject, &l.plan.Nodes[s.node], l.port, socketIn(l.shared[stateDirFile].Fd(), l.disk.SocketName()), s.At)
 	return err
 }
@@ -212,6 +216,9 @@ func (l *lineage) stop(planned bool) {
 	}
 	l.subject.stopping.Store(true)
 	l.vitals.follow(l.port, nil)
+	if l.stopProgram != nil { // first, so that it does not fail for want of its daemon
+		l.stopProgram()
+	}
 	l.process.Kill()
 	if l.stopClients != nil {
 		l.stopClients()

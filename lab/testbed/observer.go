@@ -70,7 +70,10 @@ type subject struct {
 func newObserver(h *host) (*observer, error) {
 	o := &observer{host: h, world: check.FromPlan(h.plan), subjects: map[*subject]struct{}{}}
 	o.world.Command = h.Command
-	o.judge, o.voting = check.New(o.world), voting.New(h.Scenario.Clients.VoteEvery.Duration)
+	o.judge, o.voting = check.New(o.world), voting.New(0)
+	if h.votes() {
+		o.voting.Every = h.Scenario.Clients.VoteEvery.Duration
+	}
 	o.awake, o.label = h.clock(), fmt.Sprintf("host%04d", h.Index)
 	if o.joined = max(0, o.awake); o.joined > 0 {
 		o.label += fmt.Sprintf("-from%dms", o.joined.Milliseconds())

@@ -100,8 +100,11 @@ func (o *observer) decision(s *subject, question int, colour snowball.Colour) {
 	s.recorder.Decide(o.voting, now, question, colour)
 }
 
-// vote returns the attackers' reply to every query: against the majority, on every question.
-func (a *attacker) vote(now time.Duration) []byte {
+// vote returns the attackers' reply to a query. To the lab's own clients that is against the majority, on every question.
+func (a *attacker) vote(now time.Duration, packet []byte) []byte {
+	if a.spec.Program {
+		return a.lie(packet)
+	}
 	a.ledger.open(int(now/a.plan.Scenario.Clients.VoteEvery.Duration), hostileStart)
 	return a.ledger.reply()
 }

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Four bugs lost, delayed or repeated blocks: [bursts](bugs/gossip-burst-lost.md), [thin links](bugs/gossip-thin-downlink-falls-behind.md), [old blocks](bugs/gossip-rare-blocks-come-back.md) and [plain callers](bugs/plain-gossipsub-misses-messages.md). Release 0.8.2 met the first with a queue of 4,096, and a backlog of 236 lines that mirrored it and dropped frames beneath it. That had eleven constants and flags for whose message was whose and how old, and three more bugs came of it. A review proposed to revert it and document the option for longer queues. A triage proposed to delete the package.
+Four bugs lost, delayed or repeated blocks: [bursts](bugs/gossip-burst-lost.md), [thin links](bugs/gossip-thin-downlink-falls-behind.md), [old blocks](bugs/gossip-rare-blocks-come-back.md) and [plain callers](bugs/plain-gossipsub-misses-messages.md). Release 0.8.2 met the first with a queue of 4,096, and a backlog of 236 lines that mirrored it and dropped frames beneath it. Three more bugs came of that. A review proposed to revert it and document the option for longer queues. A triage proposed to delete the package.
 
 The aim: on the same links and options, as much is delivered as by plain gossipsub, as soon within a second, and nothing twice.
 

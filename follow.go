@@ -1,0 +1,100 @@
+package peersample
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+)
+
+// askAgainAfter paces the calls to a daemon that is away.
+const askAgainAfter = 2 * time.Second
+
+// Follower is how an application connects to its neighbours.
+type Follower struct {
+	// Count is the number of neighbours, from 1 to MaxNeighbours.
+	Count int
+	// Dial is called for each new neighbour, in a goroutine of its own. Its context ends when the peer
+	// is a neighbour no more, and it must then return. Until then it, or the stack that it has told,
+	// should dial again whenever the connection fails. Don't dial another peer instead.
+	Dial func(context.Context, Peer)
+	// HangUp, if set, is called after that context has ended and Dial has returned.
+	// It comes before the Dial of a peer that has only moved.
+	HangUp func(Peer)
+	// Logger is told when the neighbours may be unfair. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Follow keeps an application connected to the neighbours from source. While that refuses, is away or
+// has just restarted, the last neighbours stay. Once ctx ends it hangs up on all, and returns ctx's error.
+func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
+	request := NeighboursRequest{Count: f.Count}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	if f.Dial == nil {
+		return fmt.Errorf("%w: the follower has no Dial", ErrInvalidRequest)
+	}
+	var links []link
+	defer func() { f.replace(ctx, links, nil) }()
+	for warned := false; ; {
+		for hood, err := range source.Neighbours(ctx, request) {
+			trouble := cmp.Or(err, hood.Refusal)
+			if trouble != nil && !warned && len(links) > 0 && ctx.Err() == nil {
+				cmp.Or(f.Logger, slog.Default()).Warn("the last neighbours are kept, and attackers' share of them has no bound", "error", trouble)
+			}
+			if warned = trouble != nil; len(hood.Peers) > 0 {
+				links = f.replace(ctx, links, hood.Peers)
+			}
+		}
+		select {
+		case <-time.After(askAgainAfter):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// link is a neighbour that has been dialled.
+type link struct {
+	peer Peer
+	stop context.CancelFunc
+	done chan struct{}
+}
+
+// replace hangs up on those who are not among the peers, and then dials the new ones.
+func (f *Follower) replace(ctx context.Context, old []link, peers []Peer) (links []link) {
+	var gone []link
+	for _, l := range old {
+		if slices.ContainsFunc(peers, l.peer.isDialledAs) {
+			links = append(links, l)
+		} else {
+			l.stop()
+			gone = append(gone, l)
+		}
+	}
+	for _, l := range gone {
+		<-l.done
+	}
+	for _, p := range peers {
+		if !slices.ContainsFunc(links, func(l link) bool { return l.peer.isDialledAs(p) }) {
+			links = append(links, f.dial(ctx, p))
+		}
+	}
+	return links
+}
+
+func (f *Follower) dial(ctx context.Context, p Peer) link {
+	term, stop := context.WithCancel(ctx)
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		f.Dial(term, p)
+		if <-term.Done(); f.HangUp != nil {
+			f.HangUp(p)
+		}
+	}()
+	return link{p, stop, done}
+}

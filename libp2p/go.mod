@@ -8,7 +8,7 @@ require (
 	github.com/marcopolo/simnet v0.0.7
 	github.com/multiformats/go-multiaddr v0.16.1
 	github.com/multiformats/go-multistream v0.6.1
-	github.com/tessellate/peersample v0.0.0-20270108182217-b8c71f67b0c1
+	github.com/tessellate/peersample v0.0.0-20270110015004-9599bb11acf2
 	google.golang.org/protobuf v1.36.12
 )
 

@@ -68,7 +68,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	if err != nil {
 		return nil, err
 	}
-	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions, own: ownNodeOf(source, h)}
+	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions}
 	trace := newTracer(l.sessions)
 	defaults := []pubsub.Option{pubsub.WithSeenMessagesTTL(seenTime)}
 	overrides := []pubsub.Option{
@@ -80,7 +80,9 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	go trace.fetches.run(ctx, l.sessions)
-	go l.follow(ctx, source, request, cmp.Or(options.Logger, slog.Default()))
+	follower := peersample.Follower{Count: request.Count, Logger: options.Logger, Dial: func(term context.Context, p peersample.Peer) { l.dial(ctx, term, p) }}
+	own := ownNodeOf(source, h)
+	go func() { _ = peersample.Follow(ctx, own, follower) }() // the count is valid, so it lasts as long as ctx
 	return ps, nil
 }
 

@@ -3,9 +3,7 @@ package gossip
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/connmgr"
@@ -15,7 +13,7 @@ import (
 	"github.com/tessellate/peersample/libp2p/internal/dial"
 )
 
-// retryEvery paces the dials to one neighbour, and the calls to a daemon that is away.
+// retryEvery paces the dials to one neighbour.
 const retryEvery = 2 * time.Second
 
 // links keeps a host connected to its neighbours.
@@ -23,7 +21,6 @@ type links struct {
 	swarm    dial.Swarm
 	manager  connmgr.ConnManager
 	sessions *sessions
-	own      *ownNode
 }
 
 // neighbour is a node, and the host that it publishes.
@@ -32,55 +29,20 @@ type neighbour struct {
 	node peersample.ID
 }
 
-// follow holds a link to each of the source's neighbours, until ctx ends.
-func (l *links) follow(ctx context.Context, source peersample.NeighbourSource, request peersample.NeighboursRequest, log *slog.Logger) {
-	var held map[neighbour]context.CancelFunc
-	var trouble error
-	for ok := true; ok; ok = !errors.Is(trouble, peersample.ErrClosed) && pause(ctx) {
-		met := false // a daemon that restarts ends the stream
-		for hood, err := range source.Neighbours(ctx, request) {
-			if err == nil && !met {
-				if met = l.own.meet(ctx) == nil; !met {
-					break
-				}
-			}
-			err = cmp.Or(err, hood.Refusal)
-			if err != nil && trouble == nil && len(held) > 0 && ctx.Err() == nil {
-				log.Warn("gossip keeps its last neighbours, and attackers' share of them has no bound", "error", err)
-			}
-			// A daemon that has restarted has none at first.
-			if trouble = err; len(hood.Peers) > 0 {
-				held = l.replace(ctx, held, hood.Peers)
-			}
-		}
+// dial holds a link to a neighbour until its term ends.
+func (l *links) dial(ctx, term context.Context, p peersample.Peer) {
+	published, err := dial.TargetOf(&p)
+	if err != nil {
+		return
 	}
-}
-
-func (l *links) replace(ctx context.Context, old map[neighbour]context.CancelFunc, peers []peersample.Peer) map[neighbour]context.CancelFunc {
-	held := map[neighbour]context.CancelFunc{}
-	for i := range peers {
-		published, err := dial.TargetOf(&peers[i])
-		if err != nil {
-			continue
-		}
-		target := neighbour{published, peers[i].ID}
-		if held[target] = old[target]; held[target] == nil {
-			var term context.Context
-			term, held[target] = context.WithCancel(ctx)
-			go func() {
-				// Gossipsub protects the peer until it has pruned it. If this host is that peer's neighbour, it dials again.
-				if opened := l.hold(term, target); opened != nil && pause(ctx) && !l.manager.IsProtected(target.ID, "") {
-					_ = opened.Close() // QUIC sends one packet, and does not wait for the peer
-				}
-			}()
-		}
+	if opened := l.hold(term, neighbour{published, p.ID}); opened != nil {
+		go func() {
+			// Gossipsub protects the peer until it has pruned it. If this host is that peer's neighbour, it dials again.
+			if pause(ctx) && !l.manager.IsProtected(published.ID, "") {
+				_ = opened.Close() // QUIC sends one packet, and does not wait for the peer
+			}
+		}()
 	}
-	for target, release := range old {
-		if held[target] == nil {
-			release()
-		}
-	}
-	return held
 }
 
 // hold keeps a connection to a target until ctx ends. It returns the last that it has opened, if any.

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"io"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -37,8 +38,9 @@ var (
 
 // ownNode is the node that publishes the host.
 type ownNode struct {
-	host host.Host
-	id   atomic.Pointer[peersample.ID]
+	source peersample.NeighbourSource
+	host   host.Host
+	id     atomic.Pointer[peersample.ID]
 	// daemon is nil for any other source.
 	daemon daemon
 	// seen is when the daemon was last met. Only one that has started since is offered anew, so that a Leave stands.
@@ -47,7 +49,7 @@ type ownNode struct {
 
 // ownNodeOf has h name its node to anyone who asks, if the source can tell.
 func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
-	n := &ownNode{host: h}
+	n := &ownNode{source: source, host: h}
 	switch source := source.(type) {
 	case daemon:
 		n.daemon = source
@@ -64,6 +66,23 @@ func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
 		_ = s.Close()
 	})
 	return n
+}
+
+// Neighbours is the source's. It meets the daemon at the start of each stream, since one that restarts ends its streams.
+func (n *ownNode) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
+	return func(yield func(peersample.Neighbourhood, error) bool) {
+		met := false
+		for hood, err := range n.source.Neighbours(ctx, request) {
+			if err == nil && !met {
+				if met, err = true, n.meet(ctx); err != nil {
+					hood = peersample.Neighbourhood{}
+				}
+			}
+			if !yield(hood, err) || err != nil {
+				return
+			}
+		}
+	}
 }
 
 // meet learns a daemon's ID, and puts it into others' samples. With poller.DaemonFlags it

@@ -1,6 +1,8 @@
 package peersample_test
 
 import (
+	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -14,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -168,16 +171,13 @@ func TestANodeThatRefusesMostPeersFileSaysSo(t *testing.T) {
 	}
 }
 
-func TestAVisitJustAfterASignedFileStopsNobody(t *testing.T) {
+func TestOneFileEndsTheHaltAfterAVisitAtNewcomersToo(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs for 17 minutes of virtual time")
+		t.Skip("runs for 7 minutes of virtual time")
 	}
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		nodes := m.Following(alice.File(1, 8, 0), 11)
-		time.Sleep(12 * time.Minute)
-		harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, alice.File(2, 8, 0)), peersample.PublishOptions{}))
-		harness.AwaitSerial(t, nodes, 2)
 		var visitors []*harness.Node
 		for i := range 10 {
 			visitors = append(visitors, m.Start(harness.Address(20+i), harness.Member()))
@@ -186,7 +186,10 @@ func TestAVisitJustAfterASignedFileStopsNobody(t *testing.T) {
 		for _, n := range visitors {
 			harness.CloseNode(t, n.Node)
 		}
+		nodes = append(nodes, m.Start(harness.Address(11), peersample.Config{NetworkFile: alice.File(1, 8, 0)}))
 		time.Sleep(2 * time.Minute)
+		harness.AwaitAll(t, nodes, "all refuse", func(s peersample.Status) bool { return errors.Is(s.Refusal, peersample.ErrCutOff) })
+		harness.WantNoError(t, nodes[0].Publish(alice.Sign(t, append(alice.File(2, 8, 0), "shrunk-at = 2\n"...)), peersample.PublishOptions{}))
 		harness.AwaitAll(t, nodes, "all serve", func(s peersample.Status) bool { return s.Serving })
 	})
 }
@@ -221,8 +224,9 @@ func TestKeptFilesOfTheFirstFormatOpenWhole(t *testing.T) {
 		if s := kept.Status(); s.NetworkFile.Serial != 3 || s.NetworkFile.Source != peersample.FileDisk || s.Floor != 30 {
 			t.Errorf("it has %+v, and the floor %d", s.NetworkFile, s.Floor)
 		}
-		// That change has no rotation, so a new node needs a recent file.
-		recent := m.Start(harness.Address(1), peersample.Config{NetworkFile: []byte(kept.Status().NetworkFile.Text)})
-		harness.AwaitSerial(t, []*harness.Node{recent}, 3)
+		harness.CloseNode(t, kept.Node)
+		if was, is := store.KeptFiles("testdata/network-format1"), store.KeptFiles(dir); len(was) != 2 || !slices.EqualFunc(was, is, bytes.Equal) {
+			t.Errorf("of %q it has kept %q", was, is)
+		}
 	})
 }

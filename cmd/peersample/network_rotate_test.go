@@ -102,6 +102,7 @@ func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
 	at(1, "ln -s $key link; peersample sign --key link $mail/second").expect(t, exitFailed, "would split the network")
 	refusal := at(1, "peersample sign --key $key $mail/second")
 	refusal.expect(t, exitFailed, "would split the network")
+	at(2, second+" --abandon 250").expect(t, exitFailed, "leaps from rotation 1 to 251")
 	at(2, second+" --abandon 2").expect(t, 0)
 	at(1, "peersample sign --key $key $mail/second").expect(t, exitFailed, "would split the network")
 	at(2, second+abandonFlags.FindString(refusal.err)).expect(t, 0)
@@ -109,7 +110,7 @@ func TestAnAbandonedDraftPreventsNoChange(t *testing.T) {
 	at(2, "peersample publish --force $mail/second.signed; cp rotation-2.signed $mail/won").expect(t, 0, "is in force")
 
 	// She is back, and insists.
-	at(0, "peersample publish $mail/first.signed").expect(t, exitFailed, "may have missed another change")
+	at(0, "peersample publish $mail/first.signed").expect(t, exitFailed, "may have missed a file")
 	at(0, "peersample publish --force $mail/first.signed; peersample publish --force won; peersample network show").expect(t, 0, "rotation = 3")
 }
 

@@ -73,8 +73,8 @@ func (f *File) readDraft(kept map[string]string) {
 // stating adds a statement to the kept line of a text that is not signed. A text without a line that fits gets one.
 func stating(text []byte, name, value string) []byte {
 	text, field := tidy(text), []byte(" "+name+":"+value)
-	if at := keptLine.FindSubmatchIndex(text); at != nil && string(text[at[2]:at[3]]) == keptSum(text[at[1]:]) {
-		return slices.Concat(text[:at[5]], field, text[at[5]:])
+	if _, end, fits := keptFields(text); fits {
+		return slices.Concat(text[:end], field, text[end:])
 	}
 	text = bare(text)
 	return slices.Concat([]byte("# kept "+keptSum(text)), field, []byte("\n"), text)
@@ -120,14 +120,14 @@ func (f *File) Replaces(list List) bool {
 	return slices.ContainsFunc(f.after, func(l List) bool { return l.String() == list.String() })
 }
 
-// approveReplacing demands the signatures of over half of each list that a change replaces. So
+// CheckReplacing demands the signatures of over half of each list that a change replaces. So
 // no node passes on a copy that those with another of the lists would refuse.
-func (f *File) approveReplacing() error {
+func (f *File) CheckReplacing() error {
 	for _, list := range f.after {
 		if len(list.Publishers) == 0 { // release 0.8 recorded only the rotation of a draft
 			continue
 		}
-		if err := list.majority(f.MinSignatures).approve(f.Signed, "the publishers of "+list.String()); err != nil {
+		if err := list.majority(f.MinSignatures).approve(f.Signed, fmt.Sprintf("the publishers of rotation %d (%s)", list.Rotation, strings.Join(list.Publishers, ", "))); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package peersample
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -23,12 +24,12 @@ type Follower struct {
 	// HangUp, if set, is called after that context has ended and Dial has returned.
 	// It comes before the Dial of a peer that has only moved.
 	HangUp func(Peer)
-	// Logger is told when the neighbours may be unfair. The default is slog.Default.
+	// Logger is told when the source fails, or the neighbours may be unfair. The default is slog.Default.
 	Logger *slog.Logger
 }
 
 // Follow keeps an application connected to the neighbours from source. While that refuses, is away or
-// has just restarted, the last neighbours stay. Once ctx ends it hangs up on all, and returns ctx's error.
+// has just restarted, the last neighbours stay. Once ctx ends or the source is closed, it hangs up on all, and returns that error.
 func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
 	request := NeighboursRequest{Count: f.Count}
 	if err := request.Validate(); err != nil {
@@ -41,11 +42,15 @@ func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
 	defer func() { f.replace(ctx, links, nil) }()
 	for warned := false; ; {
 		for hood, err := range source.Neighbours(ctx, request) {
-			trouble := cmp.Or(err, hood.Refusal)
-			if trouble != nil && !warned && len(links) > 0 && ctx.Err() == nil {
-				cmp.Or(f.Logger, slog.Default()).Warn("the last neighbours are kept, and attackers' share of them has no bound", "error", trouble)
+			if ctx.Err() != nil || errors.Is(err, ErrClosed) {
+				return cmp.Or(ctx.Err(), err)
 			}
-			if warned = trouble != nil; len(hood.Peers) > 0 {
+			troubled := err != nil || hood.Refusal != nil && len(links) > 0 // every node refuses as it starts
+			if troubled && !warned {
+				cmp.Or(f.Logger, slog.Default()).Warn("no verified neighbours: the last ones are kept, and attackers' share of them has no bound",
+					"kept", len(links), "error", cmp.Or(err, hood.Refusal))
+			}
+			if warned = troubled; len(hood.Peers) > 0 {
 				links = f.replace(ctx, links, hood.Peers)
 			}
 		}

@@ -7,9 +7,11 @@ import (
 	"io"
 	"iter"
 	"log/slog"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -81,11 +83,13 @@ func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testi
 				HangUp: func(p peersample.Peer) { note("hang up ", p) },
 			})
 		}()
+		source <- peersample.Neighbourhood{Refusal: peersample.ErrCatchingUp}
+		source <- os.ErrNotExist
 		source <- on(1)
 		want("dial 1")
 		source <- on(1, 2)
 		want("dial 2")
-		for _, trouble := range []any{io.ErrUnexpectedEOF, peersample.ErrClosed, peersample.Neighbourhood{Refusal: peersample.ErrCatchingUp}, on(), on(2, 1)} {
+		for _, trouble := range []any{io.ErrUnexpectedEOF, io.ErrUnexpectedEOF, peersample.Neighbourhood{Refusal: peersample.ErrCatchingUp}, on(), on(2, 1)} {
 			source <- trouble
 			want()
 		}
@@ -93,8 +97,22 @@ func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testi
 		want("stop 1", "hang up 1", "dial 3")
 		source <- on(3)
 		want("hang up 2")
-		if cancel(); !errors.Is(<-ended, context.Canceled) || !slices.Equal(calls, []string{"hang up 3"}) || strings.Count(logs.String(), "no bound") != 1 {
+		if cancel(); !errors.Is(<-ended, context.Canceled) || !slices.Equal(calls, []string{"hang up 3"}) || strings.Count(logs.String(), "no bound") != 2 {
 			t.Errorf("it ended after %q, and logged %s", calls, logs.String())
+		}
+	})
+}
+
+func TestFollowEndsWithItsNode(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		n := m.Cluster(12)[1]
+		var dials, hangUps atomic.Int64
+		time.AfterFunc(20*time.Second, func() { harness.CloseNode(t, n.Node) })
+		err := peersample.Follow(t.Context(), n, peersample.Follower{
+			Count: 8, Dial: func(context.Context, peersample.Peer) { dials.Add(1) }, HangUp: func(peersample.Peer) { hangUps.Add(1) },
+		})
+		if !errors.Is(err, peersample.ErrClosed) || dials.Load() < 8 || hangUps.Load() != dials.Load() {
+			t.Errorf("%v, after %d dials and %d hang-ups", err, dials.Load(), hangUps.Load())
 		}
 	})
 }

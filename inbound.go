@@ -30,7 +30,7 @@ type inbound struct {
 	hangUp func()
 }
 
-// NewInboundGate goes by the node's prefixes and AS map, as those change. Beside a daemon
+// NewInboundGate admits nobody if there are no places. It goes by the node's prefixes and AS map, as those change. Beside a daemon
 // pass nil, and it goes by the prefixes of a public network that has no map.
 func NewInboundGate(places int, node *Node) *InboundGate {
 	return &InboundGate{places: places, node: node}

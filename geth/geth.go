@@ -31,7 +31,7 @@ func Enode(p peersample.Peer) (*enode.Node, error) {
 }
 
 // Follow gives each connection that a started server may dial to a neighbour from source, as a static
-// peer, and leaves one for each of its StaticNodes. It returns once ctx ends, which should be before the server stops.
+// peer, and leaves one for each of its StaticNodes. It returns as peersample.Follow does. End it before the server stops.
 func Follow(ctx context.Context, server *p2p.Server, source peersample.NeighbourSource) error {
 	if !server.NoDiscovery {
 		return errors.New("set the server's NoDiscovery, or discovered peers take the neighbours' connections")

@@ -151,8 +151,10 @@ func TestNeighboursOutlastARestartOfTheDaemon(t *testing.T) {
 			a.tell(event)
 			a.expect(0, b)
 		}
-		a.tell(hoodOf(t, c))
-		a.expect(0, c)
+		for _, event := range []any{hoodOf(t, c), peersample.ErrClosed} {
+			a.tell(event)
+			a.expect(0, c)
+		}
 	})
 }
 

@@ -78,6 +78,9 @@ func (n *ownNode) Neighbours(ctx context.Context, request peersample.NeighboursR
 					hood = peersample.Neighbourhood{}
 				}
 			}
+			if errors.Is(err, peersample.ErrClosed) {
+				<-ctx.Done() // gossip goes on with its last neighbours
+			}
 			if !yield(hood, err) || err != nil {
 				return
 			}

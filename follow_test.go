@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"log/slog"
 	"os"
 	"slices"
@@ -19,26 +18,6 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/test/harness"
 )
-
-// scriptedSource yields each Neighbourhood or error that the test sends it.
-type scriptedSource chan any
-
-func (s scriptedSource) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
-	return func(yield func(peersample.Neighbourhood, error) bool) {
-		for {
-			var event any
-			select {
-			case event = <-s:
-			case <-ctx.Done():
-				event = ctx.Err()
-			}
-			hood, _ := event.(peersample.Neighbourhood)
-			if err, _ := event.(error); !yield(hood, err) || err != nil {
-				return
-			}
-		}
-	}
-}
 
 func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -69,7 +48,7 @@ func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testi
 			return hood
 		}
 		ctx, cancel := context.WithCancel(t.Context())
-		source, ended := make(scriptedSource), make(chan error)
+		source, ended := make(harness.Script), make(chan error)
 		go func() {
 			ended <- peersample.Follow(ctx, source, peersample.Follower{
 				Count: 2, Logger: slog.New(slog.NewTextHandler(&logs, nil)),

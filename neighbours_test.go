@@ -143,7 +143,8 @@ func TestSlotsFillForACallerThatReadsOnlyTheFirstEvent(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		n := m.Cluster(12)[1]
 		glance := func() (filled int) {
-			for hood := range n.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 8}) {
+			for hood, err := range n.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 8}) {
+				harness.WantNoError(t, err)
 				return len(hood.Peers)
 			}
 			return 0

@@ -2,7 +2,6 @@ package geth_test
 
 import (
 	"context"
-	"iter"
 	"net/netip"
 	"slices"
 	"strings"
@@ -14,30 +13,14 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/geth"
+	"github.com/tessellate/peersample/test/harness"
 )
 
-// script is a source that yields each list of neighbours that the test sends it.
-type script chan []peersample.Peer
-
-func (s script) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
-	return func(yield func(peersample.Neighbourhood, error) bool) {
-		for {
-			select {
-			case peers := <-s:
-				if !yield(peersample.Neighbourhood{Peers: peers}, nil) {
-					return
-				}
-			case <-ctx.Done():
-				return
-			}
-		}
-	}
-}
-
 // tell returns once the follower has hung up on those who have gone.
-func (s script) tell(peers ...peersample.Peer) {
-	s <- peers
-	s <- peers
+func tell(source harness.Script, peers ...peersample.Peer) {
+	for range 2 {
+		source <- peersample.Neighbourhood{Peers: peers}
+	}
 }
 
 func started(t *testing.T, server *p2p.Server) *p2p.Server {
@@ -73,24 +56,24 @@ func TestAServerKeepsItsNeighboursAndStaticNodesWhateverKeysOthersPublish(t *tes
 		others = append(others, started(t, newServer(t, address(127, 2+i, 0, 1), 10)))
 	}
 	static, first, second := others[0], others[1], others[2]
-	server, source := newServer(t, address(127, 1, 0, 1), 25), make(script)
+	server, source := newServer(t, address(127, 1, 0, 1), 25), make(harness.Script)
 	server.StaticNodes = []*enode.Node{static.Self()}
 	started(t, server)
 	ctx, cancel := context.WithCancel(t.Context())
 	ended := make(chan error)
 	go func() { ended <- geth.Follow(ctx, server, source) }()
 
-	source.tell(peerOf(t, first))
+	tell(source, peerOf(t, first))
 	await(t, "the first neighbour", func() bool { return connected(server, first) && connected(server, static) })
 	liars := []peersample.Peer{peerOf(t, static), peerOf(t, first), {}}
 	for i := range liars {
 		liars[i].Addr = netip.AddrPortFrom(address(127, 66, i, 1), 7946)
 	}
-	source.tell(append(liars, peerOf(t, first))...)
-	if source.tell(peerOf(t, first)); server.PeerCount() != 2 {
+	tell(source, append(liars, peerOf(t, first))...)
+	if tell(source, peerOf(t, first)); server.PeerCount() != 2 {
 		t.Fatal("a liar took a connection with it")
 	}
-	source.tell(peerOf(t, second))
+	tell(source, peerOf(t, second))
 	await(t, "the second in place of the first", func() bool { return connected(server, second) && !connected(server, first) })
 	if cancel(); <-ended == nil || connected(server, second) || !connected(server, static) {
 		t.Errorf("in the end it has %v", server.Peers())

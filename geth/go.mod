@@ -4,7 +4,7 @@ go 1.26.8
 
 require (
 	github.com/ethereum/go-ethereum v1.17.12
-	github.com/tessellate/peersample v0.0.0-20270110015004-9599bb11acf2
+	github.com/tessellate/peersample v0.0.0-20270110020528-a076cd703a25
 )
 
 require (

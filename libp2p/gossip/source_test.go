@@ -11,26 +11,14 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/test/harness"
 )
 
-// script is a source that yields each Neighbourhood or error that the test sends it.
-type script chan any
+// script also names its node.
+type script harness.Script
 
-func (s script) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
-	return func(yield func(peersample.Neighbourhood, error) bool) {
-		for {
-			var event any
-			select {
-			case event = <-s:
-			case <-ctx.Done():
-				event = ctx.Err()
-			}
-			hood, _ := event.(peersample.Neighbourhood)
-			if err, _ := event.(error); !yield(hood, err) || err != nil {
-				return
-			}
-		}
-	}
+func (s script) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
+	return harness.Script(s).Neighbours(ctx, request)
 }
 
 // ID is the one that hoodOf gives to every honest node.

@@ -60,7 +60,8 @@ func TestHostsThatSybilsHaveFilledStillReachTheirNeighbours(t *testing.T) {
 		hosts, nodes = append(hosts, h), append(nodes, node)
 	}
 	settled := func(i int) bool {
-		for hood := range nodes[i].Neighbours(ctx, peersample.NeighboursRequest{Count: 8}) {
+		for hood, err := range nodes[i].Neighbours(ctx, peersample.NeighboursRequest{Count: 8}) {
+			harness.WantNoError(t, err)
 			conns := hosts[i].Network().Conns()
 			isApart := func(p peersample.Peer) bool {
 				return !slices.ContainsFunc(conns, func(c network.Conn) bool { return string(c.RemotePeer()) == string(p.ServiceKey.Bytes()) })
@@ -74,7 +75,7 @@ func TestHostsThatSybilsHaveFilledStillReachTheirNeighbours(t *testing.T) {
 		harness.Await(t, 2*time.Minute, "eight neighbours, and no more callers than places", func() bool { return settled(i) })
 	}
 	cancel()
-	harness.Await(t, time.Minute, "only Sybils are left", func() bool {
+	harness.Await(t, time.Minute, "the first host's links are closed", func() bool {
 		return !slices.ContainsFunc(hosts, func(h host.Host) bool { return h.Network().Connectedness(hosts[0].ID()) == network.Connected })
 	})
 }

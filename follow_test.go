@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/scripted"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -48,7 +49,7 @@ func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testi
 			return hood
 		}
 		ctx, cancel := context.WithCancel(t.Context())
-		source, ended := make(harness.Script), make(chan error)
+		source, ended := make(scripted.Source), make(chan error)
 		go func() {
 			ended <- peersample.Follow(ctx, source, peersample.Follower{
 				Count: 2, Logger: slog.New(slog.NewTextHandler(&logs, nil)),

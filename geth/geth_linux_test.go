@@ -13,11 +13,11 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/geth"
-	"github.com/tessellate/peersample/test/harness"
+	"github.com/tessellate/peersample/internal/scripted"
 )
 
 // tell returns once the follower has hung up on those who have gone.
-func tell(source harness.Script, peers ...peersample.Peer) {
+func tell(source scripted.Source, peers ...peersample.Peer) {
 	for range 2 {
 		source <- peersample.Neighbourhood{Peers: peers}
 	}
@@ -56,7 +56,7 @@ func TestAServerKeepsItsNeighboursAndStaticNodesWhateverKeysOthersPublish(t *tes
 		others = append(others, started(t, newServer(t, address(127, 2+i, 0, 1), 10)))
 	}
 	static, first, second := others[0], others[1], others[2]
-	server, source := newServer(t, address(127, 1, 0, 1), 25), make(harness.Script)
+	server, source := newServer(t, address(127, 1, 0, 1), 25), make(scripted.Source)
 	server.StaticNodes = []*enode.Node{static.Self()}
 	started(t, server)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -11,14 +11,14 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/test/harness"
+	"github.com/tessellate/peersample/internal/scripted"
 )
 
 // script also names its node.
-type script harness.Script
+type script scripted.Source
 
 func (s script) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
-	return harness.Script(s).Neighbours(ctx, request)
+	return scripted.Source(s).Neighbours(ctx, request)
 }
 
 // ID is the one that hoodOf gives to every honest node.

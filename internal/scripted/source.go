@@ -1,4 +1,5 @@
-package harness
+// Package scripted gives tests a source of neighbours that says what they choose.
+package scripted
 
 import (
 	"context"
@@ -7,10 +8,10 @@ import (
 	"github.com/tessellate/peersample"
 )
 
-// Script is a source of neighbours that yields each Neighbourhood or error that the test sends it.
-type Script chan any
+// Source yields each Neighbourhood or error that the test sends it.
+type Source chan any
 
-func (s Script) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
+func (s Source) Neighbours(ctx context.Context, _ peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
 	return func(yield func(peersample.Neighbourhood, error) bool) {
 		for {
 			var event any

@@ -24,4 +24,4 @@ Two daemons ran among 200 to 5,000 played peers, and their censuses were read ev
 | 700 of 1,000 left, with 40% lost | The halted node counted 672 ± 18, and suggested 538 for 560 |
 | All 1,000 there, with 65% lost | It halted, counted 716 ± 12, and suggested 573 for 800, with the advice to compare other nodes first |
 
-The last three were as the census first stood. It [now allows for a lossy link](../hidden-prefixes.md#a-lossy-link), and advises 563 to 575 and nothing under 800 in the last two. Played peers never announce themselves again, which adds to the drift.
+The last three were as the census first stood. It now allows for a lossy link. With 30, 40 and 50% lost, the truth was then outside 2 of 132 intervals, and no advice was over 3% too low. It [now allows for a lossy link](../hidden-prefixes.md#a-lossy-link), and advises 563 to 575 and nothing under 800 in the last two. Played peers never announce themselves again, which adds to the drift.

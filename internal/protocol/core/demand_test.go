@@ -95,8 +95,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				for _, caller := range callers {
 					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
 				}
-				// A caller that misses at random misses far more than its share in some minutes, and draws more for that. So it is with dead prefixes.
-				if span = time.Minute; c.missOneIn > 0 || c.trouble != nil {
+				// A caller that misses at random misses far more than its share in some minutes, and draws more for that.
+				if span = time.Minute; c.missOneIn > 0 {
 					span = 5 * time.Minute
 				}
 				challenges := s.serve(span, callers...)

@@ -144,7 +144,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.nextReview = n.started + reviewEvery
 	n.log.Info("started", "id", n.id.String(), "network", c.Network, "listen", d.LocalAddr())
 
-	if saved.Usual.Largest() > 0 {
+	if saved.Usual.Unit = cmp.Or(saved.Usual.Unit, local.UntaggedAs()); saved.Usual.Largest() > 0 {
 		local.LastTag = cmp.Or(local.LastTag, saved.Usual.Unit)
 	}
 	p := enforce.New(local, kept, c.WallClock)

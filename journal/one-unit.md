@@ -75,7 +75,7 @@ The daemons of 0.8.2 served throughout, under the old floor. After the timer's n
 
 - **Every new map forgot the sizes.** A test that gives a node a map of its operator's choice during a cut then required 8 prefixes, and not 16. Such a map comes with no floor, so it is nobody's word on the size. Only a map that is named by its hash changes the tag.
 - **A node went on counting the old family.** Replies that were under way at the date entered the new memory: 26 prefixes where there were 20, and in a change to IPv6 a sample from IPv4. A request to a host that no longer counts now ends as if unanswered.
-- **The tag was not enough.** A volunteer who upgrades from 0.8.2 after the date has sizes without a tag, and they would halt the node. So the date also raises `shrunk-at`. That covers a change of only the cap too.
+- **The tag was not enough.** A volunteer who upgrades from 0.8.2 after the date has sizes without a tag, and they would halt the node. Raising `shrunk-at` on the date was meant to cure that. On daemons it did not: a size from 0.8.2 that is later than the last confirmation counts as seen under that word, so the node required 19 of its 14 prefixes. The files that it had kept can't tell in which unit it counted, since it keeps earlier ones for its peers. So the file states it, as `unit-since`. 0.8.2 can't start from a file with that key, so its sizes are from before. `shrunk-at` still rises, for a change of only the cap.
 - **The cap was compared even without a map,** so each new floor started the census afresh. That was found by reading.
 - **The scaled floor fell under 8** after a loss in a small network, and the doubt about that refused the cure. It now stops there.
 - **Making the map part of the floor's topic** would have saved a dozen lines. But `asmap=none`, published beside a cure, would have taken the cure back.

@@ -19,7 +19,7 @@ type layer struct {
 // numbered reports whether the settings are part of a series of network files.
 func (s *settings) numbered() bool {
 	return s.Serial != 0 || len(s.Publishers) > 0 || s.MinSignatures != 0 || s.Confirmed != "" || s.ShrunkAt != 0 || s.PublishersAt != 0 ||
-		s.Rotation != 0 || len(s.Timers) > 0 || s.Proposal != "" || s.Announces()
+		s.Rotation != 0 || len(s.Timers) > 0 || s.Proposal != "" || s.Announces() || s.UnitSince != ""
 }
 
 // readLayer sets the keys that a file gives, which must be among those allowed. The file may be signed.

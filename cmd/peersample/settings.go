@@ -96,6 +96,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.ASMapSHA256, "asmap-sha256", "", "start only with the AS map that has this `HASH`, or with none if it is \"none\"")
 	f.Float64Var(&s.ASCap, "as-cap", 0, "with an AS map: the `N` prefixes that one autonomous system counts for at most (default: 2.5% of the floor)")
 	f.StringVar(&s.Family, "family", "", "sample and count only this address `FAMILY`: ipv4, ipv6 or both (default both)")
+	f.StringVar((*string)(&s.UnitSince), "unit-since", "", "the `TIME` of the last announced change; the network commands write it")
 	f.StringVar((*string)(&s.NextDate), "next-date", "", "the `TIME` at which the next- settings replace those without that word")
 	f.IntVar(&s.NextMinPrefixes, "next-min-prefixes", 0, "the floor `N` from next-date on")
 	f.StringVar(&s.NextFamily, "next-family", "", "the `FAMILY` that counts from next-date on")

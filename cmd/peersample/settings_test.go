@@ -115,7 +115,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
 		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "as-cap": "2.5",
-		"next-date": "2027-01-05T03:00:00Z", "next-family": "ipv4", "next-as-cap": "2.5", "next-asmap-sha256": "none",
+		"next-date": "2027-01-05T03:00:00Z", "unit-since": "2027-01-03T03:00:00Z", "next-family": "ipv4", "next-as-cap": "2.5", "next-asmap-sha256": "none",
 		"shrunk-at": "3", "publishers-at": "3",
 		"asmap-sha256": "none", "api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
 		"timers": publicKey, "proposal": publicKey, "rotation": "2", "confirmed": "2027-01-04T03:00:00Z",

@@ -72,6 +72,15 @@ func (l *Local) Next() Counting {
 	return next
 }
 
+// UntaggedAs returns a Tag for the sizes that a release before 0.9 has saved. That can't start from a file
+// which tells of an announced change, so it has counted as before the change.
+func (l *Local) UntaggedAs() uint32 {
+	if l.File.UnitSince != "" {
+		return ^l.Tag()
+	}
+	return l.Tag()
+}
+
 // hasTurned reports whether the node is to count as Next does, when the network's file stands so.
 // The publishers say when. But once it has seen a size hold there it never turns back, or a stolen key could take its map away.
 // Until then it may, since a node that was off has yet to hear whether the change was called off.

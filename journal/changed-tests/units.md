@@ -9,7 +9,7 @@ A second reader's verdicts, from the diffs. The decision is [one unit](../one-un
 | `TestALoneNodeThatCountsBothFamilies…`, `TestAFirstMapHaltsANode…`, `TestRelease080KeepsAnOutrankedStep…` | Former expected failures. A lone node now refuses by rule, and says what to install. `TestAFirstMapHaltsNobodyAndCapsTheCloudFromTheFirstRound` demands the opposite of the second |
 | `TestANetworkThatMeetsAFloorMeetsEveryLowerOne`, `TestPublishCountsUnderTheCapThatItsFloorBrings`, `TestTheCapFollowsWhatTheNodeRequires`, a row of `TestDoubts` | Rule replaced: no floor moves the cap, which `TestTheCapIsTheOneThatWasGivenWhateverTheFloor` holds |
 | `TestAHigherFloorStopsAMappedNode…` | Rule replaced. Its floors went from 480–1,500 to 410–440, since a higher floor no longer raises the count |
-| `TestANewFloorHaltsNoNodeThatHasAMap` | Weaker for a file without `as-cap`, which it no longer covers. There the cap follows the floor until a `network` command writes it down, and `publish` doubts a file that would move it |
+| `TestANewFloorHaltsNoNodeThatHasAMap` | Weaker for a file without `as-cap`, which it no longer covers. There the cap follows the floor until a `network` command writes it down, and `publish` doubts a file that would move it. Since mended: its first file has none again |
 | Four rows of `TestDoubts` on the unit | Moved to `TestDoubtsAboutTheUnit`, as strict |
 | `TestANetworkChangesToIPv4AndThenEndsAHaltUnforced` | The same claims, by the new way |
 | `TestARunningNodeTakesNoLocalFileWithTheFloorOfAnotherUnit`, `TestAThiefsMoveIsTakenBackWithoutForce`, `TestEverySettingReachesTheDaemonFromEverySource` | Stricter: more cases |

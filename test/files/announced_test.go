@@ -227,3 +227,26 @@ func TestTheKeptFilesOfAMoveThatIsUnderWayOpenWhole(t *testing.T) {
 		}
 	})
 }
+
+// The memory is of release 0.8.2, which served without a map until after the date.
+func TestANodeThatIsUpgradedAfterTheDateForgetsItsFormerSize(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		first := harness.NewPublisher(t, 1).File(1, 19, 0)
+		_, next := cloudMap(t, 0, netfile.NextKey)
+		announced := fmt.Appendf(slices.Clone(first), "%snext-date = %q\nnext-min-prefixes = 11\n", next, netfile.DateOf(time.Now()))
+		f, err := netfile.Parse(announced)
+		harness.WantNoError(t, err)
+		turned, err := f.Turned().Step(nil)
+		harness.WantNoError(t, err)
+		for i, c := range []struct {
+			file  []byte
+			keeps bool
+		}{{first, true}, {announced, false}, {turned, false}} {
+			dir := t.TempDir()
+			harness.WantNoError(t, os.CopyFS(dir, os.DirFS("testdata/size-of-0.8.2")))
+			if s := m.Start(harness.Address(i), peersample.Config{NetworkFile: c.file, StateDir: dir}).Status(); (s.UsualPrefixes > 0) != c.keeps {
+				t.Errorf("its usual size is %d under\n%s", s.UsualPrefixes, c.file)
+			}
+		}
+	})
+}

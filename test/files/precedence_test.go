@@ -218,9 +218,9 @@ func TestANewFloorHaltsNoNodeThatHasAMap(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		alice := harness.NewPublisher(t, 1)
 		mapped := func(serial, floor int) []byte {
-			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\nas-cap = 1.5\n", upperLoopback)
+			return fmt.Appendf(alice.File(serial, floor, 0), "asmap = %q\nas-cap = 1.475\n", upperLoopback)
 		}
-		nodes := m.Following(mapped(1, 59), 72)
+		nodes := m.Following(fmt.Appendf(alice.File(1, 59, 0), "asmap = %q\n", upperLoopback), 72) // as release 0.8 wrote it
 		time.Sleep(30 * time.Second)
 		signed := alice.Sign(t, mapped(2, 60))
 		harness.WantNoError(t, nodes[0].Publish(signed, peersample.PublishOptions{}))

@@ -69,8 +69,8 @@ func (f *File) Turned() *File {
 	t := *f
 	t.Announcement, t.unturned = Announcement{}, f
 	t.MinPrefixes, t.MovedMinPrefixes, t.UnmovedConfirmed, t.UnmovedUnit = f.NextMinPrefixes, 0, "", ""
-	// The new floor is a person's word on the network's size. That also reaches a node which can't tell in what unit it has counted.
-	t.ShrunkAt = f.Serial
+	// The new floor is a person's word on the network's size. A lower cap needs that, since it keeps the tag of the unit.
+	t.ShrunkAt, t.UnitSince = f.Serial, f.NextDate
 	t.Family, t.ASCap = cmp.Or(f.NextFamily, f.Family), cmp.Or(f.NextASCap, f.ASCap)
 	t.Counted, _ = prefix.ParseFamily(t.Family) // as Parse has done
 	if f.NextASMapSHA256 != "" {

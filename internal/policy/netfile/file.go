@@ -77,6 +77,8 @@ type Settings struct {
 	Votes bool `toml:"votes" reload:"yes"`
 	// ASMapSHA256 is the hash of the only AS map that a node may have, or NoMap. If it is empty, any will do.
 	ASMapSHA256 string `toml:"asmap-sha256" reload:"yes"`
+	// UnitSince is the date of the last announced change, if there has been one.
+	UnitSince Date `toml:"unit-since" reload:"yes"`
 
 	Announcement
 }
@@ -143,7 +145,7 @@ func parse(body, signed []byte) (*File, error) {
 		return nil, explain(err)
 	}
 	faults := []error{f.readKeys(), f.readSeeds(), f.checkNumbers(), f.checkMapKey(), CheckEnd(body, f.Serial != 0 || len(f.Publishers) > 0)}
-	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.checkAnnouncement())
+	faults = append(faults, f.readFamily(), f.Confirmed.check("confirmed"), f.UnitSince.check("unit-since"), f.checkAnnouncement())
 	_, f.ambiguous = KeysIn(body)
 	f.Edition.Serial = uint32(f.Serial)
 	if signed != nil {

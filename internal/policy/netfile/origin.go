@@ -33,7 +33,7 @@ var topics = [...]struct {
 	keys []string
 }{
 	floorTopic: {"floor", []string{
-		"min-prefixes", "confirmed", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap",
+		"min-prefixes", "confirmed", "shrunk-at", "family", "private", "ipv4-prefix", "ipv6-prefix", "as-cap", "unit-since",
 		"next-date", "next-min-prefixes", "next-family", "next-asmap", "next-asmap-sha256", "next-as-cap",
 		"moved-min-prefixes", "unmoved-confirmed", "unmoved-unit",
 	}},

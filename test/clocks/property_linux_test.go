@@ -142,12 +142,10 @@ func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
 		if w.socket != "" { // virtual time can't pass while a lock is awaited
 			faults = append(faults, func() { w.t.Log("the daemon stalls"); w.daemon.hold(stall()) })
 		} else {
-			faults = append(faults, func() {
-				span := between(random, 600*time.Millisecond, 8*time.Second)
-				w.t.Log("a freeze of", span)
-				w.freeze(span, true)
-				time.Sleep(validity)
-			})
+			// Peers' clocks can't show the first of these.
+			for _, span := range []time.Duration{between(random, 600*time.Millisecond, 1500*time.Millisecond), between(random, time.Second, 8*time.Second)} {
+				faults = append(faults, func() { w.t.Log("a freeze of", span); w.freeze(span, true); time.Sleep(validity) })
+			}
 		}
 		for _, i := range random.Perm(len(faults)) {
 			// Steps come before each fault, and may hide it or be taken for it.

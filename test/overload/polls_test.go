@@ -137,9 +137,12 @@ func TestAPollThatWasOpenInAPauseGivesNoOldPeers(t *testing.T) {
 		}
 		harness.WaitReady(t, nodes[0].Node, time.Minute)
 		pauseSoon()
-		event, err := harness.PullPolls(t, nodes[0].Polls(t.Context(), peersample.PollSchedule{PollRequest: harness.AskTwenty, EachVote: true}))()
-		if err != nil || !errors.Is(event.Refusal, peersample.ErrCatchingUp) || event.Arrived != nil || len(event.Votes) > 0 {
+		next := harness.PullPolls(t, nodes[0].Polls(t.Context(), peersample.PollSchedule{PollRequest: harness.AskTwenty, EachVote: true}))
+		if event, err := next(); err != nil || !errors.Is(event.Refusal, peersample.ErrExpired) || event.Arrived != nil || len(event.Votes) > 0 {
 			t.Errorf("Polls gave %+v, error %v", event, err)
+		}
+		if event, err := next(); err != nil || event.Number == 1 || event.Arrived == nil {
+			t.Errorf("once peers have shown that it was only a step, Polls gave %+v, error %v", event, err)
 		}
 	})
 }

@@ -8,7 +8,7 @@ A second reader's verdicts. The reader wrote none of these rules.
 | `TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy`, `TestMarginHoldsHoweverTheSamplesAreShared`, and the audit's slow caller | Stricter for a caller that states its pace: it is refused at once, within a minute for three, and within 30 s for 75. |
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow`: a caller that misses three rounds in four, and one beside requests that can't be met | **Weaker, by the rule.** A slow caller that states nothing, or a slow reader of a fast stream, is now served under the floor. The threat model's table has what it risks. |
 | `TestRoundsAreIndependentHoweverTheyAreAsked`: the limits for several users | Stricter: 20 to 62 challenges a second, for 81 to 320. Thirty users may no longer come too soon. |
-| The same test's troubled cases | **Looser.** Their challenges are averaged over five minutes, for one, at the same limits, since one minute had 88 for a limit of 75. That is a limit on cost, and the checks of independence are as they were. |
+| The same test's troubled cases | **Looser.** Their challenges are averaged over five minutes, for one, at the same limits, since one minute had 88 for a limit of 75. That is a limit on cost, and the checks of independence are as they were. *The author has since put one minute back for all but the two cases with a third dead, and lowered their limits to 72 and 105. Before any change to dealing, 21 single minutes of those cost up to 81 and 156, for limits of 75 and 110.* |
 | `TestSeatComesAgainToACallerOnlyAfterItsRestUnlessTheRoundSaysSo`, `TestEverySeatThatComesAgainEarlyIsCountedTooSoon` | Rule replaced: a seat is now followed for each caller. The second is stricter, since it takes the worst case for open rounds. |
 | `TestSecondUsersRoundsAreApartFromItsFirstOn`, `TestGreedyCallerUsesUpNobodyElsesDraws`, `retire_test.go` | As strict. Each keeps its old case for the users of one caller. |
 | `TestAUsualUserGetsItsShareBesideAGreedyOneInEitherOrder` | Deleted with the shares. The test of a greedy caller has the property. |

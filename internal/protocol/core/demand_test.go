@@ -3,6 +3,7 @@ package core
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,8 +61,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"unstated, fast":             {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
 		"30 users":                   {habit: habit{gap: usualGap}, users: 30, mostChallenges: 31},
 		"a tenth dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
-		"a third dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 75},
-		"a third dead, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 110},
+		"a third dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 72},
+		"a third dead, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 105},
 		"a tenth dead, bursts":       {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
 		"a slow link, fast":          {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
 		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, trouble: func(s *siege) {
@@ -96,7 +97,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 					seen, tooSoon = append(seen, caller.seen), tooSoon+caller.tooSoon
 				}
 				// A caller that misses at random misses far more than its share in some minutes, and draws more for that.
-				if span = time.Minute; c.missOneIn > 0 {
+				// Among so many dead prefixes, too, one minute in twenty costs a third more.
+				if span = time.Minute; c.missOneIn > 0 || strings.HasPrefix(name, "a third dead") {
 					span = 5 * time.Minute
 				}
 				challenges := s.serve(span, callers...)

@@ -72,7 +72,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case n.driver.Age(began) > fresh.PollEnd(0, request.Timeout) || event.Expired(n.config.WallClock()):
+		case n.driver.Now() > fresh.PollEnd(began, request.Timeout) || n.driver.PausedSince(began) || event.Expired(n.config.WallClock()):
 			return ErrExpired
 		}
 		if voted = voted || event.Arrived != nil; event.Votes == nil && !show(event) {
@@ -94,7 +94,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 				return p.result, nil
 			}
 		default:
-			err = n.awaitChange(ctx, changed)
+			err = n.driver.Await(ctx, changed)
 			p.collect(func(vote Vote) {
 				if eager && !errors.Is(vote.Err, ErrNotAwaited) {
 					arrived = append(arrived, vote)
@@ -103,15 +103,4 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		}
 	}
 	return PollResult{}, err
-}
-
-func (n *Node) awaitChange(ctx context.Context, changed clock.Signal) error {
-	select {
-	case <-changed:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.driver.Done():
-		return ErrClosed
-	}
 }

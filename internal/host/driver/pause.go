@@ -84,14 +84,7 @@ func (d *Driver) AwaitVerdict(ctx context.Context) error {
 	if settled == nil {
 		return nil
 	}
-	select {
-	case <-settled:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-d.done.Done():
-		return ErrClosed
-	}
+	return d.Await(ctx, settled)
 }
 
 // Uncounted returns how much time since an instant the clock may have left out, unseen by peers.
@@ -105,12 +98,8 @@ func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
 	return min(lost, unseen)
 }
 
-// Age returns the time since a poll began. After a sign of a pause it is more than any lasts, since even a short one makes votes stale.
-func (d *Driver) Age(began core.Instant) time.Duration {
-	now := d.lock()
-	defer d.mu.Unlock()
-	if began <= d.pauses.signAt {
-		return now - began + core.Validity
-	}
-	return now - began
+// PausedSince reports whether there has been a sign of a pause since an instant. Even a short one makes votes stale.
+func (d *Driver) PausedSince(since core.Instant) (paused bool) {
+	d.Do(func(*core.Core, core.Instant) { paused = since <= d.pauses.signAt })
+	return paused
 }

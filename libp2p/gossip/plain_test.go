@@ -14,6 +14,9 @@ import (
 
 // beside runs a load with this package and with plain gossipsub, on the same links and options.
 func (l load) beside(t *testing.T) (ours, plain deliveries) {
+	if testing.Short() {
+		t.Skip("under the race detector the comparisons take minutes")
+	}
 	ours, plain = l.run(t, joinOurs), l.run(t, joinPlain)
 	t.Logf("\nours:  %v\nplain: %v", ours, plain)
 	if ours.repeats > 0 {

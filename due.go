@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
 
@@ -38,7 +39,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1), turns: clock.TurnsOf(ctx)}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -46,7 +47,9 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		}
 		defer leave()
 		defer context.AfterFunc(ctx, leave)()
+		awaitTurn := h.turns.Take()
 		reader.Go(func() {
+			awaitTurn()
 			for event, err := range source.Stream(reading, request) {
 				if err != nil {
 					h.end(err)
@@ -77,6 +80,7 @@ type held struct {
 	interval time.Duration
 	changed  chan struct{}
 	dropped  missed.Rounds
+	turns    clock.Turns
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
@@ -134,6 +138,7 @@ func (h *held) restWhileHung(ctx context.Context) {
 	back := h.back
 	h.mu.Unlock()
 	if back != nil {
+		defer h.turns.Take()()
 		select {
 		case <-back:
 		case <-ctx.Done():
@@ -175,10 +180,12 @@ func (h *held) await() (Event, error) {
 		if wait == 0 {
 			return event, err
 		}
+		awaitTurn := h.turns.Take()
 		select {
 		case <-time.After(wait):
 		case <-h.changed:
 		}
+		awaitTurn()
 	}
 }
 

@@ -41,6 +41,7 @@ const LeaveTime = core.Validity
 // answers polls until then, and only then calls Close, costs nobody a vote.
 func (n *Node) Leave(ctx context.Context) error {
 	n.SetServing(false, 0)
+	defer n.driver.Turns.Take()()
 	select {
 	case <-time.After(LeaveTime):
 		return nil

@@ -42,14 +42,20 @@ func (n *Node) Go(f func()) {
 	}()
 }
 
-// Sleep waits for a time and then for its turn. It returns an error as soon as the rule's context ends.
+// Wait calls a function that does nothing but wait, as for a channel, and returns in its turn.
+func (n *Node) Wait(wait func()) {
+	defer n.lane.take()()
+	wait()
+}
+
+// Sleep is Wait for a time. It returns an error as soon as the rule's context ends.
 func (n *Node) Sleep(span time.Duration) error {
-	awaitTurn := n.lane.take()
-	select {
-	case <-time.After(span):
-	case <-n.ctx.Done():
-	}
-	awaitTurn()
+	n.Wait(func() {
+		select {
+		case <-time.After(span):
+		case <-n.ctx.Done():
+		}
+	})
 	return n.ctx.Err()
 }
 

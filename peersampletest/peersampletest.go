@@ -3,7 +3,7 @@
 //
 // One goroutine runs at a time, in an order that follows from the seed. So a seed always gives the same history, and
 // rules may share variables without locks. To keep it so, a rule takes its chances from [Node.Rand], starts
-// goroutines with [Node.Go], waits only in [Node.Sleep] and in the node's methods, and does not depend on the order of a map.
+// goroutines with [Node.Go], waits only in peersample's calls, [Node.Sleep] and [Node.Wait], and does not depend on the order of a map.
 //
 // Ed25519 is replaced by a quick hash, and a node's work takes no time.
 package peersampletest

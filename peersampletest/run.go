@@ -164,7 +164,7 @@ func (r *run) start(m *machine, node int, wiped bool) (err error) {
 		return err
 	}
 	m.station, r.stations[st.Port] = st, st
-	if n.ctx, st.cancel = context.WithCancel(context.Background()); !planned.NoClient {
+	if n.ctx, st.cancel = context.WithCancel(st.replay.Turns.In(context.Background())); !planned.NoClient {
 		n.Go(func() { r.Rule(n.ctx, n) })
 	}
 	return nil

@@ -19,18 +19,22 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/memnet"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // Network is a lossless network in memory, in the virtual time of a synctest bubble.
 // Its nodes' randomness follows -seed, and no two step at one instant, so that most runs repeat.
+// For one that always does, and has attackers, use peersampletest.
 type Network struct {
 	T      testing.TB
 	Epoch  time.Time
 	starts atomic.Uint64
 
-	Mu    sync.Mutex
-	Ports map[netip.AddrPort]*Port
+	// Its Mu also guards what follows.
+	*memnet.Network
+	// pollDelays has how long the packets of polls take from a port.
+	pollDelays map[*Port]time.Duration
 	// sent holds when a packet of each kind last left on each path.
 	sent map[path]time.Time
 	// meddle, if set, may change a packet on its way, or drop it by returning false.
@@ -48,7 +52,9 @@ func InBubble(t *testing.T, test func(t *testing.T, m *Network)) {
 }
 
 func NewNetwork(t testing.TB) *Network {
-	return &Network{T: t, Epoch: time.Now(), Ports: map[netip.AddrPort]*Port{}, sent: map[path]time.Time{}}
+	m := &Network{T: t, Epoch: time.Now(), pollDelays: map[*Port]time.Duration{}, sent: map[path]time.Time{}}
+	m.Network = memnet.New(m.route)
+	return m
 }
 
 func (m *Network) LastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
@@ -57,21 +63,25 @@ func (m *Network) LastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
 	return m.sent[path{from, to, kind}]
 }
 
-// Port holds as many packets as a stock Linux socket holds full-size ones.
-type Port struct {
-	Net      *Network
-	addr     netip.AddrPort
-	Queue    []peersample.Packet
-	Overflow int
-	// Mapped shows IPv4 addresses as IPv6, as a dual-stack socket does.
-	Mapped bool
-	// Blind does not say where a packet was sent to.
-	Blind bool
-	// Frozen, if set, stops the node's loop until it is closed.
-	Frozen chan struct{}
+// route gives a packet to the meddler, and then to its port.
+func (m *Network) route(port *Port, packet peersample.Packet) {
+	from, kind := port.Addr, wire.Kind(packet.Data[1])
+	m.sent[path{from, packet.Remote, kind}] = time.Now()
+	if m.meddle != nil && !m.meddle(&from, &packet.Remote, packet.Data) {
+		return
+	}
+	var delay time.Duration
+	if kind.IsPoll() {
+		delay = m.pollDelays[port]
+	}
+	if to := m.Ports[packet.Remote]; to != nil {
+		to.Post(peersample.Packet{Remote: from, Local: to.Addr, Data: packet.Data}, delay)
+	}
 }
 
-const PortRoom = 184
+type Port = memnet.Port
+
+var AsIPv6 = memnet.AsIPv6
 
 type seededPort struct {
 	*Port
@@ -79,66 +89,6 @@ type seededPort struct {
 }
 
 func (p seededPort) Replay() driver.Replay { return replay(p.nth) }
-
-func (p *Port) LocalAddr() netip.AddrPort { return p.addr }
-
-func (p *Port) ReadBatch(packets []peersample.Packet) (int, error) {
-	p.Net.Mu.Lock()
-	defer p.Net.Mu.Unlock()
-	if frozen := p.Frozen; frozen != nil {
-		p.Frozen = nil
-		p.Net.Mu.Unlock()
-		<-frozen
-		p.Net.Mu.Lock()
-	}
-	n := copy(packets, p.Queue)
-	p.Queue = p.Queue[n:]
-	for i := 0; i < n && p.Blind; i++ {
-		packets[i].Local = netip.AddrPort{}
-	}
-	for i := 0; i < n && p.Mapped; i++ {
-		packets[i].Remote, packets[i].Local = AsIPv6(packets[i].Remote), AsIPv6(packets[i].Local)
-	}
-	return n, nil
-}
-
-func AsIPv6(a netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(netip.AddrFrom16(a.Addr().As16()), a.Port())
-}
-
-func (p *Port) WriteBatch(packets []peersample.Packet) (int, error) {
-	p.Net.Mu.Lock()
-	defer p.Net.Mu.Unlock()
-	for _, packet := range packets {
-		p.Net.sent[path{p.addr, packet.Remote, wire.Kind(packet.Data[1])}] = time.Now()
-		from := p.addr
-		if p.Net.meddle != nil && !p.Net.meddle(&from, &packet.Remote, packet.Data) {
-			continue
-		}
-		switch to := p.Net.Ports[packet.Remote]; {
-		case to == nil:
-		case len(to.Queue) == PortRoom:
-			to.Overflow++
-		default:
-			to.Queue = append(to.Queue, peersample.Packet{Remote: from, Local: to.addr, Data: bytes.Clone(packet.Data)})
-		}
-	}
-	return len(packets), nil
-}
-
-func (p *Port) Close() error {
-	p.Net.Mu.Lock()
-	defer p.Net.Mu.Unlock()
-	delete(p.Net.Ports, p.addr)
-	return nil
-}
-
-func (m *Network) Listen(addr netip.AddrPort) *Port {
-	m.Mu.Lock()
-	defer m.Mu.Unlock()
-	m.Ports[addr] = &Port{Net: m, addr: addr}
-	return m.Ports[addr]
-}
 
 // Node is a node whose log can be read and whose clocks can be set.
 type Node struct {

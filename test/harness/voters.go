@@ -1,7 +1,6 @@
 package harness
 
 import (
-	"bytes"
 	"iter"
 	"log/slog"
 	"net/netip"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/protocol/poll"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func CountVotes(result peersample.PollResult) (votes int) {
@@ -27,24 +25,6 @@ type Voters struct {
 	*Network
 	Nodes  []*Node
 	oneWay time.Duration
-}
-
-type delayedPort struct {
-	*Port
-	oneWay time.Duration
-}
-
-func (p delayedPort) WriteBatch(packets []peersample.Packet) (int, error) {
-	for _, packet := range packets {
-		packet.Data = bytes.Clone(packet.Data)
-		write := func() { _, _ = p.Port.WriteBatch([]peersample.Packet{packet}) }
-		if wire.KindOf(packet.Data).IsPoll() {
-			time.AfterFunc(p.oneWay, write)
-		} else {
-			write()
-		}
-	}
-	return len(packets), nil
 }
 
 // WantRoundTrips fails unless a time is that of so many, with a gathering at each end of each.
@@ -69,7 +49,10 @@ func NewVoters(m *Network, oneWay time.Duration) *Voters {
 
 func (v *Voters) StartVoter(addr netip.AddrPort, config peersample.Config) *Node {
 	n := &Node{Port: v.Listen(addr), Addr: addr}
-	config.Network, config.Transport, config.Logger = "test", delayedPort{n.Port, v.oneWay}, slog.New(slog.DiscardHandler)
+	v.Mu.Lock()
+	v.pollDelays[n.Port] = v.oneWay
+	v.Mu.Unlock()
+	config.Network, config.Transport, config.Logger = "test", n.Port, slog.New(slog.DiscardHandler)
 	config.Clock = func() time.Duration { return time.Since(v.Epoch) }
 	var err error
 	n.Node, err = peersample.Start(v.T.Context(), config)

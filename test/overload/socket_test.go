@@ -17,6 +17,7 @@ import (
 // then survives only if its shape is separate, or its sender was expected before the request left.
 type swampedPort struct {
 	*harness.Port
+	t       *testing.T
 	flooded atomic.Bool
 	queues  atomic.Int32
 	// expected says of each expected peer whether it has been written to since.
@@ -26,7 +27,7 @@ type swampedPort struct {
 
 func (p *swampedPort) Separate(shapes ...udp.Shape) error {
 	if p.shapes != nil || p.expected != nil {
-		p.Net.T.Error("Separate was called twice, or after Expect")
+		p.t.Error("Separate was called twice, or after Expect")
 	}
 	p.shapes = shapes
 	return nil
@@ -72,7 +73,7 @@ func (p *swampedPort) WriteBatch(packets []peersample.Packet) (int, error) {
 func TestNodeJoinsAndServesThroughASocketThatIsAlwaysFull(t *testing.T) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		peers := m.Cluster(30)
-		port, config := &swampedPort{Port: m.Listen(harness.Address(30))}, harness.Member()
+		port, config := &swampedPort{Port: m.Listen(harness.Address(30)), t: t}, harness.Member()
 		port.flooded.Store(true)
 		config.Network, config.Transport, config.Logger = "test", port, slog.New(slog.DiscardHandler)
 		config.Clock = func() time.Duration { return time.Since(m.Epoch) }

@@ -18,7 +18,7 @@ func (s Signal) Raise() {
 
 // Wait reports whether the signal was raised before ctx ended.
 func (s Signal) Wait(ctx context.Context) bool {
-	defer turnsOf(ctx).Take()()
+	defer TurnsOf(ctx).Take()()
 	select {
 	case <-s:
 		return true

@@ -16,10 +16,11 @@ func (t Turns) Take() (awaitTurn func()) {
 
 type turnsKey struct{}
 
-// In returns a context under which Signal.Wait takes turns.
+// In returns a context that carries them, for code that has no driver at hand.
 func (t Turns) In(ctx context.Context) context.Context { return context.WithValue(ctx, turnsKey{}, t) }
 
-func turnsOf(ctx context.Context) Turns {
+// TurnsOf returns those that In has put in a context, or nil.
+func TurnsOf(ctx context.Context) Turns {
 	t, _ := ctx.Value(turnsKey{}).(Turns)
 	return t
 }

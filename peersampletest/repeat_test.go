@@ -1,0 +1,115 @@
+package peersampletest_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/peersampletest"
+)
+
+var seeds = flag.Int("seeds", 1, "how many seeds to repeat")
+
+// busyRun has each node wait in every way that it can, on goroutines that share variables without a lock.
+// It returns the history, with a hash of all that they saw in the order in which they saw it.
+func busyRun(t *testing.T, seed uint64) string {
+	seen, served, turn := sha256.New(), map[string]int{}, 0
+	history := peersampletest.Run(t, peersampletest.Network{
+		Scenario: "testdata/everything.toml", Seed: seed,
+		Lie: func(_ *peersampletest.Node, query []byte) []byte { return fmt.Append(query, turn) },
+		Rule: func(ctx context.Context, n *peersampletest.Node) {
+			see := func(way string, ok bool, what ...any) {
+				if turn++; ok {
+					served[way]++
+				}
+				if ctx.Err() == nil {
+					fmt.Fprintln(seen, n.Index, n.Elapsed(), way, what)
+				}
+			}
+			useEveryWay(ctx, n, see, func() []byte { return fmt.Append(nil, turn) })
+		},
+	})
+	if ways := slices.Sorted(maps.Keys(served)); len(ways) != 9 {
+		t.Errorf("only these were served: %v", ways)
+	}
+	return fmt.Sprintf("%v %x", history, seen.Sum(nil)[:8])
+}
+
+func useEveryWay(ctx context.Context, n *peersampletest.Node, see func(way string, ok bool, what ...any), word func() []byte) {
+	request, nudges := peersample.Request{Count: 3}, make(chan int, 1)
+	n.Go(func() {
+		_ = peersample.AnswerQueries(ctx, n, func(q peersample.Query) ([]byte, bool) {
+			see("answers", true, q)
+			select {
+			case nudges <- n.Rand.Int():
+			default:
+			}
+			return word(), true
+		})
+	})
+	n.Go(func() {
+		for nudge := 0; ctx.Err() == nil; see("channel", nudge != 0, nudge) {
+			n.Wait(func() {
+				select {
+				case nudge = <-nudges:
+				case <-ctx.Done():
+				}
+			})
+		}
+	})
+	for range 2 { // these wake at the same instants
+		n.Go(func() {
+			for e := range n.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: request}, NextQuery: word, Interval: time.Second}) {
+				see("polls", len(e.Votes) > 0, e.Votes, e.Refusal)
+			}
+		})
+	}
+	stream := peersample.StreamRequest{Request: request, Interval: time.Second, Ahead: time.Second}
+	n.Go(func() {
+		for e := range n.Stream(ctx, stream) {
+			see("stream", len(e.Peers) > 0, e.Peers)
+		}
+	})
+	n.Go(func() {
+		for e := range peersample.WhenDue(ctx, n, stream, func(r peersample.Round) { see("due", false, r.Peers) }) {
+			see("due", len(e.Peers) > 0, e.Peers)
+		}
+	})
+	n.Go(func() {
+		for hood := range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
+			see("neighbours", len(hood.Peers) > 0, hood.Peers)
+		}
+	})
+	see("ready", n.WaitReady(ctx) == nil, n.ID())
+	for n.Sleep(time.Second) == nil {
+		peers, err := n.Sample(3)
+		see("sample", err == nil, peers, n.Status().Counters)
+		result, err := n.Poll(ctx, peersample.PollRequest{Request: request, Quorum: 2})
+		see("quorum", err == nil, result.Votes)
+	}
+}
+
+func TestOneSeedGivesOneHistory(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	histories := map[string]bool{}
+	for seed := range uint64(*seeds) {
+		runtime.GOMAXPROCS(1)
+		first := busyRun(t, seed+1)
+		t.Logf("seed %d: %s", seed+1, first)
+		runtime.GOMAXPROCS(8)
+		if again := busyRun(t, seed+1); again != first {
+			t.Errorf("seed %d gave %s, and then %s", seed+1, first, again)
+		}
+		histories[first] = true
+	}
+	if !testing.Short() && histories[busyRun(t, uint64(*seeds)+1)] {
+		t.Error("another seed gave the same history")
+	}
+}

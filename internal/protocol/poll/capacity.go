@@ -39,8 +39,6 @@ type capacity struct {
 	// burst is how many bytes to time next. With roomy, they may go beyond the limit.
 	burst float64
 	roomy bool
-	// A limit that only slow trials could find is not for others to raise. It is doubtful until one beyond it has renewed it.
-	disordered, doubtful bool
 }
 
 func newCapacity(now time.Duration) capacity {
@@ -53,9 +51,9 @@ func (c *capacity) limited(now time.Duration) bool { return now < c.limitedUntil
 func (c *capacity) weigh(now time.Duration, t *trial, filled bool) (told bool) {
 	took, agreed := t.behind.behind(t.ahead)
 	least := max(leastTiming, t.blur+GatherTime/4) // a stall parts answers by its own length
-	c.roomy, c.disordered = false, c.disordered && c.limited(now)
+	c.roomy = false
 	switch told = agreed && (took >= least || took > -least && !t.overflowed()); {
-	case !told, c.disordered && safeShare*t.sent > c.rate*took.Seconds():
+	case !told:
 	case took >= least:
 		rate := safeShare * t.sent / took.Seconds()
 		if stall := t.blur - GatherTime; c.limited(now) && stall > GatherTime && rate < c.rate {

@@ -82,9 +82,7 @@ func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (a
 	if answer || u.withinCourtesy(now, to, len(packet), 1) {
 		// If a queue stands in spite of the limit, that is too high, and so is the share. The pause must drain it all the same.
 		pauses := u.limited(now) && u.gauge.high || answer && u.courtesyUsed(now) >= answersPart
-		if kept = pauses && u.gathering.gather(local, to, packet); kept {
-			u.gathering.between -= size // the sampler counts it as sent
-		}
+		kept = pauses && u.gathering.gather(local, to, packet)
 		return !kept, kept
 	}
 	c.buffer = append(c.buffer[:0], packet...) // a trial's pings would overwrite it

@@ -41,13 +41,6 @@ type trial struct {
 	blur time.Duration
 	// known is how much of the queue that it has met is in the node's own count.
 	known time.Duration
-	// A slow one has taken so many steps, and the node has sent so many bytes since the volley ahead, and in the burst.
-	slow           bool
-	steps          int
-	between, burst float64
-	middle         *volley
-	// share is how much of the replies so far its burst is to have, and least how many bytes if there are so many.
-	share, least float64
 }
 
 type letter struct {
@@ -63,13 +56,8 @@ func (t *trial) due() time.Duration {
 	return t.ends
 }
 
-// wantsReplies reports whether there is a trial that has admitted fewer bytes than it times. A slow one still gathers after its last volley.
-func (t *trial) wantsReplies() bool {
-	if t != nil && t.behind != nil {
-		return t.admitted < t.sent
-	}
-	return t != nil && t.admitted < t.planned
-}
+// wantsReplies reports whether there is a trial that has admitted fewer bytes than it times.
+func (t *trial) wantsReplies() bool { return t != nil && t.admitted < t.planned }
 
 // gather keeps a reply, if there is a trial.
 func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
@@ -99,20 +87,7 @@ func (t *trial) release(config *Config, size float64) (sent float64) {
 // over reports whether the answers have had their time.
 func (t *trial) over(now time.Duration) bool {
 	waited := now - t.behind.sent - verdictTime
-	return t.ahead.answers+t.behind.answers == 2*Witnesses || waited >= t.ahead.until(Witnesses/3) || waited/2 >= t.swampedAfter()
-}
-
-// swampedAfter returns how long a third of the witnesses took to answer at all, if that is overdue and half of a volley is
-// missing. Otherwise it returns Never. A queue that overflows does both. So does a lossy link with room, if most peers are far.
-func (t *trial) swampedAfter() time.Duration {
-	var quickest volley
-	for i := range quickest.took {
-		quickest.took[i] = min(t.before.took[i], t.ahead.took[i], t.behind.took[i])
-	}
-	if took := quickest.until(Witnesses / 3); took > overdueTime && min(t.before.answers, t.ahead.answers) < majority {
-		return took
-	}
-	return Never
+	return t.ahead.answers+t.behind.answers == 2*Witnesses || waited >= t.ahead.until(Witnesses/3)
 }
 
 // drained reports whether the pause has shortened a queue, or ended its overflow.

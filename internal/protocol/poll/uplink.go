@@ -39,7 +39,6 @@ const (
 type uplink struct {
 	capacity
 	gauge gauge
-	lag   lag
 
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
@@ -75,7 +74,6 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	past := now - limitTime
 	return uplink{
 		capacity: newCapacity(now),
-		lag:      lag{noted: past, swampedUntil: now},
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
@@ -178,9 +176,6 @@ func (u *uplink) noteSent(size int, reply bool) {
 // addUnchecked counts packets that leave whether there is room or not. There may be any number of those, and
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
-	if u.gathering != nil {
-		u.gathering.between += bytes
-	}
 	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))
 	u.backlog, u.unchecked = u.backlog+bytes, u.unchecked+bytes
 }
@@ -215,7 +210,6 @@ func (c *Core) watchUplink(now time.Duration) {
 		}
 	} else if open != u.gauge.open {
 		u.unheard = 0
-		u.lag.restart(now)
 	}
 	if u.stepped = now; now-u.asked >= quietTime {
 		return
@@ -233,7 +227,7 @@ func (c *Core) watchUplink(now time.Duration) {
 func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	u, wait := &c.uplink, c.uplink.retrial
 	switch {
-	case u.gathering != nil, u.lag.due > 0 && now < u.released+trialTime, !loaded && (!u.gauge.high || u.gauge.open != nil):
+	case u.gathering != nil, !loaded && (!u.gauge.high || u.gauge.open != nil):
 		return
 	case loaded && u.limited(now):
 		wait = min(wait, calmPause)
@@ -255,7 +249,6 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
 	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy}
-	u.slowDown(now, u.gathering)
 	u.gauge.begin(u.gathering.before)
 }
 
@@ -264,13 +257,7 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 	for _, t := range u.trials {
 		t.blur = max(t.blur, now-u.stepped)
 	}
-	switch t := u.gathering; {
-	case t == nil:
-	case t.slow:
-		if now >= t.ends && t.proceed(now, config) {
-			u.endPause(config)
-		}
-	case now >= t.ends, u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial:
+	if t := u.gathering; t != nil && (now >= t.ends || u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial) {
 		t.send(now, config)
 		u.endPause(config)
 	}
@@ -304,12 +291,7 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	if drained && delay > t.blur+margin {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
-	if t.slow {
-		u.futile = !u.weighSlow(now, t)
-	} else {
-		u.futile = !u.weigh(now, t, u.filled(now))
-	}
-	u.noteLag(now, t)
+	u.futile = !u.weigh(now, t, u.filled(now))
 	// The limit rises neither for a flood alone, nor by a timing behind a queue, which may have dropped most of the burst.
 	if was.limited(now) && u.limited(now) && (now-u.shortAt > limitTime || delay > margin) {
 		u.rate = min(u.rate, was.rate)
@@ -326,7 +308,7 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	}
 	u.delay, u.retrial = delay, min(2*u.retrial, longestRetrial)
 	unsettled := u.roomy || u.timed == now || u.rate > 1.1*was.rate || u.burst > 2*was.burst || t.overflowed() && u.burst > volleySize
-	if u.standing || u.lag.hurries() || unsettled && (u.limited(now) || u.filled(now)) {
+	if u.standing || unsettled && (u.limited(now) || u.filled(now)) {
 		u.retrial = alertPause
 	}
 }

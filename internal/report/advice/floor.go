@@ -24,7 +24,7 @@ func (s *Facts) JudgeFloor() floor.Verdict {
 // floorFault advises a node that serves. It names no floor, since the census counts better.
 func (s *Facts) floorFault() string {
 	if s.Pressed {
-		return fmt.Sprintf("Fewer prefixes answer than the %d that are required, so the node draws up to five times as much as usual, and serves only callers that ask often enough, which four rounds of 20 a second are: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", s.Required)
+		return fmt.Sprintf("Fewer prefixes answer than the %d that are required, so the node draws up to five times as much as usual, and refuses callers that state a slow pace, such as one round a second: check this host's connection, and wait for a split to heal; if the whole network has shrunk, fetch its newest file and reload.", s.Required)
 	}
 	v := s.JudgeFloor()
 	finding := "T" + strings.TrimPrefix(v.Finding(), "t")

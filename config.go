@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/bitrate"
 	"github.com/tessellate/peersample/internal/host/names"
 	"github.com/tessellate/peersample/internal/host/store"
 	"github.com/tessellate/peersample/internal/policy"
@@ -97,6 +98,10 @@ type Config struct {
 	// PortMapping asks the home router to forward the node's port and ServicePort,
 	// by NAT-PMP or UPnP.
 	PortMapping bool
+	// Uplink is the upload rate that the node may count on, such as "1.5 Mbit/s" or "100 kB/s". A node that uses
+	// polls then holds back replies to keep all that it sends under that. If empty or "auto", it times its link by
+	// itself. That takes some seconds, and fails on a link that reorders packets, which Status.Advice then says.
+	Uplink string
 	// ServicePort is where the application listens, on the node's verified IP.
 	ServicePort uint16
 	// ServiceKey is up to MaxServiceKey opaque bytes, such as the application's
@@ -192,7 +197,8 @@ func (c *Config) local() (policy.Local, error) {
 	family, familyErr := prefix.ParseFamily(c.Family)
 	rules := prefix.Rules{Private: c.Private, Family: family, Bits4: c.IPv4PrefixBits, Bits6: c.IPv6PrefixBits, Cap: c.ASCap}
 	local := policy.Local{File: file, IgnorePublishers: c.IgnorePublishers, Floor: floor, Seeds: seeds, Counting: policy.Counting{Rules: rules, Named: c.ASMapSHA256}}
-	return local, errors.Join(c.checkLimits(), floorErr, familyErr, seedErr, netfile.CheckCap(c.ASCap), netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
+	_, uplinkErr := parseUplink(c.Uplink)
+	return local, errors.Join(c.checkLimits(), uplinkErr, floorErr, familyErr, seedErr, netfile.CheckCap(c.ASCap), netfile.CheckChosen(c.Private, c.ASMap, c.ASMapSHA256))
 }
 
 func (c *Config) maps() enforce.Maps {
@@ -275,6 +281,13 @@ func (c *Config) floor() (int, error) {
 		}
 	}
 	return floor, err
+}
+
+func parseUplink(text string) (bytesPerSecond float64, err error) {
+	if bytesPerSecond, err = bitrate.Parse(text); err != nil {
+		err = fmt.Errorf("uplink %q: %w", text, err)
+	}
+	return bytesPerSecond, err
 }
 
 func parseSeeds(texts []string) (seeds []names.Target, err error) {

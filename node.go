@@ -176,6 +176,8 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 		n.seeds.Set(machine, now, p.Seeds)
 	})
 
+	_ = n.SetUplink(c.Uplink) // local has checked it
+
 	d.Run(n.stepped)
 	d.Go(n.logChanges)
 	d.Go(n.disk.Run)

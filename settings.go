@@ -55,6 +55,15 @@ func (n *Node) SetSeeds(seeds []string) error {
 	}))
 }
 
+// SetUplink replaces Config.Uplink. After an error nothing has changed.
+func (n *Node) SetUplink(rate string) error {
+	bytesPerSecond, err := parseUplink(rate)
+	if err == nil {
+		n.driver.SetUplink(bytesPerSecond)
+	}
+	return invalid(err)
+}
+
 // SetASMap reads an AS map, as Config.ASMap does. An empty path removes a private network's map. It refuses what
 // Config.ASMapSHA256 does not allow. The usual size stays, so if the map lowers the count by a fifth, call ResetReach too.
 // After an error nothing has changed.
@@ -80,11 +89,11 @@ func (n *Node) SetCensusASMap(path string) error {
 }
 
 // PrepareReload reads the AS maps that config names, and changes nothing. Apply then puts them in force as a restart would,
-// together with config's NetworkFile, MinPrefixes, Family, ASCap, Seeds and Votes. It reads no file, and after an error nothing has changed.
+// together with config's NetworkFile, MinPrefixes, Family, ASCap, Seeds, Uplink and Votes. It reads no file, and after an error nothing has changed.
 func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 	c := n.given
 	c.NetworkFile, c.MinPrefixes, c.Seeds, c.Network, c.Private = config.NetworkFile, config.MinPrefixes, config.Seeds, n.config.Network, n.rules.Private
-	c.ASMap, c.NextASMap, c.CensusASMap = config.ASMap, config.NextASMap, config.CensusASMap
+	c.ASMap, c.NextASMap, c.CensusASMap, c.Uplink = config.ASMap, config.NextASMap, config.CensusASMap, config.Uplink
 	if c.Merged {
 		c.Family, c.ASMapSHA256, c.ASCap = "", "", 0
 	}
@@ -106,6 +115,7 @@ func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 		})
 		if err == nil {
 			n.SetVotes(config.Votes)
+			_ = n.SetUplink(config.Uplink) // local has checked it
 		}
 		return invalid(err)
 	}, nil

@@ -27,6 +27,7 @@ type settings struct {
 	Listen           string  `toml:"listen"`
 	Advertise        string  `toml:"advertise"`
 	PortMapping      bool    `toml:"port-mapping"`
+	Uplink           string  `toml:"uplink" reload:"yes"`
 	State            string  `toml:"state"`
 	API              string  `toml:"api"`
 	Metrics          string  `toml:"metrics"`
@@ -109,6 +110,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringVar(&s.Listen, "listen", peersample.DefaultListen, "UDP `IP:PORT` to bind; a wildcard serves IPv4 and IPv6")
 	f.StringVar(&s.Advertise, "advertise", "", "`HOST:PORT` at which others reach this node (default: learned)")
 	f.BoolVar(&s.PortMapping, "port-mapping", false, "ask the home router to forward the UDP port and the service port")
+	f.StringVar(&s.Uplink, "uplink", "auto", "upload `RATE` that a voter keeps under, such as 1.5Mbit/s; auto times the link")
 	f.StringVar(&s.State, "state", "", "`DIR` for the key and the memory (default ~/.local/state/peersample)")
 	f.StringVar(&s.API, "api", "", "`ADDRESS` of the local API, unix:PATH or tcp:HOST:PORT (default: api.sock in the state directory)")
 	f.StringVar(&s.Metrics, "metrics", "", "`HOST:PORT` that serves /metrics, /healthz and /readyz (default: none)")
@@ -199,6 +201,7 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 		MinReach:         s.MinReach,
 		DrawsPerSecond:   s.DrawsPerSecond,
 		PortMapping:      s.PortMapping,
+		Uplink:           s.Uplink,
 	}
 	faults = append(faults, config.Validate())
 	options := daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}
@@ -212,6 +215,7 @@ func (s *settings) fillDefaults() {
 	s.IPv6Prefix = cmp.Or(s.IPv6Prefix, prefix.DefaultBits6)
 	s.Family = cmp.Or(strings.ToLower(s.Family), "both")
 	s.Listen = cmp.Or(s.Listen, peersample.DefaultListen)
+	s.Uplink = cmp.Or(s.Uplink, "auto")
 	s.DrawsPerSecond = cmp.Or(s.DrawsPerSecond, peersample.DefaultDrawsPerSecond)
 	if s.Private && !s.numbered() {
 		s.MinPrefixes = cmp.Or(s.MinPrefixes, peersample.MinPeers)

@@ -91,22 +91,27 @@ func TestAVoterThatNobodyAsksKeepsItsSamplesInAFloodOfPings(t *testing.T) {
 	})
 }
 
-// Votes alone would fill the link, and one address floods it too.
+// challengeAFullLink has real peers challenge the node at a rate. Votes alone would fill its 0.65 Mbit/s, and one address floods it too.
+func challengeAFullLink(p *harness.Puppets, rate int) (answers, challenges int) {
+	behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
+	unproven{wire.Challenge, 9, 10 * time.Millisecond, false}.start(p)
+	time.Sleep(20 * time.Second)
+	challenges = 30 * rate
+	p.Locked(func() {
+		for i := range challenges {
+			p.After(time.Duration(i)*time.Second/time.Duration(rate), func() { p.ChallengeOnce(p.Hosts[i%300], func() { answers++ }) })
+		}
+	})
+	time.Sleep(32 * time.Second)
+	p.Locked(func() {})
+	return answers, challenges
+}
+
 func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
 	for _, rate := range []int{20, 100, 130, 200} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
-				behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
-				unproven{wire.Challenge, 9, 10 * time.Millisecond, false}.start(p)
-				time.Sleep(20 * time.Second)
-				challenges, answers := 30*rate, 0
-				p.Locked(func() {
-					for i := range challenges {
-						p.After(time.Duration(i)*time.Second/time.Duration(rate), func() { p.ChallengeOnce(p.Hosts[i%300], func() { answers++ }) })
-					}
-				})
-				time.Sleep(32 * time.Second)
-				p.Locked(func() {})
+				answers, challenges := challengeAFullLink(p, rate)
 				if short := answers < challenges*99/100; rate == 200 && answers >= challenges*3/4 {
 					knownbug.Shows(t, "full-link-sheds-answers", short, "%d of %d are answered", answers, challenges)
 				} else if short {
@@ -117,23 +122,27 @@ func TestOnAFullLinkEveryRealChallengerIsAnswered(t *testing.T) {
 	}
 }
 
-// The Answers alone would take more than the link, and the challengers come back with their cookies.
+// wantSamplesAmongChallengers has so many peers challenge the node, and come back with their cookies. The Answers alone would take more than its 0.4 Mbit/s.
+func wantSamplesAmongChallengers(p *harness.Puppets, callers int) {
+	voteThrough(p, (&modem{bitsPerSecond: 0.4e6, queue: time.Second}).carry)
+	var challenge func()
+	challenge = func() {
+		p.ChallengeOnce(p.Hosts[p.Random.IntN(callers)], func() {})
+		p.After(time.Second/400, challenge)
+	}
+	p.Locked(challenge)
+	time.Sleep(40 * time.Second)
+	if refused := refusedIn(p, 30*time.Second); refused > 0 {
+		p.T.Errorf("samples are refused for %v", refused)
+	}
+	p.T.Logf("it gives %.0f%% of its votes", 100*p.ShareIn(10*time.Second))
+}
+
 func TestRealChallengersLeaveAThinLinkItsSamples(t *testing.T) {
 	for _, callers := range []int{1, 40} {
 		t.Run(fmt.Sprint(callers), func(t *testing.T) {
 			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
-				voteThrough(p, (&modem{bitsPerSecond: 0.4e6, queue: time.Second}).carry)
-				var challenge func()
-				challenge = func() {
-					p.ChallengeOnce(p.Hosts[p.Random.IntN(callers)], func() {})
-					p.After(time.Second/400, challenge)
-				}
-				p.Locked(challenge)
-				time.Sleep(40 * time.Second)
-				if refused := refusedIn(p, 30*time.Second); refused > 0 {
-					t.Errorf("samples are refused for %v", refused)
-				}
-				t.Logf("it gives %.0f%% of its votes", 100*p.ShareIn(10*time.Second))
+				wantSamplesAmongChallengers(p, callers)
 			})
 		})
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -184,6 +183,8 @@ func TestAFarAndLossyLinkWithRoomPausesNoVotes(t *testing.T) {
 			p.Locked(func() { p.Distance, p.PingLag = 0, nil })
 			time.Sleep(30 * time.Second)
 		}
-		knownbug.Shows(t, "lossy-far-link-pauses-votes", given < 0.75, "it gives %.0f%% of the votes that the link lets through", 100*given)
+		if t.Logf("it gives %.0f%% of the votes that the link lets through", 100*given); given < 0.75 {
+			t.Error("that is under 75%")
+		}
 	})
 }

@@ -20,13 +20,17 @@ func refusedIn(p *harness.Puppets, span time.Duration) (refused time.Duration) {
 	return refused
 }
 
-// The link has room for 48 replies a second.
+// refusedAfterALeap has the node asked at a rate, on 0.5 Mbit/s, which has room for 48 replies a second.
+func refusedAfterALeap(p *harness.Puppets, rate float64) time.Duration {
+	p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 0.5e6, queue: 20 * time.Second}).carry })
+	harness.SetReply(p.T, p.Node, string(make([]byte, 1000)), time.Hour)
+	p.Ask(50, rate)
+	return refusedIn(p, time.Minute)
+}
+
 func TestALeapOfLoadDoesNotFillADeepQueue(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
-		p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 0.5e6, queue: 20 * time.Second}).carry })
-		harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
-		p.Ask(50, 120)
-		refused := refusedIn(p, time.Minute)
+		refused := refusedAfterALeap(p, 120)
 		if refused > 25*time.Second {
 			t.Fatalf("samples are refused for %v", refused)
 		}
@@ -34,17 +38,22 @@ func TestALeapOfLoadDoesNotFillADeepQueue(t *testing.T) {
 	})
 }
 
+// refusedAfterAnOutage has the node vote on 128 kbit/s, which then fails for 12 s.
+func refusedAfterAnOutage(p *harness.Puppets, queue time.Duration) time.Duration {
+	voteThrough(p, (&modem{bitsPerSecond: 128e3, queue: queue}).carry)
+	time.Sleep(time.Minute)
+	p.Locked(func() { p.Down = true })
+	time.Sleep(12 * time.Second)
+	p.Locked(func() { p.Down = false })
+	return refusedIn(p, 2*time.Minute)
+}
+
 func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 	for _, queue := range []time.Duration{300 * time.Millisecond, time.Second} {
 		for _, peers := range []int{50, 300} {
 			t.Run(fmt.Sprint(queue, " among ", peers), func(t *testing.T) {
 				harness.AmongPuppets(t, peers, func(t *testing.T, p *harness.Puppets) {
-					voteThrough(p, (&modem{bitsPerSecond: 8 * 16e3, queue: queue}).carry)
-					time.Sleep(time.Minute)
-					p.Locked(func() { p.Down = true })
-					time.Sleep(12 * time.Second)
-					p.Locked(func() { p.Down = false })
-					refused := refusedIn(p, 2*time.Minute)
+					refused := refusedAfterAnOutage(p, queue)
 					if t.Logf("samples are refused for %v", refused); refused > 30*time.Second {
 						t.Error("that is over 30 s")
 					}

@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,13 @@ func (m *modem) carryAt(now time.Time, size int) (wait time.Duration, lost bool)
 	}
 	m.free = now.Add(wait)
 	return max(wait, 0), false
+}
+
+// state tells the node the rate of its link, as an operator would.
+func state(p *harness.Puppets, bitsPerSecond float64) {
+	if err := p.SetUplink(fmt.Sprintf("%.0f bit/s", bitsPerSecond)); err != nil {
+		p.T.Fatal(err)
+	}
 }
 
 // behind puts the node behind a modem, where it answers 333 queries a second with about 1 Mbit/s.

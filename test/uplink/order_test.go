@@ -4,30 +4,32 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
-func TestALinkWithAQueueForEachFlowCarriesWhatFits(t *testing.T) {
+// Trials can't time a link that reorders packets before its queue. So those here have their rate stated.
+
+func TestALinkWithAQueueForEachFlowCarriesWhatFitsAtAStatedRate(t *testing.T) {
 	for _, regrouped := range []float64{0.7, 1} {
 		t.Run(fmt.Sprint(regrouped), func(t *testing.T) {
 			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 				link := &modem{bitsPerSecond: 0.65e6, queue: 1500 * time.Millisecond}
 				p.Locked(func() { p.Regrouped = regrouped })
+				state(p, link.bitsPerSecond)
 				behind(p, link)
 				time.Sleep(30 * time.Second)
-				const fits, span = 0.65, 70 * time.Second // longer than a limit lasts without a timing
+				const fits, span = 0.65, 70 * time.Second
 				refusals := countRefusals(p, span)
 				used := p.ShareIn(span) / fits
-				if t.Logf("%.0f%% of the votes that fit come in time, and %d rounds are refused", 100*used, refusals.Load()); used < 0.6 || refusals.Load() > 0 {
-					t.Error("want 60%, and none")
+				if t.Logf("%.0f%% of the votes that fit come in time, and %d rounds are refused", 100*used, refusals.Load()); used < 0.85 || refusals.Load() > 0 {
+					t.Error("want 85%, and none")
 				}
 				p.Locked(func() { link.bitsPerSecond = 5e6 })
-				time.Sleep(time.Minute)
+				state(p, link.bitsPerSecond)
+				time.Sleep(time.Second)
 				wantVotes(p, 10*time.Second)
 			})
 		})
@@ -62,7 +64,6 @@ func TestALinkWithRoomIsNotFullBecauseItsDelayFallsSteadily(t *testing.T) {
 	}
 }
 
-// The swing has about the period of a run of slow trials, so each may meet the same phase.
 func TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung(t *testing.T) {
 	wantVotesAfterSwings(t, 0, 10*time.Second)
 }
@@ -105,81 +106,66 @@ func wantVotesAfterSwings(t *testing.T, fade, rest time.Duration) {
 	}
 }
 
-// It shows by chance, so there are several voters. About a fifth of their votes fit.
-func TestAFarTooThinLinkThatReordersIsFoundFullInTwentySeconds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("every case would be skipped")
+// thinAndReordering has a busy voter's link shrink. Its queue drops pings as readily as replies, and callers challenge more often while it is long.
+func thinAndReordering(p *harness.Puppets, bitsPerSecond float64, queue time.Duration, asked float64) {
+	link := &modem{bitsPerSecond: bitsPerSecond, queue: time.Hour}
+	var challenge func()
+	challenge = func() {
+		gap := time.Second / 40
+		if link.free.Sub(p.Now) > queue/2 {
+			gap /= 3
+		}
+		p.ChallengeOnce(p.Hosts[p.Random.IntN(len(p.Hosts))], func() {})
+		p.After(time.Duration(p.Random.ExpFloat64()*float64(gap)), challenge)
 	}
-	var mute atomic.Bool
-	t.Cleanup(func() {
-		knownbug.Shows(t, "reordered-thin-link-stays-full", mute.Load(), "a voter gives under a tenth of its votes")
+	harness.SetReply(p.T, p.Node, string(make([]byte, 900)), time.Hour)
+	p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
+	p.Locked(challenge)
+	p.Ask(len(p.Hosts), asked)
+	time.Sleep(8 * time.Second)
+	p.Locked(func() {
+		p.Detour = 70 * time.Millisecond
+		p.Uplink = func(size int) (time.Duration, bool) {
+			if link.free.Sub(p.Now) > queue {
+				return 0, true
+			}
+			return link.carryAt(p.Now, size)
+		}
 	})
-	for rate := 140.0; rate < 200; rate += 10 {
-		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
-				link := &modem{bitsPerSecond: 0.45e6, queue: 2 * time.Second}
-				harness.SetReply(t, p.Node, string(make([]byte, 900)), time.Hour)
-				p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
-				p.Background(func(ctx context.Context) { p.Challenge(ctx, 30) })
-				p.Ask(len(p.Hosts), rate)
-				time.Sleep(8 * time.Second)
-				p.Locked(func() {
-					p.Detour = 70 * time.Millisecond
-					p.Uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.Now, size) }
+}
+
+// A seventh to a third of the votes fit, which is about 28 a second.
+func TestAVoterOnAThinLinkThatReordersIsAdvisedToStateItsRateAndThenVotes(t *testing.T) {
+	const bitsPerSecond, enough = 0.45e6, 20
+	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
+		for _, asked := range []float64{85, 110, 140, 190} {
+			t.Run(fmt.Sprint(queue, ", ", asked), func(t *testing.T) {
+				harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+					thinAndReordering(p, bitsPerSecond, queue, asked)
+					time.Sleep(20 * time.Second)
+					unaided, _ := p.VotesIn(5 * time.Second)
+					if unaided < enough/2 {
+						harness.WantText(t, p.Status().Advice, settingAdvice)
+					}
+					state(p, bitsPerSecond)
+					time.Sleep(30 * time.Second)
+					votes, _ := p.VotesIn(10 * time.Second)
+					if t.Logf("it gives %.0f votes a second, and gave %.0f unaided", votes, unaided); votes < enough {
+						t.Errorf("want %d", enough)
+					}
 				})
-				time.Sleep(20 * time.Second)
-				share := p.ShareIn(10 * time.Second)
-				if t.Logf("it gives %.0f%% of its votes", 100*share); share < 0.1 {
-					mute.Store(true)
-				}
 			})
-		})
+		}
 	}
 }
 
-// The queue drops pings as readily as replies, and callers challenge more often while it is long. A fifth to a third of the votes fit.
-func TestLinksThatReorderAndLoseMostPingsAreFoundFullInAMinute(t *testing.T) {
-	var mute atomic.Int64
-	t.Cleanup(func() {
-		if mute.Load() > 1 { // one in a hundred takes longer
-			t.Errorf("%d voters of eight give under 12 votes a second", mute.Load())
+func TestAThinLinkThatReordersCarriesVotesFromTheStartAtAStatedRate(t *testing.T) {
+	harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+		state(p, 0.45e6)
+		thinAndReordering(p, 0.45e6, 2*time.Second, 190)
+		votes, _ := p.VotesIn(10 * time.Second)
+		if t.Logf("it gives %.0f votes a second", votes); votes < 20 {
+			t.Error("want 20")
 		}
 	})
-	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
-		for _, rate := range []float64{85, 110, 140, 180} {
-			t.Run(fmt.Sprint(queue, ", ", rate), func(t *testing.T) {
-				harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
-					link := &modem{bitsPerSecond: 0.47e6, queue: time.Hour}
-					var challenge func()
-					challenge = func() {
-						gap := time.Second / 40
-						if link.free.Sub(p.Now) > queue/2 {
-							gap /= 3
-						}
-						p.ChallengeOnce(p.Hosts[p.Random.IntN(len(p.Hosts))], func() {})
-						p.After(time.Duration(p.Random.ExpFloat64()*float64(gap)), challenge)
-					}
-					harness.SetReply(t, p.Node, string(make([]byte, 900)), time.Hour)
-					p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
-					p.Locked(challenge)
-					p.Ask(len(p.Hosts), rate)
-					time.Sleep(8 * time.Second)
-					p.Locked(func() {
-						p.Detour = 70 * time.Millisecond
-						p.Uplink = func(size int) (time.Duration, bool) {
-							if link.free.Sub(p.Now) > queue {
-								return 0, true
-							}
-							return link.carryAt(p.Now, size)
-						}
-					})
-					time.Sleep(time.Minute)
-					votes, _ := p.VotesIn(20 * time.Second)
-					if t.Logf("it gives %.0f votes a second", votes); votes < 12 {
-						mute.Add(1)
-					}
-				})
-			})
-		}
-	}
 }

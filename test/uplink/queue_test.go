@@ -110,6 +110,9 @@ func TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue(t *testing.T) {
 						p.Detour, link.free = detour, time.Now().Add(link.queue)
 						p.Uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.Now, size) }
 					})
+					if detour > 0 {
+						state(p, link.bitsPerSecond)
+					}
 					harness.SetReply(t, p.Node, string(make([]byte, reply)), time.Hour)
 					p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
 					p.Background(func(ctx context.Context) { p.Challenge(ctx, 30) })

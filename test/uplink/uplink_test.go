@@ -90,7 +90,7 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
-				used, refusals := voteOnAShortLink(p, poll)
+				used, refusals := voteOnAShortLink(p, poll, false)
 				if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals); used < 0.7 || refusals > 0 {
 					t.Error("want 70%, and none")
 				}
@@ -103,7 +103,7 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 }
 
 // voteOnAShortLink returns the share that the node gives of the votes that fit, and how many rounds it refuses.
-func voteOnAShortLink(p *harness.Puppets, poll func(context.Context, *harness.Puppets)) (used float64, refused int64) {
+func voteOnAShortLink(p *harness.Puppets, poll func(context.Context, *harness.Puppets), stated bool) (used float64, refused int64) {
 	const span, replysBits = time.Minute, 8 * (97 + 200 + 42)
 	bits, challenges := 0.0, 0
 	p.Locked(func() {
@@ -124,6 +124,9 @@ func voteOnAShortLink(p *harness.Puppets, poll func(context.Context, *harness.Pu
 	_, asked := p.VotesIn(span)
 	link := &modem{queue: 300 * time.Millisecond}
 	p.Locked(func() { link.bitsPerSecond, p.Uplink = 0.7*bits/span.Seconds(), link.carry })
+	if stated {
+		state(p, link.bitsPerSecond)
+	}
 	fits := 1 - link.bitsPerSecond*3/7/(asked*replysBits)
 	refusals := countRefusals(p, 20*time.Second+2*span)
 	time.Sleep(20 * time.Second)

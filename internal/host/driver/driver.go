@@ -64,6 +64,8 @@ type Driver struct {
 	// callers counts the goroutines that wait for mu, other than the loop.
 	callers atomic.Int32
 	core    *core.Core
+	// uplink is the rate that the operator has stated, in bytes a second, or zero.
+	uplink float64
 	// polls is nil until they are used.
 	polls          *polls
 	pauses         pauses

@@ -28,6 +28,7 @@ func (d *Driver) openPolls(now core.Instant) *polls {
 	if d.polls == nil {
 		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, alarms: map[clock.Signal]core.Instant{}, queriesWait: clock.NewSignal()}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
+		d.polls.SetUplink(now, d.uplink)
 	}
 	return d.polls
 }
@@ -160,6 +161,18 @@ func (d *Driver) PollStatus() (poll.Counters, poll.Bottleneck) {
 		return poll.Counters{}, ""
 	}
 	return d.polls.Counters, d.polls.Bottleneck(d.now)
+}
+
+// PingsOverdue is poll.Core.Overdue. Only functions that Do runs may call it.
+func (d *Driver) PingsOverdue() bool { return d.polls != nil && d.polls.Overdue(d.now) }
+
+// SetUplink is poll.Core.SetUplink, also for polls that are yet to be used.
+func (d *Driver) SetUplink(bytesPerSecond float64) {
+	d.Do(func(_ *core.Core, now core.Instant) {
+		if d.uplink = bytesPerSecond; d.polls != nil {
+			d.polls.SetUplink(now, bytesPerSecond)
+		}
+	})
 }
 
 // PollDurations is empty until polls are used. Only functions that Do runs may call it.

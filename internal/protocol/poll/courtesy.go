@@ -39,9 +39,9 @@ func (u *uplink) courtesyUsed(now time.Duration) float64 {
 	return u.courtesies / (u.courtesyRate(now) * courtesyTime.Seconds())
 }
 
-// courtesyRate trusts only a rate that has been timed, so that a trial's pause drains the queue.
+// courtesyRate trusts only a rate that has been timed or stated, so that a trial's pause drains the queue.
 func (u *uplink) courtesyRate(now time.Duration) float64 {
-	if u.limited(now) {
+	if u.stated > 0 || u.limited(now) {
 		return courtesyShare * u.rate
 	}
 	return courtesyShare * firstRate
@@ -61,6 +61,10 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, group prefix.Ke
 func (u *uplink) withinAnswers(now time.Duration, group prefix.Key, proven bool) bool {
 	const ofProven, ofUnproven = 1, 2
 	used := u.answers / (answersShare * u.rate * courtesyTime.Seconds())
+	if u.stated > 0 {
+		// The count is then exact, so they may have all that the node's own packets leave.
+		used = u.unchecked / (u.rate * courtesyTime.Seconds())
+	}
 	if proven {
 		return used < 2 && u.callers.Charge(now, uint64(group), ofProven, allowanceOf(1-used))
 	}

@@ -32,9 +32,13 @@ type gauge struct {
 	usual, latest time.Duration
 }
 
+// busy reports whether the replies since the last reading are a cause for another.
+func (g *gauge) busy() bool {
+	return g.replies >= alertReplies || float64(g.echoes) >= max(alertEchoes, echoShare*float64(g.replies))
+}
+
 // due reports whether it is time for a reading.
 func (g *gauge) due(now time.Duration, alert bool) bool {
-	alert = alert || g.replies >= alertReplies || float64(g.echoes) >= max(alertEchoes, echoShare*float64(g.replies))
 	return g.open == nil && (now-g.began >= calmPause || alert && now-g.began >= alertPause)
 }
 

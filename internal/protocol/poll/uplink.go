@@ -38,7 +38,10 @@ const (
 // uplink decides how many replies the node's link can carry.
 type uplink struct {
 	capacity
-	gauge gauge
+	// stated is the rate that the operator has given, in bytes a second, or zero.
+	stated  float64
+	gauge   gauge
+	overdue overdueWatch
 
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
@@ -75,6 +78,7 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	return uplink{
 		capacity: newCapacity(now),
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
+		overdue:  overdueWatch{judged: now},
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
@@ -95,7 +99,7 @@ func (u *uplink) short(now time.Duration) bool   { return now-u.shortAt < shortT
 
 // queue returns how long a packet would wait.
 func (u *uplink) queue(now time.Duration) time.Duration {
-	if !u.limited(now) {
+	if u.followStated(now); !u.limited(now) {
 		u.trim()
 	}
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
@@ -108,7 +112,7 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 // uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. If they
 // could take it all while readings find no queue, no reply would be left to show that the link has gained room.
 func (u *uplink) uncheckedShare(now time.Duration) float64 {
-	if now-u.gauge.highAt < longestRetrial {
+	if u.stated > 0 || now-u.gauge.highAt < longestRetrial {
 		return 1
 	}
 	return 0.75
@@ -119,7 +123,8 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 // linkAdmits reports whether there is room for the reply to a query.
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
-	limited, queue := u.limited(now), u.queue(now)
+	queue := u.queue(now)
+	limited := u.limited(now)
 	if !limited && u.overdrawn() {
 		t := u.gathering
 		return t.wantsReplies()
@@ -167,6 +172,9 @@ func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 // noteSent takes each packet of the polls.
 func (u *uplink) noteSent(size int, reply bool) {
 	if bytes := float64(size + headers); reply {
+		if u.stated > 0 {
+			u.backlog = max(u.backlog+bytes-u.replySize, 0) // it was admitted at the mean size
+		}
 		u.replySize += (bytes - u.replySize) / 16
 	} else {
 		u.addUnchecked(bytes)
@@ -176,7 +184,11 @@ func (u *uplink) noteSent(size int, reply bool) {
 // addUnchecked counts packets that leave whether there is room or not. There may be any number of those, and
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
-	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))
+	longest := sureTime
+	if u.stated > 0 {
+		longest = statedQueue
+	}
+	bytes = min(bytes, max(u.rate*longest.Seconds()-u.unchecked, 0))
 	u.backlog, u.unchecked = u.backlog+bytes, u.unchecked+bytes
 }
 
@@ -204,6 +216,10 @@ func (c *Core) watchUplink(now time.Duration) {
 	u.callers.Release(now)
 
 	u.advanceTrials(now, &c.config)
+	u.overdue.advance(c.steps.readUntil(now))
+	if u.stated > 0 {
+		u.gauge.usual = longestUsual // without trials it could not follow a route that has become longer
+	}
 	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
 		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
@@ -216,18 +232,25 @@ func (c *Core) watchUplink(now time.Duration) {
 	}
 	c.considerTrial(now, false)
 	// A reading would meet the queue that a trial has just left.
-	if now-u.released >= alertPause && u.gauge.due(now, now-u.gauge.highAt < strainTime && !u.holding(now)) {
+	alert := u.stated == 0 && (u.gauge.busy() || now-u.gauge.highAt < strainTime && !u.holding(now))
+	if now-u.released >= alertPause && u.gauge.due(now, alert) {
 		if witnesses := c.config.Witnesses(Witnesses); witnesses != nil {
-			u.gauge.begin(sendVolley(now, &c.config, witnesses, 0))
+			u.read(sendVolley(now, &c.config, witnesses, 0))
 		}
 	}
+}
+
+// read takes a volley for a reading.
+func (u *uplink) read(v *volley) {
+	u.gauge.begin(v)
+	u.overdue.begin(v)
 }
 
 // considerTrial begins one if it is time to, after a high reading or for a load beyond the rate.
 func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	u, wait := &c.uplink, c.uplink.retrial
 	switch {
-	case u.gathering != nil, !loaded && (!u.gauge.high || u.gauge.open != nil):
+	case u.stated > 0, u.gathering != nil, !loaded && (!u.gauge.high || u.gauge.open != nil):
 		return
 	case loaded && u.limited(now):
 		wait = min(wait, calmPause)
@@ -249,7 +272,7 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
 	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy}
-	u.gauge.begin(u.gathering.before)
+	u.read(u.gathering.before)
 }
 
 // advanceTrials ends the pause that is over, and weighs the trials that are. One that a later one has overtaken was lost.

@@ -86,10 +86,10 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 	return ps, nil
 }
 
-// withMeshOf makes room in the mesh for every neighbour, and announces each message once to every peer outside it.
+// withMeshOf sizes the mesh for so many neighbours, and announces each message once to every peer outside it.
 func withMeshOf(count int) pubsub.Option {
 	p := pubsub.DefaultGossipSubParams()
-	p.D = max(count, 2) // the least that gossipsub accepts
+	p.D = max(count-count/outsideMesh, 2) // two is the least that gossipsub accepts
 	p.Dlo, p.Dhi, p.Dscore, p.Dout = p.D, p.D+1, 0, 0
 	p.HistoryLength = int(keepTime / heartbeat)
 	p.MaxIHaveMessages = p.HistoryLength // after a stall, all of a neighbour's announcements come in one heartbeat

@@ -220,3 +220,13 @@ func TestABadCountIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostWithAllItsNeighboursIsReadyToPublish(t *testing.T) {
+	for _, size := range []int{0, 6} { // gossipsub takes zero for a full mesh
+		load{withHome(mixed(9), sound), nil, func(w *world) {
+			ctx, cancel := context.WithTimeout(w.t.Context(), time.Second)
+			defer cancel()
+			must(w.t, w.topics[9].Publish(ctx, make([]byte, 16), pubsub.WithReadiness(pubsub.MinTopicSize(size))))
+		}}.run(t, joinOurs)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	// other's sessions for ever. More would use up the four retries of plain gossipsub.
 	refuseEvery  = 8
 	shortSession = 4 * time.Second
+	// One neighbour in so many is left out of the mesh.
+	outsideMesh = 4
 )
 
 // sessions decides with whom gossipsub talks, and on which connection. The swarm's own choice might
@@ -86,7 +88,7 @@ func (s *sessions) inMesh(id peer.ID) bool {
 			before++
 		}
 	}
-	return before >= len(s.verified)/4
+	return before >= len(s.verified)/outsideMesh
 }
 
 // trust makes a connection's peer a neighbour, until undo is called.

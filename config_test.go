@@ -30,6 +30,7 @@ func TestBadConfigNamesTheCause(t *testing.T) {
 		"no-census-map":               func(c *peersample.Config) { c.CensusASMap = filepath.Join(t.TempDir(), "no-census-map") },
 		"service-key: it has 65":      func(c *peersample.Config) { c.ServiceKey = make([]byte, 65) },
 		"min-prefixes -1":             func(c *peersample.Config) { c.MinPrefixes = -1 },
+		`uplink "1000"`:               func(c *peersample.Config) { c.Uplink = "1000" },
 		"min-reach 80":                func(c *peersample.Config) { c.MinReach = 80 },
 		"min-reach NaN":               func(c *peersample.Config) { c.MinReach = math.NaN() },
 		"draws-per-second 1000":       func(c *peersample.Config) { c.DrawsPerSecond = 1000 },

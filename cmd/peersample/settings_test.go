@@ -114,7 +114,7 @@ func TestEverySettingReachesTheDaemonFromEverySource(t *testing.T) {
 	check(t, err)
 	values := map[string]string{
 		"seeds": "a:1", "ipv4-prefix": "32", "ipv6-prefix": "64", "listen": "127.0.0.1:1", "advertise": "10.0.0.1:1",
-		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "as-cap": "2.5",
+		"private": "false", "family": "ipv4", "service-key": "ab", "min-reach": "0.9", "as-cap": "2.5", "uplink": "1.5 Mbit/s",
 		"next-date": "2027-01-05T03:00:00Z", "unit-since": "2027-01-03T03:00:00Z", "next-family": "ipv4", "next-as-cap": "2.5", "next-asmap-sha256": "none",
 		"shrunk-at": "3", "publishers-at": "3",
 		"asmap-sha256": "none", "api": "unix:/x", "metrics": ":1", "serial": "10", "publishers": publicKey, "min-signatures": "1",
@@ -245,6 +245,8 @@ func TestBadSettingsNameTheCause(t *testing.T) {
 		"service-port = 70000": "service-port 70000",
 		"service-key = \"xy\"": "hexadecimal",
 		"log-level = \"loud\"": `log-level "loud"`,
+		"uplink = '10 MB'":     "bits or bytes",
+		"uplink = 1000":        "uplink must be text",
 		"min-reach = 80.0":     "min-reach 80",
 	} {
 		if _, err := load(t, []string{networkFile + line}); err == nil || !strings.Contains(err.Error(), want) {

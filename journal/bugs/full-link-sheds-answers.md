@@ -1,6 +1,6 @@
 # A voter on a full, thin link leaves some real challengers unanswered
 
-Open, as the price of [another fix](challenges-hide-a-full-link.md). Found by a second reader of the tests.
+Open, as the price of [another fix](challenges-hide-a-full-link.md). A [stated rate](../stated-uplink.md) ends it: `TestEveryRealChallengerIsAnsweredAtAStatedRate`. Found by a second reader of the tests.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A leap of load behind a deep queue stops samples
 
-Open, but halved (K62). It was a stated cost of [an earlier fix](deep-queue-collapses.md).
+Open, but halved (K62). A [stated rate](../stated-uplink.md) ends it: `TestALeapOfLoadStopsNoSamplesAtAStatedRate`. It was a stated cost of [an earlier fix](deep-queue-collapses.md).
 
 ## Cause
 

@@ -1,6 +1,6 @@
 # A far voter on a lossy link with room pauses many of its votes
 
-Open, after an attempt. Found by a tester of the uplink's fixes. It came with the mend of [a far too thin link that reorders](reordered-thin-link-stays-full.md), which stays because that bug silenced voters for minutes.
+Fixed, by [deleting the slow trials](../stated-uplink.md). Found by a tester of the uplink's fixes. It came with the mend of [a far too thin link that reorders](reordered-thin-link-stays-full.md).
 
 ## How it showed
 
@@ -27,8 +27,8 @@ The script of the thin links passed with it, but had failed on busy cores, where
 
 ## Cost
 
-Nothing has changed.
+A thin link that reorders packets now needs the setting `uplink`.
 
 ## Tests
 
-`TestAFarAndLossyLinkWithRoomPausesNoVotes` is expected to fail. On six seeds its voter gives 58 to 68% of the votes that the link lets through, and 88 to 95% if no link counts as swamped.
+`TestAFarAndLossyLinkWithRoomPausesNoVotes` now gives 99%. With slow trials, on six seeds, its voter gave 58 to 68% of the votes that the link lets through, and 88 to 95% if no link counts as swamped.

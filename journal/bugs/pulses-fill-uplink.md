@@ -1,6 +1,6 @@
 # One address that asks in pulses takes a voter's uplink
 
-Open behind a shaper that saves up for a second or has a short queue (K83). Found by a tester of the fixes to votes.
+Open behind a shaper that saves up for a second or has a short queue (K83). A [stated rate](../stated-uplink.md) ends it: `TestAShapedLinkLosesNoVotesToPulsesAtAStatedRate`. Found by a tester of the fixes to votes.
 
 Since [timing the uplink](../timed-uplink.md), pulses of every tried shape leave the others 99% or more on a plain link. Behind a shaper they got about 96%, or as little as 64% if it saves up a second. That had three causes:
 

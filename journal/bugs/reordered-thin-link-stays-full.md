@@ -1,6 +1,6 @@
 # On a far too thin link that reorders, a voter can give no votes
 
-Open for the first 20 to 50 s, and rarely longer. The silence of minutes is mended. Found by a tester of the uplink's fixes. It is in 0.8.1 too.
+Open unless the operator gives a [stated rate](../stated-uplink.md), which ends it, and which `status` advises. Without one the silence lasts, since the slow trials that are described below are deleted. Found by a tester of the uplink's fixes. It is in 0.8.1 too.
 
 ## How it showed
 
@@ -28,7 +28,7 @@ The second row is from before [the second trial of a limit](swinging-delay-passe
 
 ## Tests
 
-`TestLinksThatReorderAndLoseMostPingsAreFoundFullInAMinute` has eight voters, and allows one to take longer. Two did before the fix. `TestAFarTooThinLinkThatReordersIsFoundFullInTwentySeconds` is still expected to fail.
+`TestAVoterOnAThinLinkThatReordersIsAdvisedToStateItsRateAndThenVotes` has eight voters. It shows their silence as an expected failure, and then the advice and its effect.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # A full link is not found if packets are reordered before its queue
 
-Fixed, except on [a far too thin link](reordered-thin-link-stays-full.md). Found by the audit's trial `links`, whose own link had that fault.
+The slow trials that mended this are deleted, so such a link needs a [stated rate](../stated-uplink.md). [The open bug](reordered-thin-link-stays-full.md) covers it. Found by the audit's trial `links`, whose own link had that fault.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A short uplink carries fewer votes than would fit
 
-Open, but much improved. Found by a tester of the polls.
+Open, but much improved. A [stated rate](../stated-uplink.md) leaves unused only the twentieth of the link that the node keeps free, which is a tenth of the votes here. Found by a tester of the polls.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # After a swinging delay, a voter with room withholds its votes
 
-Fixed for the time after the swing. Found by a tester of the clients.
+Fixed for the time after the swing, and wholly since [the slow trials were deleted](../stated-uplink.md). Found by a tester of the clients.
 
 ## How it showed
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -136,7 +138,14 @@ func thinAndReordering(p *harness.Puppets, bitsPerSecond float64, queue time.Dur
 
 // A seventh to a third of the votes fit, which is about 28 a second.
 func TestAVoterOnAThinLinkThatReordersIsAdvisedToStateItsRateAndThenVotes(t *testing.T) {
+	if testing.Short() {
+		t.Skip("every case would be skipped")
+	}
 	const bitsPerSecond, enough = 0.45e6, 20
+	var mute atomic.Bool
+	t.Cleanup(func() {
+		knownbug.Shows(t, "reordered-thin-link-stays-full", mute.Load(), "unaided, a voter gives under a third of the votes that fit")
+	})
 	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
 		for _, asked := range []float64{85, 110, 140, 190} {
 			t.Run(fmt.Sprint(queue, ", ", asked), func(t *testing.T) {
@@ -145,6 +154,7 @@ func TestAVoterOnAThinLinkThatReordersIsAdvisedToStateItsRateAndThenVotes(t *tes
 					time.Sleep(20 * time.Second)
 					unaided, _ := p.VotesIn(5 * time.Second)
 					if unaided < enough/2 {
+						mute.Store(true)
 						harness.WantText(t, p.Status().Advice, settingAdvice)
 					}
 					state(p, bitsPerSecond)

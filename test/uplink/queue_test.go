@@ -100,7 +100,8 @@ func TestALinkWithADeepQueueCarriesWhatFits(t *testing.T) {
 }
 
 // A busy voter's own packets take so much of the link that its full queue drains little during a trial. It needs 1 Mbit/s.
-func TestALinkIsFoundFullThoughPacketsAreReorderedBeforeItsQueue(t *testing.T) {
+// With a detour, which reorders its packets, it must be told the rate.
+func TestABusyVotersThinLinkCarriesWhatFits(t *testing.T) {
 	for _, detour := range []time.Duration{0, 140 * time.Millisecond} {
 		for _, link := range []modem{{bitsPerSecond: 0.6e6, queue: 1100 * time.Millisecond}, {bitsPerSecond: 0.45e6, queue: 2 * time.Second}} {
 			t.Run(fmt.Sprint(detour, ", ", link.bitsPerSecond, " bit"), func(t *testing.T) {

@@ -2,22 +2,34 @@ package uplink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
 
 const settingAdvice = "set uplink"
 
+func reload(p *harness.Puppets, uplink string) {
+	apply, err := p.PrepareReload(peersample.Config{MinPrefixes: len(p.Hosts) * 4 / 5, Uplink: uplink})
+	if err == nil {
+		err = apply()
+	}
+	if err != nil {
+		p.T.Fatal(err)
+	}
+}
+
 // The link is far faster, so only the setting holds the node back. It is asked for 1 Mbit/s, polls, and is flooded.
 func TestAllThatANodeSendsCountsAgainstItsStatedRate(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 		const stated, span = 0.6e6, 20 * time.Second
-		state(p, stated)
+		reload(p, "600 kbit/s")
 		bits := 0.0
 		behind(p, &modem{})
 		p.Locked(func() {
@@ -34,9 +46,10 @@ func TestAllThatANodeSendsCountsAgainstItsStatedRate(t *testing.T) {
 				t.Errorf("want from 90%% to all of %.0f", stated)
 			}
 		})
-		if err := p.SetUplink("auto"); err != nil {
-			t.Fatal(err)
+		if err := p.SetUplink("fast"); !errors.Is(err, peersample.ErrInvalidRequest) {
+			t.Errorf("a bad rate gives %v", err)
 		}
+		reload(p, "auto")
 		time.Sleep(5 * time.Second)
 		wantVotes(p, 5*time.Second)
 	})

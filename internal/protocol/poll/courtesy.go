@@ -9,13 +9,14 @@ import (
 
 // Anyone can draw a cookie, a Retry, an Answer or a piece of the file, and from a forged address too. An attacker would like
 // these courtesies to fill the link. So they are sure of only a share of it. Beyond that they need room, as a query beyond its quotas does.
+// A challenge that finds none gets a cookie first. Once its source is proven, its Answer goes before the votes.
 
 const (
 	// They are sure of courtesyShare of the rate, and of courtesyTime of that at once.
 	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
 	// Answers take only answersPart. The rest is for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
 	answersPart = 0.5
-	// All Answers together may take answersShare of a limited link. With their cookies, more would leave no room for the node's own draws.
+	// All Answers together may take answersShare of a link that trials have timed. With their cookies, more would leave no room for the node's own draws.
 	answersShare = 0.55
 	// On a limited link an address may have so many in a limit.QuotaPeriod, and fewer as the share runs out. The table has 2^courtesyBits counts.
 	courtesyQuota, courtesyBits = 250, 15

@@ -14,6 +14,8 @@ import (
 //
 // The last two leave together, so distance and other programs' queues delay them alike. They part by
 // the time that the link takes over the burst. The first two differ if the pause has drained a queue of the node's own.
+//
+// A link that reorders packets before its queue brings the last two together, and so looks fast. Its rate must be stated.
 
 const (
 	// trialTime is the usual pause. MostGathered replies are more than the quotas let in meanwhile.

@@ -140,3 +140,21 @@ func TestOnlyASecondFailedTryBarsLiftingALimitForLong(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatedRateEndsTheTrialUnderWayAndNoOtherBegins(t *testing.T) {
+	w := newWatcher()
+	w.considerTrial(w.now, true)
+	w.uplink.gathering.gather(prefix.Host{}, prefix.Host{}, make([]byte, 300))
+	if w.SetUplink(w.now, 100_000); w.replies != 1 {
+		t.Error("the gathered reply is lost")
+	}
+	const span = 10 * calmPause
+	w.pings = nil
+	for range span / GatherTime {
+		w.considerTrial(w.now, true)
+		w.run(1)
+	}
+	if most := Witnesses * int(span/calmPause); len(w.pings) > most || !w.Overdue(w.now) {
+		t.Errorf("it sends %d pings, of %d at most, and overdue is %v though none is answered", len(w.pings), most, w.Overdue(w.now))
+	}
+}

@@ -12,8 +12,17 @@ import (
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks again,
 // which keeps the link full, and the sampler's handshakes are lost with the rest. So the node counts
-// all that it sends into a queue of its own reckoning, which empties at the rate that trials have
-// timed. It answers a query only while that queue is short.
+// all that it sends into a queue of its own reckoning, which empties at the link's rate. It answers a query
+// within its quotas while that queue is under 250 ms, and any other while it is under 93 ms, so a flood is dropped first.
+//
+// The operator can state the rate (stated.go). Otherwise the node finds it in three steps:
+//
+//  1. Pings to random peers show that the link may be full (gauge.go). That alone holds nothing back, unless
+//     the node has sent far more than the link is known to carry, and the pings are overdue.
+//  2. A trial times a burst of replies, and shows whether the queue was the node's own (trial.go).
+//  3. If it was, and two timings agree, the node limits itself to 95% of that rate (capacity.go). It then repeats
+//     the trial at least every 4 s. The limit rises only by steps, and only for queries within their
+//     quotas. It ends when a trial beyond it meets no queue, or after a minute in which it is not needed.
 //
 // An attacker would like honest nodes to hold back their votes. But neither delay nor loss lowers
 // the rate, and what callers do can only bring a trial forward.

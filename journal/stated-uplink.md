@@ -1,0 +1,1 @@
+# A stated uplink rate, and no slow trials

@@ -65,3 +65,5 @@ So the tests hold every other host to the aim, and the overloaded one only to no
 - A hostile neighbour that announces first and sends nothing delays a fetch by a turn. Before, it could not. A home has at least one such neighbour 57% of the time, and four 0.5% of the time. Callers take no turns.
 - Gossipsub's table of seen messages has no bound, and whoever signs junk can now fill it for seven times as long. It was not measured. By arithmetic a valid message takes about 250 bytes, in two tables.
 - A host with under four neighbours loses part of a burst or a stall by default, as in plain gossipsub, and a full queue no longer prefers a host's own blocks. In 0.8.2 neither was so.
+- A peer of 0.8.2 is no longer spared late copies, and forgets after two minutes. So beside an overloaded host it can deliver a block again until it upgrades, as plain gossipsub does.
+- A publisher that waits for a mesh of seven or eight now waits in vain, unless it raises `Count`. Three of the testers' scripts wait so. With six in that place they pass.

@@ -55,6 +55,8 @@ Direct peers are outside the mesh, so the columns on the mesh overstate the harm
 
 ## The choice
 
+The mesh, the heartbeat and whose announcements count [have changed since](gossip-fetches.md).
+
 A host's mesh is its neighbours. A score under zero keeps it from grafting anyone else, and it ignores every graft in silence, so that it stays in its callers' meshes. It announces each message to all callers within 100 ms, and heeds only its neighbours' announcements, which bounds the copies that it asks for. No caller is ranked, so there is no seat to win.
 
 By itself, sending to the neighbours (`direct`) cures the even layout and not the crowded one. Announcing by itself cuts 3 s to 0.43 s in both. Without ignoring grafts the mesh falls apart even in peace (`shut`).

@@ -12,8 +12,17 @@ import (
 
 // Replies are most of what a voter sends, and a full uplink makes them late. Then every caller asks again,
 // which keeps the link full, and the sampler's handshakes are lost with the rest. So the node counts
-// all that it sends into a queue of its own reckoning, which empties at the rate that trials have
-// timed. It answers a query only while that queue is short.
+// all that it sends into a queue of its own reckoning, which empties at the link's rate. It answers a query
+// within its quotas while that queue is under 250 ms, and any other while it is under 93 ms, so a flood is dropped first.
+//
+// The operator can state the rate (stated.go). Otherwise the node finds it in three steps:
+//
+//  1. Pings to random peers show that the link may be full (gauge.go). That alone holds nothing back, unless
+//     the node has sent far more than the link is known to carry, and the pings are overdue.
+//  2. A trial times a burst of replies, and shows whether the queue was the node's own (trial.go).
+//  3. If it was, and two timings agree, the node limits itself to 95% of that rate (capacity.go). It then repeats
+//     the trial at least every 4 s. The limit rises only by steps, and only for queries within their
+//     quotas. It ends when a trial beyond it meets no queue, or after a minute in which it is not needed.
 //
 // An attacker would like honest nodes to hold back their votes. But neither delay nor loss lowers
 // the rate, and what callers do can only bring a trial forward.
@@ -38,8 +47,10 @@ const (
 // uplink decides how many replies the node's link can carry.
 type uplink struct {
 	capacity
-	gauge gauge
-	lag   lag
+	// stated is the rate that the operator has given, in bytes a second, or zero.
+	stated  float64
+	gauge   gauge
+	overdue overdueWatch
 
 	// backlog is how many bytes were in the queue at a time, and unchecked how many would have been without the replies.
 	backlog, unchecked float64
@@ -75,8 +86,8 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 	past := now - limitTime
 	return uplink{
 		capacity: newCapacity(now),
-		lag:      lag{noted: past, swampedUntil: now},
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
+		overdue:  overdueWatch{judged: now},
 		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
@@ -97,7 +108,7 @@ func (u *uplink) short(now time.Duration) bool   { return now-u.shortAt < shortT
 
 // queue returns how long a packet would wait.
 func (u *uplink) queue(now time.Duration) time.Duration {
-	if !u.limited(now) {
+	if u.followStated(now); !u.limited(now) {
 		u.trim()
 	}
 	u.courtesies = max(u.courtesies-u.courtesyRate(now)*(now-u.counted).Seconds(), 0)
@@ -110,7 +121,7 @@ func (u *uplink) queue(now time.Duration) time.Duration {
 // uncheckedShare returns how much of the rate the packets that are not replies may be counted as taking. If they
 // could take it all while readings find no queue, no reply would be left to show that the link has gained room.
 func (u *uplink) uncheckedShare(now time.Duration) float64 {
-	if now-u.gauge.highAt < longestRetrial {
+	if u.stated > 0 || now-u.gauge.highAt < longestRetrial {
 		return 1
 	}
 	return 0.75
@@ -121,7 +132,8 @@ func (u *uplink) trim() { u.backlog = min(u.backlog, u.rate*longestQueue.Seconds
 // linkAdmits reports whether there is room for the reply to a query.
 func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
-	limited, queue := u.limited(now), u.queue(now)
+	queue := u.queue(now)
+	limited := u.limited(now)
 	if !limited && u.overdrawn() {
 		t := u.gathering
 		return t.wantsReplies()
@@ -169,6 +181,9 @@ func (u *uplink) spend(now time.Duration, size float64) (leaves time.Duration) {
 // noteSent takes each packet of the polls.
 func (u *uplink) noteSent(size int, reply bool) {
 	if bytes := float64(size + headers); reply {
+		if u.stated > 0 {
+			u.backlog = max(u.backlog+bytes-u.replySize, 0) // it was admitted at the mean size
+		}
 		u.replySize += (bytes - u.replySize) / 16
 	} else {
 		u.addUnchecked(bytes)
@@ -178,10 +193,11 @@ func (u *uplink) noteSent(size int, reply bool) {
 // addUnchecked counts packets that leave whether there is room or not. There may be any number of those, and
 // a short queue drops them. So they count only until they alone would fill one. Trials find a longer queue.
 func (u *uplink) addUnchecked(bytes float64) {
-	if u.gathering != nil {
-		u.gathering.between += bytes
+	longest := sureTime
+	if u.stated > 0 {
+		longest = statedQueue
 	}
-	bytes = min(bytes, max(u.rate*sureTime.Seconds()-u.unchecked, 0))
+	bytes = min(bytes, max(u.rate*longest.Seconds()-u.unchecked, 0))
 	u.backlog, u.unchecked = u.backlog+bytes, u.unchecked+bytes
 }
 
@@ -209,31 +225,41 @@ func (c *Core) watchUplink(now time.Duration) {
 	u.callers.Release(now)
 
 	u.advanceTrials(now, &c.config)
+	u.overdue.advance(c.steps.readUntil(now))
+	if u.stated > 0 {
+		u.gauge.usual = longestUsual // without trials it could not follow a route that has become longer
+	}
 	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
 		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
 		}
 	} else if open != u.gauge.open {
 		u.unheard = 0
-		u.lag.restart(now)
 	}
 	if u.stepped = now; now-u.asked >= quietTime {
 		return
 	}
 	c.considerTrial(now, false)
 	// A reading would meet the queue that a trial has just left.
-	if now-u.released >= alertPause && u.gauge.due(now, now-u.gauge.highAt < strainTime && !u.holding(now)) {
+	alert := u.stated == 0 && (u.gauge.busy() || now-u.gauge.highAt < strainTime && !u.holding(now))
+	if now-u.released >= alertPause && u.gauge.due(now, alert) {
 		if witnesses := c.config.Witnesses(Witnesses); witnesses != nil {
-			u.gauge.begin(sendVolley(now, &c.config, witnesses, 0))
+			u.read(sendVolley(now, &c.config, witnesses, 0))
 		}
 	}
+}
+
+// read takes a volley for a reading.
+func (u *uplink) read(v *volley) {
+	u.gauge.begin(v)
+	u.overdue.begin(v)
 }
 
 // considerTrial begins one if it is time to, after a high reading or for a load beyond the rate.
 func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	u, wait := &c.uplink, c.uplink.retrial
 	switch {
-	case u.gathering != nil, u.lag.due > 0 && now < u.released+trialTime, !loaded && (!u.gauge.high || u.gauge.open != nil):
+	case u.stated > 0, u.gathering != nil, !loaded && (!u.gauge.high || u.gauge.open != nil):
 		return
 	case loaded && u.limited(now):
 		wait = min(wait, calmPause)
@@ -255,8 +281,7 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
 	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy}
-	u.slowDown(now, u.gathering)
-	u.gauge.begin(u.gathering.before)
+	u.read(u.gathering.before)
 }
 
 // advanceTrials ends the pause that is over, and weighs the trials that are. One that a later one has overtaken was lost.
@@ -264,13 +289,7 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 	for _, t := range u.trials {
 		t.blur = max(t.blur, now-u.stepped)
 	}
-	switch t := u.gathering; {
-	case t == nil:
-	case t.slow:
-		if now >= t.ends && t.proceed(now, config) {
-			u.endPause(config)
-		}
-	case now >= t.ends, u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial:
+	if t := u.gathering; t != nil && (now >= t.ends || u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial) {
 		t.send(now, config)
 		u.endPause(config)
 	}
@@ -304,12 +323,7 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	if drained && delay > t.blur+margin {
 		t.blur = 0 // no stall explains that queue, and a rough timing of it is better than none
 	}
-	if t.slow {
-		u.futile = !u.weighSlow(now, t)
-	} else {
-		u.futile = !u.weigh(now, t, u.filled(now))
-	}
-	u.noteLag(now, t)
+	u.futile = !u.weigh(now, t, u.filled(now))
 	// The limit rises neither for a flood alone, nor by a timing behind a queue, which may have dropped most of the burst.
 	if was.limited(now) && u.limited(now) && (now-u.shortAt > limitTime || delay > margin) {
 		u.rate = min(u.rate, was.rate)
@@ -326,7 +340,7 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	}
 	u.delay, u.retrial = delay, min(2*u.retrial, longestRetrial)
 	unsettled := u.roomy || u.timed == now || u.rate > 1.1*was.rate || u.burst > 2*was.burst || t.overflowed() && u.burst > volleySize
-	if u.standing || u.lag.hurries() || unsettled && (u.limited(now) || u.filled(now)) {
+	if u.standing || unsettled && (u.limited(now) || u.filled(now)) {
 		u.retrial = alertPause
 	}
 }

@@ -25,8 +25,10 @@ func scenario(t *testing.T, more string) string {
 func poller(show func(*peersampletest.Node, peersample.PollEvent)) func(context.Context, *peersampletest.Node) {
 	return func(ctx context.Context, n *peersampletest.Node) {
 		_ = n.SetReply(ctx, []byte("honest"), time.Hour) // the votes will tell
-		for event := range n.Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: peersample.Request{Count: 8}, Query: []byte("well?")}}) {
-			show(n, event)
+		for event, err := range n.Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: peersample.Request{Count: 8}, Query: []byte("well?")}}) {
+			if err == nil {
+				show(n, event)
+			}
 		}
 	}
 }

@@ -66,25 +66,25 @@ func useEveryWay(ctx context.Context, n *peersampletest.Node, see func(way strin
 	})
 	for range 2 { // these wake at the same instants
 		n.Go(func() {
-			for e := range n.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: request}, NextQuery: word, Interval: time.Second}) {
-				see("polls", len(e.Votes) > 0, e.Votes, e.Refusal)
+			for e, err := range n.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: request}, NextQuery: word, Interval: time.Second}) {
+				see("polls", len(e.Votes) > 0, e.Votes, e.Refusal, err)
 			}
 		})
 	}
 	stream := peersample.StreamRequest{Request: request, Interval: time.Second, Ahead: time.Second}
 	n.Go(func() {
-		for e := range n.Stream(ctx, stream) {
-			see("stream", len(e.Peers) > 0, e.Peers)
+		for e, err := range n.Stream(ctx, stream) {
+			see("stream", len(e.Peers) > 0, e.Peers, err)
 		}
 	})
 	n.Go(func() {
-		for e := range peersample.WhenDue(ctx, n, stream, func(r peersample.Round) { see("due", false, r.Peers) }) {
-			see("due", len(e.Peers) > 0, e.Peers)
+		for e, err := range peersample.WhenDue(ctx, n, stream, func(r peersample.Round) { see("due", false, r.Peers) }) {
+			see("due", len(e.Peers) > 0, e.Peers, err)
 		}
 	})
 	n.Go(func() {
-		for hood := range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
-			see("neighbours", len(hood.Peers) > 0, hood.Peers)
+		for hood, err := range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
+			see("neighbours", len(hood.Peers) > 0, hood.Peers, err)
 		}
 	})
 	see("ready", n.WaitReady(ctx) == nil, n.ID())

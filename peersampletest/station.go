@@ -133,10 +133,10 @@ func (s *station) askAttacker(fake, from prefix.Host, packet []byte) {
 // hostile is an adversary.Outbox. Attackers answer a packet as it leaves, so a reply takes two trips.
 type hostile struct {
 	*station
-	trips time.Duration
+	trips int
 }
 
 func (h hostile) Send(from, to prefix.Host, packet []byte, delay time.Duration) {
 	trip, _ := h.run.plan.Network.Fate(0, network.Link{}, h.planned.Link, 0) // attackers lose nothing
-	h.Post(peersample.Packet{Remote: from.AddrPort(), Local: to.AddrPort(), Data: packet}, h.trips*trip+delay)
+	h.Post(peersample.Packet{Remote: from.AddrPort(), Local: to.AddrPort(), Data: packet}, time.Duration(h.trips)*trip+delay)
 }

@@ -235,9 +235,9 @@ func TestCutsAtEveryStartUnderTheFloorGainAttackersLittle(t *testing.T) {
 	}
 }
 
-// loseLink presses the victim, and then takes its link away until it refuses.
-func (o *outage) loseLink() {
-	o.lose(24)
+// loseLink presses the victim by a loss, and then takes its link away until it refuses.
+func (o *outage) loseLink(percent float64) {
+	o.lose(percent)
 	o.during(40 * time.Second)
 	o.passes = func() bool { return false }
 	o.passUntil(false, notice)
@@ -267,25 +267,27 @@ func TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe(t *testing.T) {
 	knownbug.Shows(t, "slow-proof-in-a-loss", late, "it still refuses after a minute: %v", late)
 }
 
-// Neither may be taken for a full router.
+// Neither may be taken for a full router. The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers.
 func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]func(*outage){
-		"its link":         (*outage).loseLink,
-		"silent attackers": func(o *outage) { o.silence(24) },
-	} {
+	late := allowMisses(t, 1)
+	for name, fault := range map[string]func(*outage, float64){"its link": (*outage).loseLink, "silent attackers": (*outage).silence} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			for seed := range uint64(8) {
+			for seed := range uint64(12) {
 				o := newOutage(t, 12_000, seed+*sweepSeed)
 				o.settle(Config{})
-				fault(o)
-				o.during(time.Minute)
+				fault(o, 24)
+				if o.during(time.Minute); !late.want(o.serving(), "%s, siege %d: it refuses after a minute", name, o.salt) {
+					o.passUntil(true, 30*time.Second)
+				}
 				o.during(2*time.Minute).wantServed(t, 100, 100)
 				o.lose(0)
 				o.during(3 * time.Minute)
 				o.lose(24)
 				o.during(time.Minute).wantServed(t, 100, 100)
+				fault(o, 23)
+				o.passUntil(true, time.Minute)
 			}
 		})
 	}

@@ -150,23 +150,33 @@ func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
 	}
 }
 
-func TestOnlyAJoinIsMadeWithoutRest(t *testing.T) {
-	s := newSiege(t, 300, 1)
-	s.join(Config{})
-	if pause := s.victim.Pause(); pause != Step {
-		t.Errorf("it joins with pauses of %v", pause)
-	}
-	s.passUntil(true, time.Minute)
-	s.pass(time.Minute)
-	s.each = func() {
-		if pause := s.victim.Pause(); pause != Rest {
-			t.Fatalf("it pauses for %v: %s", pause, s.describe())
+// Later steps are short only to spread out a burst: of extra draws, or of repeats as the heal begins.
+func TestAfterItsJoinANodeRestsThroughACutAndItsHeal(t *testing.T) {
+	t.Parallel()
+	steps, short := 0, 0
+	for seed := range uint64(40) {
+		s := newSiege(t, 300, seed)
+		s.join(Config{})
+		if pause := s.victim.Pause(); pause != Step {
+			t.Errorf("it joins with pauses of %v", pause)
 		}
+		s.passUntil(true, time.Minute)
+		s.pass(time.Minute)
+		s.each = func() {
+			pause := s.victim.Pause()
+			steps, short = steps+1, short+oneIf(pause != Rest)
+			if bursts := s.victim.gate.Open() && s.victim.view.Pause(Rest) < Rest || s.victim.Lossy() && s.blocked == 0; pause != Rest && !bursts {
+				t.Fatalf("siege %d: it pauses for %v: %s", s.salt, pause, s.describe())
+			}
+		}
+		s.blocked = s.prefixes / 2
+		s.passUntil(false, notice)
+		s.blocked = 0
+		s.passUntil(true, time.Minute)
 	}
-	s.blocked = s.prefixes / 2
-	s.passUntil(false, notice)
-	s.blocked = 0
-	s.passUntil(true, time.Minute)
+	if t.Logf("%d of %d steps are short", short, steps); short > steps*3/10 {
+		t.Fail()
+	}
 }
 
 // Nineteen of twenty remembered prefixes are dead, each with four hosts, and the floor then accepts that.

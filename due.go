@@ -35,11 +35,12 @@ const hungAfter = 5 * time.Second
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	return func(yield func(Event, error) bool) {
 		var reader sync.WaitGroup
-		defer reader.Wait()
+		turns := clock.TurnsOf(ctx)
+		defer func() { defer turns.Take()(); reader.Wait() }()
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1), turns: clock.TurnsOf(ctx)}
+		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1), turns: turns}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -47,7 +48,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		}
 		defer leave()
 		defer context.AfterFunc(ctx, leave)()
-		awaitTurn := h.turns.Take()
+		awaitTurn := turns.Take()
 		reader.Go(func() {
 			awaitTurn()
 			for event, err := range source.Stream(reading, request) {

@@ -59,6 +59,12 @@ func (n *Node) Sleep(span time.Duration) error {
 	return n.ctx.Err()
 }
 
+// Close stops the node until the scenario starts it again. A rule need not call it.
+func (n *Node) Close() (err error) {
+	n.Wait(func() { err = n.Node.Close() })
+	return err
+}
+
 // Elapsed returns the time since the run began, by which the scenario dates its faults.
 func (n *Node) Elapsed() time.Duration { return n.run.now() }
 

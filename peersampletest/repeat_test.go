@@ -93,6 +93,9 @@ func useEveryWay(ctx context.Context, n *peersampletest.Node, see func(way strin
 		see("sample", err == nil, peers, n.Status().Counters)
 		result, err := n.Poll(ctx, peersample.PollRequest{Request: request, Quorum: 2})
 		see("quorum", err == nil, result.Votes)
+		if n.Index == 9 && n.Elapsed() > 25*time.Second {
+			see("ready", false, n.Close())
+		}
 	}
 }
 

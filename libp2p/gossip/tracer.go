@@ -45,7 +45,9 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 
 // inspect sees each RPC before gossipsub does. It makes the mesh one-way: gossipsub would answer
 // a caller's graft with a prune, which would take this host out of that caller's mesh.
-// A neighbour has what it announces, so it is not sent that. Callers take no turns at being asked, or a crowd of them could hold up every message.
+//
+// A neighbour has what it announces, so that counts as an IDONTWANT. A caller's own IDONTWANT would only take memory,
+// since it is sent nothing unasked. Callers take no turns at being asked, or a crowd of them could hold up every message.
 func (t tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
 	control := rpc.GetControl()
 	if control == nil {

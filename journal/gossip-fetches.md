@@ -15,7 +15,7 @@ The aim: on the same links and options, as much is delivered as by plain gossips
 | Rule | Without it | With it |
 |---|---|---|
 | **An answer has one message to a frame, and no empty control part.** Gossipsub answers in one RPC, which overruns a receiver's 32 places for validation | A home fetched 35 of a burst of 200. A plain caller got 67% of 100 a second | 200. All, with eight announcements a second for ten |
-| **A quarter of the neighbours stay outside the mesh, and callers' announcements are heeded.** Gossipsub announces nothing to a mesh, so nobody could fetch what a home's queue had dropped | A home with one neighbour gets out 27 to 65 of 200 | With eight, all 200 reach everyone |
+| **A quarter of the neighbours stay outside the mesh, and callers' announcements are heeded.** Gossipsub announces nothing to a mesh, so nobody could fetch what a home's queue had dropped | Of a burst of 200 from a home with eight neighbours, 270 to 880 of 2,000 deliveries came | All |
 | **A host asks one neighbour at a time,** for 750 ms each | The thin home's slowest message took 20 s | 4 to 19 s, by itself |
 | **An announcement counts as "don't send me that"** | 4 to 19 s | 0.8 s |
 | **Turns last 7.5 s while half of the neighbours are late** | After a stall of 2 s, a home on a half-full link never caught up, and lost 70 of 400 | It lost none |

@@ -107,7 +107,7 @@ func (c *Client) receiveNeighbours(ctx context.Context, request peersample.Neigh
 func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, latest chan report) (begun bool, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	origin := origin{earliest: c.now()}
+	origin, askedOn := origin{earliest: c.now()}, c.WallClock()
 	stream, err := c.api.StreamNeighbours(ctx, &pb.StreamNeighboursRequest{Count: int32(request.Count)})
 	if err != nil {
 		return false, err
@@ -117,6 +117,9 @@ func (c *Client) receiveReports(ctx context.Context, request peersample.Neighbou
 	defer cancel()
 	for ; stream.Receive(); begun = true {
 		hood, err := apiconv.DecodeNeighbourhood(stream.Msg())
+		if stream.Msg().ElapsedMs == nil {
+			hood.Elapsed = elapsedByExpiry(hood.Peers, askedOn, clock.Now()-origin.earliest.at)
+		}
 		made := origin.date(hood.Elapsed)
 		if err != nil || c.frozenSince(made) {
 			return true, err
@@ -126,9 +129,9 @@ func (c *Client) receiveReports(ctx context.Context, request peersample.Neighbou
 		default:
 		}
 		hood.Elapsed = made.at - began
-		// A report comes seconds before a neighbour expires, so that much doubt does no harm.
-		if latest <- (report{hood, made}); origin.vague(fresh.Grace) {
-			return true, nil
+		// The stream may have begun late, and then all its reports would look old.
+		if latest <- (report{hood, made}); clock.Now()-made.at > fresh.Grace {
+			return true, c.sleep(ctx, fresh.Grace)
 		}
 	}
 	return begun, cmp.Or(stream.Err(), io.ErrUnexpectedEOF)

@@ -8,11 +8,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
-	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
@@ -92,14 +90,6 @@ func TestADaemonWithoutPipesIsToBeUpgraded(t *testing.T) {
 	server := httptest.NewServer(handler)
 	defer server.Close()
 	if _, err := newClient(t, "tcp:"+server.Listener.Addr().String()).Sample(2); err == nil || !strings.Contains(err.Error(), "upgrade") {
-		t.Errorf("got %v", err)
-	}
-}
-
-func TestADaemonThatDoesNotDateItsStreamsIsToBeUpgraded(t *testing.T) {
-	old := dueIn(time.Second, 1, nil)
-	old.ElapsedMs = nil
-	if _, err := first(scripted(t, old).Rounds(t.Context(), peersample.Request{Count: 2}, 0)); err == nil || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -158,7 +158,11 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 		if message.PollEvent, fault = apiconv.DecodePollEvent(m); fault != nil {
 			return false
 		}
-		message.began = pace.origin.date(message.Elapsed)
+		if m.ElapsedMs != nil {
+			message.began = pace.origin.date(message.Elapsed)
+		} else {
+			message.began = pace.origin.dateByNumber(peersample.StreamRequest{Interval: s.schedule.Interval}, message.Number)
+		}
 		if message.origin = pace.origin; message.Arrived == nil {
 			message.turn = pace.arrived(message.Number, false)
 		}

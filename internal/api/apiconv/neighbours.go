@@ -1,7 +1,6 @@
 package apiconv
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/tessellate/peersample"
@@ -18,10 +17,9 @@ func EncodeNeighbourhood(hood peersample.Neighbourhood) *pb.StreamNeighboursResp
 // DecodeNeighbourhood is the inverse of EncodeNeighbourhood, without Added and Removed.
 func DecodeNeighbourhood(m *pb.StreamNeighboursResponse) (peersample.Neighbourhood, error) {
 	round, err := DecodeRound(&pb.SampleResponse{Peers: m.GetPeers()})
-	elapsed, undated := decodeElapsed(m.ElapsedMs)
-	hood := peersample.Neighbourhood{Peers: round.Peers, Elapsed: elapsed}
+	hood := peersample.Neighbourhood{Peers: round.Peers, Elapsed: decodeElapsed(m.GetElapsedMs())}
 	if m.GetRefusal() != nil {
 		hood.Refusal = DecodeRefusal(m.GetRefusal())
 	}
-	return hood, cmp.Or(undated, err)
+	return hood, err
 }

@@ -138,10 +138,8 @@ func (e *Encoder) PollEvent(event peersample.PollEvent) *pb.StreamPollsResponse 
 
 // DecodePollEvent is the inverse of Encoder.PollEvent. An event without votes is a refusal.
 func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err error) {
-	event.Number = m.GetNumber()
-	event.Elapsed, err = decodeElapsed(m.ElapsedMs)
+	event.Number, event.Elapsed = m.GetNumber(), decodeElapsed(m.GetElapsedMs())
 	switch {
-	case err != nil:
 	case m.GetResult() != nil:
 		event.PollResult, err = DecodePollResult(m.GetResult())
 	case m.GetArrived() != nil:

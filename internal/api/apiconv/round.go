@@ -119,14 +119,8 @@ func (e *Encoder) elapsed(d time.Duration) *float64 {
 	return &e.elapsedMs
 }
 
-// ErrUndated is the error for a stream's message without elapsed_ms, whose age nobody can tell.
-var ErrUndated = errors.New("it is older than this program, and does not say when it drew a round: upgrade and restart it")
-
-func decodeElapsed(ms *float64) (time.Duration, error) {
-	if ms == nil {
-		return 0, ErrUndated
-	}
-	return time.Duration(math.Round(*ms*1000)) * time.Microsecond, nil
+func decodeElapsed(ms float64) time.Duration {
+	return time.Duration(math.Round(ms*1000)) * time.Microsecond
 }
 
 // DecodeRound is the inverse of EncodeRound, with ages rounded up to milliseconds.
@@ -200,14 +194,11 @@ func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 
 // DecodeEvent is the inverse of EncodeEvent. An event without a round is a refusal.
 func DecodeEvent(m *pb.StreamRoundsResponse) (event peersample.Event, err error) {
-	if event.Elapsed, err = decodeElapsed(m.ElapsedMs); err != nil {
-		return event, err
-	}
 	if m.GetRound() != nil {
 		event.Round, err = DecodeRound(m.GetRound())
 	} else {
 		event.Refusal = DecodeRefusal(m.GetRefusal())
 	}
-	event.Number, event.DueAt = m.GetNumber(), decodeTime(m.GetDueAt())
+	event.Number, event.Elapsed, event.DueAt = m.GetNumber(), decodeElapsed(m.GetElapsedMs()), decodeTime(m.GetDueAt())
 	return event, err
 }

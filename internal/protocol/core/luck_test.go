@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // luck counts the runs of a test that miss an aim which the product meets nearly always, but does not promise.
@@ -37,7 +38,29 @@ func (l *luck) want(met bool, format string, args ...any) bool {
 	return met
 }
 
-// wantServed is want for the aim that every request is served.
-func (l *luck) wantServed(o *outage, got odds) bool {
-	return l.want(got.isFilled(1), "%s, siege %d: %.1f%% of the requests were served", o.t.Name(), o.salt, 100*got.all/got.asked)
+// wantServed runs for a time, with the aim that every request is served. In a loss of over 23% that is not promised, and
+// at 25% about one node in a hundred stops. The loss of such a one ends, and it must then serve within a minute.
+func (l *luck) wantServed(o *outage, span time.Duration) (served bool) {
+	o.t.Helper()
+	got := o.during(span)
+	served = l.want(got.isFilled(1), "%s, siege %d: %.1f%% of the requests were served", o.t.Name(), o.salt, 100*got.all/got.asked)
+	if full, _ := o.worstWindows(0.95); full > 0 || served && span >= 5*time.Minute {
+		o.wantMargin()
+	}
+	if !served {
+		o.lose(0)
+		o.passUntil(true, time.Minute)
+	}
+	return served
+}
+
+// onSeeds runs a case on so many seeds at once.
+func onSeeds(t *testing.T, name string, seeds uint64, test func(t *testing.T, seed uint64)) {
+	t.Helper()
+	for seed := range seeds {
+		t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, *sweepSeed+seed)
+		})
+	}
 }

@@ -46,12 +46,15 @@ func TestDrawsFollowDemandAtShortSteps(t *testing.T) {
 
 func TestLossOfAQuarterIsServedThroughAtShortSteps(t *testing.T) {
 	t.Parallel()
+	stops := allowMisses(t, 1)
 	eachShortStep(t, func(t *testing.T, step time.Duration) {
-		o := newOutage(t, 1500, 1)
-		o.settle(Config{})
-		o.stepEvery(step)
-		o.lose(25)
-		o.during(90*time.Second).wantServed(t, 100, 100)
+		for seed := range uint64(3) {
+			o := newOutage(t, 1500, uint64(step)+seed)
+			o.settle(Config{})
+			o.stepEvery(step)
+			o.lose(25)
+			stops.wantServed(o, 90*time.Second)
+		}
 	})
 }
 

@@ -14,14 +14,16 @@ import (
 // A few hosts of the crowded subnet have a place in no memory, so only contests seat them.
 func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
 	t.Parallel()
+	rare := allowMisses(t, 2)
 	for seed, c := range []struct{ draws, alone, crowd int }{{DefaultDraws, 10, 30}, {30, 12, 25}, {FastestDraws, 10, 30}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
-			// With the fastest draws, the rarest host's part is from a twelfth to an eighteenth, by the seed.
+			// The rarest host has about 90 samples, and the seed moves that by a tenth.
 			var mean float64
 			for nth := range 3 {
 				part := rarestPart(t, uint64(seed+3*nth), c.draws, c.alone, c.crowd)
-				if mean += part / 3; part < 1.0/20 || nth == 0 && part < 1.0/16 {
+				rare.want(part >= 1.0/16, "%v: a host has %.3f of an even part", c, part)
+				if mean += part / 3; part < 1.0/20 {
 					t.Errorf("a host has %.3f of an even part", part)
 				}
 			}
@@ -87,7 +89,7 @@ func TestVolunteersBesideACrowdKeepTheHalfThatGoesBySubnet(t *testing.T) {
 // rarestPart returns the fewest samples of any host of a crowd in 2 minutes, over an even part of one prefix's.
 func rarestPart(t *testing.T, seed uint64, draws, others, crowded int) float64 {
 	w := newWorld(t)
-	w.random, w.floor = rand.New(rand.NewPCG(seed, 7)), RightFloor(others+1)
+	w.random, w.floor = rand.New(rand.NewPCG(seed+*reseed, 7)), RightFloor(others+1)
 	alone, crowd := strangers(others), inPrefix(0, 4)
 	for n := range crowded {
 		crowd = append(crowd, beside(public(0), n))

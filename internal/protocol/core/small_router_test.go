@@ -39,16 +39,22 @@ func (o *outage) takeEntries(rate int) {
 	}
 }
 
+// The table takes nearly 2 minutes to fill, so the time to notice that counts from the first refusal.
 func TestAVoterWhoseUsualTrafficFillsItsRouterGoesOnStandby(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(3) {
+	late := allowMisses(t, 1)
+	for seed := range uint64(6) {
 		o := newVoterAtHome(t, seed)
 		o.route(4096, 2*time.Minute)
 		if o.during(3 * time.Minute); o.victim.status().Standing.Standby {
 			t.Fatal("it is on standby with no cause")
 		}
 		o.takeEntries(20)
-		if o.during(2 * time.Minute); !o.victim.status().Standing.SmallRouter || o.victim.self.AnswerFlags()&wire.Standby == 0 {
+		o.passUntil(false, 150*time.Second)
+		if o.during(12 * time.Second); !late.want(o.victim.status().Standing.SmallRouter, "seed %d: it has not noticed at its first call", seed) {
+			o.during(33 * time.Second)
+		}
+		if !o.victim.status().Standing.SmallRouter || o.victim.self.AnswerFlags()&wire.Standby == 0 {
 			t.Errorf("seed %d: its peers go on polling it", seed)
 		}
 	}

@@ -36,7 +36,8 @@ func TestStandbyUnderAStaleFloorGivesAttackersNoMoreThanUnderTheRightOne(t *test
 func TestFirstRoundsAmongPeersOnStandbyAreFair(t *testing.T) {
 	t.Parallel()
 	var first share
-	for seed := range uint64(30) {
+	// Attackers are due 12.5%. With so many starts, the limit is over three standard errors beyond that.
+	for seed := range uint64(240) {
 		s := newSiege(t, 2000, seed)
 		s.standBy()
 		disk := s.decayedDisk(1)

@@ -71,6 +71,15 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [as-quota.md](as-quota.md) | A quota for each AS after a plain draw, in place of its buckets |
 | [census.md](census.md) | What the census counts, and when it signals. Partly superseded by census-in-a-loss.md |
 | [census-in-a-loss.md](census-in-a-loss.md) | A census that stays true in a loss, and tells one from a split |
+| [one-size.md](one-size.md) | A node goes by the largest size that it or a third of its peers have seen, which only a word lowers. It supersedes confirmed-floor.md |
+| [one-unit.md](one-unit.md) | One unit at a time, changed on an announced date, and the cap on an AS as a number. It supersedes the moves of one-family.md, and the cap of as-quota.md |
+| [last-signature.md](last-signature.md) | Only `publish` completes a draft, and rival changes of keys converge. It supersedes `--abandon` and the unnumbered changes of key-succession.md |
+| [stated-pace.md](stated-pace.md) | A request states its pace, and no caller is judged |
+| [seats-have-no-owner.md](seats-have-no-owner.md) | Any user may be dealt any seat, and only one caller's users are kept apart |
+| [open-rounds.md](open-rounds.md) | A round that may yet be dropped gives no rest; the early seats traced |
+| [peers-clocks.md](peers-clocks.md) | Peers tell a node that it was frozen; where an Answer's facts go |
+| [silent-rounds.md](silent-rounds.md) | A mostly silent round is asked again, once |
+| [status-says-what-it-saw.md](status-says-what-it-saw.md) | `status` gives facts and no verdict; the probe and the summons go |
 
 ## The library and the daemon
 
@@ -108,6 +117,12 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
 | [ranking-cost.md](ranking-cost.md), [handshake-cost.md](handshake-cost.md), [wakeups.md](wakeups.md), [drop-path.md](drop-path.md), [speed.md](speed.md) | Where the CPU goes |
+| [stated-times.md](stated-times.md) | One clock, rounds that state their time, and what a step of the date costs |
+| [last-change-chooses.md](last-change-chooses.md) | A take is refused while a reply stands, and the revision is a typed detail |
+| [hidden-prefixes.md](hidden-prefixes.md) | The census states what may be hidden, and lowers its advice only on an hour's evidence |
+| [growth-at-once.md](growth-at-once.md) | The advice is always four fifths of the count; lists of hosts and of new holders |
+| [gossip-fetches.md](gossip-fetches.md) | Gossip without a backlog, beside plain gossipsub |
+| [other-stacks.md](other-stacks.md) | A helper that follows neighbours, a gate for callers, and go-ethereum under attack |
 
 ## The lab and the checks
 
@@ -141,6 +156,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [manual-read.md](manual-read.md) | A model reader's first jobs from the manual alone, and a wait that never ended |
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |
+| [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9.0 replaced |
 
 ## Superseded
 

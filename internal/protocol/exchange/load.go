@@ -9,16 +9,12 @@ const (
 	starvedAfter = 100 * time.Millisecond
 	// Some steps are prompt on a full host too, so a long wait is forgotten only over regainTime.
 	regainTime = 4 * time.Second
-	// Lateness is averaged over meanLateTime, in which one stall counts for little.
-	meanLateTime = 8 * time.Second
 )
 
 // load has how late the latest step was, and how full the cores seemed at that time, from 0 to 1.
 type load struct {
 	late, at time.Duration
 	full     float64
-	// mean is that of late, in which no step counts for more than starvedAfter.
-	mean time.Duration
 }
 
 func (l *load) starved() bool { return l.late >= starvedAfter }
@@ -28,13 +24,8 @@ func (x *Exchange) SetLate(late time.Duration) {
 	l := &x.requests.load
 	remembered := l.full - float64(x.now-l.at)/float64(regainTime)
 	seen := float64(late-usualLate) / float64(starvedAfter-usualLate)
-	weight := min(float64(x.now-l.at)/float64(meanLateTime), 1)
-	mean := l.mean + time.Duration(weight*float64(min(l.late, starvedAfter)-l.mean))
-	*l = load{late: max(late, 0), at: x.now, mean: mean, full: min(max(remembered, seen, 0), 1)}
+	*l = load{late: max(late, 0), at: x.now, full: min(max(remembered, seen, 0), 1)}
 }
-
-// MeanLate returns how late the steps of the last seconds have begun.
-func (x *Exchange) MeanLate() time.Duration { return x.requests.mean }
 
 // Spare returns how much room the host's cores seem to have for work that can wait, from 0 to 1.
 func (x *Exchange) Spare() float64 { return 1 - x.requests.full }

@@ -88,3 +88,23 @@ func TestTheLossOfThreeTenthsHaltsTheRestUntilItIsAccepted(t *testing.T) {
 	s.acceptLoss(RightFloor(s.prefixes))
 	s.passUntil(true, time.Minute)
 }
+
+// Three fifths of a network have left, a person has accepted that, and their addresses are still in the memory.
+// The size that the node then counts must stop it at 70%, where attackers have 14.3%.
+func TestASizeThatWasCountedAmongTheDeadStopsANodeInACut(t *testing.T) {
+	t.Parallel()
+	const left = 4000
+	for seed := range uint64(6) {
+		s := newSiege(t, left*5/2, seed)
+		s.hostile = left / 10
+		s.tellEveryLie()
+		s.settle(Config{MinPrefixes: left / 2})
+		s.prefixes = left
+		s.pass(10 * time.Second)
+		s.acceptLoss(left / 2)
+		s.pass(150 * time.Second)
+		s.blocked = left * 3 / 10
+		s.pass(time.Minute)
+		s.passWhile(false, 2*time.Minute)
+	}
+}

@@ -122,7 +122,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 
 	if recent := m.latest(m.patience, recentTicks); m.verdict == enough && recent.tries > 0 {
-		g.Size.see(elapsed, recent.count().all)
+		g.Size.see(elapsed, reading{recent.live(), recent.variance() * (recentTicks * tick).Seconds()})
 	}
 	return begins, proofFrom
 }

@@ -55,7 +55,7 @@ func (r *rig) pace() float64 {
 func (r *rig) step() {
 	r.now += step
 	for _, try := range r.answers[r.now] {
-		r.Meter.Answered(try, false)
+		r.Meter.Answered(try)
 	}
 	delete(r.answers, r.now)
 	if begins, from := r.Advance(r.now, r.population, false, usualStock); begins {

@@ -33,8 +33,6 @@ type member struct {
 	fileDue time.Duration
 	answers [2][]answer
 	due     float64
-	// known is the most prefixes that it has reached in this run.
-	known float64
 	// seen is the size that it has truly had in reach for an era, as the publishers have since lowered it.
 	seen float64
 }
@@ -52,7 +50,7 @@ type network struct {
 	date   time.Time
 	file   Floors
 	nodes  [members]*member
-	// Attackers cross every cut, unless they hide, and state the lie. A memory holds ghosts times what is known.
+	// Attackers cross every cut, unless they hide, and state the lie. A memory holds ghosts times the network.
 	honest, hostile, ghosts float64
 	hiding                  bool
 	lie                     uint16
@@ -88,7 +86,6 @@ func (h *network) start(n *member, saved Usual) {
 	n.Gate, n.answers = NewGate(h.now, NewSize(h.file, FloorShare, saved, time.Minute)), [2][]answer{}
 	n.Size.SetWallClock(h.date)
 	n.SetDrawn(1)
-	n.known = 0
 }
 
 // reached returns the members on a node's side, and how many of its live prefixes are honest and hostile.
@@ -106,12 +103,11 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 		n.Size.SetFloors(h.file)
 	}
 	for _, a := range n.answers[0] {
-		n.Meter.Answered(a.Try, false)
+		n.Meter.Answered(a.Try)
 		n.Heard(a.Try, a.size, false)
 	}
 	n.answers = [2][]answer{n.answers[1], n.answers[0][:0]}
-	n.known = min(max(n.known, honest+hostile), h.size())
-	population := h.ghosts * n.known
+	population := h.ghosts * h.size()
 	n.Advance(h.now, population, false, usualStock)
 	ask := func(try Try) {
 		switch drawn := h.random.Float64() * population; {
@@ -125,13 +121,16 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 			n.answers[1] = append(n.answers[1], answer{try, size})
 		}
 	}
+	const mostTries = 120
 	pace, extra := 10.0, 0.0
 	if n.Open() {
 		pace, extra = 20/n.Meter.Share(), max(n.Wanted()-20, 0)/n.Meter.Share()
+	} else if n.Close() {
+		pace = mostTries
 	} else if n.Hopeful() {
-		pace = 60
+		pace = max(60, 20/n.HopedShare())
 	}
-	for n.due += min(pace, 60) * step.Seconds(); n.due >= 1; n.due-- {
+	for n.due += min(pace, mostTries) * step.Seconds(); n.due >= 1; n.due-- {
 		ask(n.Meter.Try(h.now, population))
 	}
 	for range int(min(extra, 200) * step.Seconds()) {
@@ -185,8 +184,8 @@ func (h *network) judge(n *member, served float64) {
 		}
 	}
 	fail := func(promise string) {
-		h.t.Fatalf("%s: a node that reaches %.0f served %.0f%% of the time. It has seen %.0f, keeps %.0f, is told %.0f and has the floor %d. The peak is %.0f.\n%s",
-			promise, live, 100*served, n.seen, n.Size.Usual(), n.Size.stated, n.Size.Floor(), h.peak, strings.Join(h.log, "\n"))
+		h.t.Fatalf("%s: a node that reaches %.0f served %.0f%% of the time. It has seen %.0f, keeps %.0f, is told %.0f and has the floor %d. The peak is %.0f, and %.0f%% of its memory answers.\n%s",
+			promise, live, 100*served, n.seen, n.Size.Usual(), n.Size.stated, n.Size.Floor(), h.peak, 100*n.Meter.Share(), strings.Join(h.log, "\n"))
 	}
 	switch {
 	case live < fairReach*n.seen:
@@ -206,24 +205,32 @@ func (h *network) judge(n *member, served float64) {
 
 // publish spreads a file within 10 s. It lowers what has been seen to a share.
 func (h *network) publish(floor int, share float64) {
-	h.file.All, h.file.Confirmed, h.file.Serial, h.peak = floor, h.date, h.file.Serial+1, share*h.peak
+	h.file.All, h.file.Serial, h.peak = floor, h.file.Serial+1, share*h.peak
 	for _, n := range h.nodes {
 		n.fileDue, n.seen = h.now+time.Duration(h.random.Int64N(int64(10*time.Second))), share*n.seen
 	}
 }
 
-// runTimer lets days pass. It then does as the timer does at the first node, which is to confirm only a floor that was right at its quietest.
+// Timer is the real timer's step at a node that serves, for its counts now and at its quietest. An external test sets it, since it imports this package.
+var Timer func(floor, usual, live, quiet int) (next int, confirmed bool, err error)
+
+// runTimer lets days pass, and then runs the timer at the first node.
 func (h *network) runTimer(days int) {
 	h.date = h.date.AddDate(0, 0, days)
 	for _, n := range h.nodes {
 		n.Size.SetWallClock(h.date)
 	}
-	n, most := h.nodes[0], TimerStep(h.file.All)
-	floor := min(max(RightFloor(int(max(n.Size.Usual(), h.quiet))), h.file.All-most), h.file.All+most)
-	if n.Open() && !n.Pressed() && float64(floor) >= 0.97*FloorShare*h.quiet {
+	n := h.nodes[0]
+	_, honest, hostile := h.reached(n)
+	floor, confirmed, err := Timer(h.file.All, int(math.Round(n.Size.Usual())), int(honest+hostile), int(h.quiet))
+	switch h.quiet = 0; {
+	case err != nil || !n.Open() || n.Pressed():
+	case confirmed:
+		h.file.Confirmed = h.date
 		h.publish(floor, 1-max(1.0/stepParts, 1/FloorShare/h.peak))
+	case floor != h.file.All:
+		h.publish(floor, 1)
 	}
-	h.quiet = 0
 }
 
 // accept is a person's word, in a network that is whole. A newcomer starts, and one node takes no file for an era.
@@ -236,7 +243,7 @@ func (h *network) accept() {
 	}
 	h.wipe(h.nodes[1])
 	h.publish(RightFloor(int(h.size())), 0)
-	h.file.ShrunkAt, h.nodes[2].fileDue = h.file.Serial, h.now+era+step
+	h.file.Confirmed, h.file.ShrunkAt, h.nodes[2].fileDue = h.date, h.file.Serial, h.now+era+step
 	h.pass("a person accepts %.0f", h.size())
 }
 

@@ -57,24 +57,24 @@ type Meter struct {
 	short float64
 }
 
-// count is a number of prefixes, and how many of them are IPv6.
-type count struct{ all, ipv6 float64 }
-
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
 // Unseated counts the soundings among the tries.
-type tally struct{ tries, unseated, tried, answered, answered6, prompt float32 }
+type tally struct{ tries, unseated, tried, answered, prompt float32 }
 
 func (t tally) plus(u tally, times float32) tally {
 	return tally{
 		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.answered6 + times*u.answered6, t.prompt + times*u.prompt,
+		t.answered + times*u.answered, t.prompt + times*u.prompt,
 	}
 }
 
 // live is NaN if there are no tries, so that it is neither over nor under anything.
 func (t tally) live() float64 { return float64(t.answered / t.tries) }
 
-func (t tally) count() count { return count{t.live(), float64(t.answered6 / t.tries)} }
+// variance is that of live.
+func (t tally) variance() float64 {
+	return max(t.live()*(t.population()-t.live()), 0) / float64(t.tries)
+}
 
 // draws are the tries that were for seats.
 func (t tally) draws() float32 { return t.tries - t.unseated }
@@ -140,18 +140,14 @@ func (m *Meter) counts(try Try) bool {
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
-func (m *Meter) Answered(try Try, ipv6 bool) {
+func (m *Meter) Answered(try Try) {
 	if !m.counts(try) {
 		return
 	}
 	if !try.extra {
 		m.answers++
 	}
-	answer := tally{answered: try.population}
-	if ipv6 {
-		answer.answered6 = try.population
-	}
-	m.enter(try, answer)
+	m.enter(try, tally{answered: try.population})
 	if m.shortSince <= try.tick && try.tick <= m.settled {
 		// The answer is late, and has been counted as lacking.
 		m.fallBehind(-1)

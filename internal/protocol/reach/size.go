@@ -7,10 +7,6 @@ import (
 )
 
 const (
-	// A size has held once each of so many counts in a row, of countTime each, has reached it. That is 50 s.
-	// The least of them is seldom over the true size, even at its luckiest in a year.
-	counts    = 9
-	countTime = 5500 * time.Millisecond
 	// An operator's word outranks the sizes that peers state until the node has been off for wordLasts, or until
 	// for calmTime it has had calmShare of what they state. Peers that state more can be away for a while.
 	wordLasts = 24 * time.Hour
@@ -36,10 +32,8 @@ type Size struct {
 	afresh bool
 	// calm is for how long peers have agreed with an operator's word.
 	calm time.Duration
-	// means holds the latest counts, the newest first. Sum adds up live prefixes times seconds for the next, which has taken length so far.
-	means  [counts]float64
-	sum    float64
-	length time.Duration
+	// counts show what size has held.
+	counts readings
 }
 
 // NewSize returns the requirement of a node that saved its sizes some time ago.
@@ -53,6 +47,7 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. The next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.kept.adopt(f.word())
+	s.counts.lower(s.floors.word(), f.word())
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}
@@ -76,7 +71,7 @@ func (s *Size) Reset() {
 }
 
 func (s *Size) countAfresh() {
-	s.means, s.sum, s.length = [counts]float64{}, 0, 0
+	s.counts = readings{}
 	s.stated, s.afresh = 0, true
 }
 
@@ -140,20 +135,17 @@ func (s *Size) pass(elapsed time.Duration) { s.wall = s.wall.Add(elapsed) }
 func (s *Size) rest(elapsed time.Duration) { s.kept.Accepted = s.kept.Accepted && elapsed < wordLasts }
 
 // see notes that the node has served for a time, among so many live prefixes.
-func (s *Size) see(elapsed time.Duration, live float64) {
-	s.sum += live * elapsed.Seconds()
-	if s.length += elapsed; s.length < countTime {
+func (s *Size) see(elapsed time.Duration, live reading) {
+	length := s.counts.add(elapsed, live)
+	if length == 0 {
 		return
 	}
-	copy(s.means[1:], s.means[:])
-	s.means[0] = s.sum / s.length.Seconds()
-	if held := slices.Min(s.means[:]); held > 0 {
+	if held := s.counts.held(); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
 	}
-	if s.calm += s.length; s.usual <= calmShare*s.stated {
+	if s.calm += length; s.usual <= calmShare*s.stated {
 		s.calm = 0
 	}
 	s.kept.Accepted = s.kept.Accepted && s.calm < calmTime
-	s.sum, s.length = 0, 0
 }

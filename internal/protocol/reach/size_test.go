@@ -49,7 +49,7 @@ func (c *counter) among(live float64, length time.Duration) {
 	for range length / countTime {
 		c.now = c.now.Add(countTime)
 		if c.pass(countTime); live >= c.Required() {
-			c.see(countTime, live)
+			c.see(countTime, reading{live: live})
 		}
 	}
 }

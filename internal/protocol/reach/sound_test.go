@@ -43,11 +43,11 @@ func TestSoundingsThatAreCalledOffCountForNothing(t *testing.T) {
 	for range 300 {
 		tries = append(tries, r.Meter.Sound(r.now, r.population))
 	}
-	r.Meter.Answered(tries[0], false)
+	r.Meter.Answered(tries[0])
 	if !r.CallOffSoundings() || r.CallOffSoundings() {
 		t.Error("it does not say that they were open, and then that none are")
 	}
-	r.Meter.Answered(tries[1], false)
+	r.Meter.Answered(tries[1])
 	if after := r.Meter.latest(0, history); after != before {
 		t.Errorf("the tries sum to %+v, and did to %+v", after, before)
 	}

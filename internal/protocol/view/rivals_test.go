@@ -51,7 +51,7 @@ func newArena(t *testing.T) *arena {
 func openGate() *reach.Gate {
 	g := reach.NewGate(0, reach.NewSize(reach.Floors{All: 8}, 0, reach.Usual{}, 0))
 	for range 100 {
-		g.Meter.Answered(g.Meter.Try(0, largeMemory), false)
+		g.Meter.Answered(g.Meter.Try(0, largeMemory))
 	}
 	g.Advance(time.Second, largeMemory, false, reach.Stock{})
 	return g

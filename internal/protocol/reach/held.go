@@ -1,0 +1,74 @@
+package reach
+
+import (
+	"math"
+	"time"
+)
+
+// A size is the largest of many counts, so their luck would raise it. But whatever is taken off for luck lets the
+// node serve in a deeper cut, and a count is least sure where most of the memory is dead. So counts that agree are pooled.
+const (
+	// A size has held over a run of fewestCounts or more, of countTime each. That is from 50 s to 3 minutes.
+	fewestCounts, mostCounts = 9, 32
+	countTime                = 5500 * time.Millisecond
+	// Counts agree if they lie within agreeing standard errors of each other, as they nearly always do while the size stays.
+	agreeing = 6
+	// So many standard errors of their mean are taken off. The luckiest run of a day is then about one over the true size.
+	luckyErrors = 2.5
+)
+
+// A reading is a count of live prefixes, with the variance that chance gives it.
+type reading struct{ live, variance float64 }
+
+// readings are a node's latest, and the one that it is making.
+type readings struct {
+	// made has the newest first.
+	made [mostCounts]reading
+	// sum adds up the parts of the next, each times its seconds, which are length so far.
+	sum    reading
+	length time.Duration
+}
+
+// add takes the live prefixes for a time, with the variance that a second's count of them has.
+// It returns the length of the count that this completes, or zero.
+func (r *readings) add(elapsed time.Duration, part reading) (length time.Duration) {
+	r.sum.live += part.live * elapsed.Seconds()
+	r.sum.variance += part.variance * elapsed.Seconds()
+	if r.length += elapsed; r.length < countTime {
+		return 0
+	}
+	length, seconds := r.length, r.length.Seconds()
+	copy(r.made[1:], r.made[:])
+	r.made[0] = reading{r.sum.live / seconds, r.sum.variance / (seconds * seconds)}
+	r.sum, r.length = reading{}, 0
+	return length
+}
+
+// held returns the largest size that has held over any run of the latest counts, or zero.
+// If they differ by more than chance the size has changed, and only the least of them has held.
+func (r *readings) held() (size float64) {
+	var sum reading
+	least, most := math.Inf(1), 0.0
+	for i, count := range r.made {
+		if count.live == 0 {
+			break
+		}
+		sum = reading{sum.live + count.live, sum.variance + count.variance}
+		least, most = min(least, count.live), max(most, count.live)
+		switch n := float64(i + 1); {
+		case n < fewestCounts:
+		case most-least < agreeing*math.Sqrt(sum.variance/n):
+			size = max(size, (sum.live-luckyErrors*math.Sqrt(sum.variance))/n)
+		default:
+			size = max(size, least)
+		}
+	}
+	return size
+}
+
+// lower takes off the counts what a new word takes off a size, since they may be days old.
+func (r *readings) lower(from, to Word) {
+	for i := range r.made {
+		r.made[i].live = Seen{r.made[i].live, from}.under(to)
+	}
+}

@@ -9,13 +9,14 @@ import (
 
 // Anyone can draw a cookie, a Retry, an Answer or a piece of the file, and from a forged address too. An attacker would like
 // these courtesies to fill the link. So they are sure of only a share of it. Beyond that they need room, as a query beyond its quotas does.
+// A challenge that finds none gets a cookie first. Once its source is proven, its Answer goes before the votes.
 
 const (
 	// They are sure of courtesyShare of the rate, and of courtesyTime of that at once.
 	courtesyShare, courtesyTime = 0.5, 400 * time.Millisecond
 	// Answers take only answersPart. The rest is for cookies, so that a real challenger gets its Answer a round trip later, whatever the polls do.
 	answersPart = 0.5
-	// All Answers together may take answersShare of a limited link. With their cookies, more would leave no room for the node's own draws.
+	// All Answers together may take answersShare of a link that trials have timed. With their cookies, more would leave no room for the node's own draws.
 	answersShare = 0.55
 	// On a limited link an address may have so many in a limit.QuotaPeriod, and fewer as the share runs out. The table has 2^courtesyBits counts.
 	courtesyQuota, courtesyBits = 250, 15
@@ -39,9 +40,9 @@ func (u *uplink) courtesyUsed(now time.Duration) float64 {
 	return u.courtesies / (u.courtesyRate(now) * courtesyTime.Seconds())
 }
 
-// courtesyRate trusts only a rate that has been timed, so that a trial's pause drains the queue.
+// courtesyRate trusts only a rate that has been timed or stated, so that a trial's pause drains the queue.
 func (u *uplink) courtesyRate(now time.Duration) float64 {
-	if u.limited(now) {
+	if u.stated > 0 || u.limited(now) {
 		return courtesyShare * u.rate
 	}
 	return courtesyShare * firstRate
@@ -61,6 +62,10 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, group prefix.Ke
 func (u *uplink) withinAnswers(now time.Duration, group prefix.Key, proven bool) bool {
 	const ofProven, ofUnproven = 1, 2
 	used := u.answers / (answersShare * u.rate * courtesyTime.Seconds())
+	if u.stated > 0 {
+		// The count is then exact, so they may have all that the node's own packets leave.
+		used = u.unchecked / (u.rate * courtesyTime.Seconds())
+	}
 	if proven {
 		return used < 2 && u.callers.Charge(now, uint64(group), ofProven, allowanceOf(1-used))
 	}
@@ -82,9 +87,7 @@ func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (a
 	if answer || u.withinCourtesy(now, to, len(packet), 1) {
 		// If a queue stands in spite of the limit, that is too high, and so is the share. The pause must drain it all the same.
 		pauses := u.limited(now) && u.gauge.high || answer && u.courtesyUsed(now) >= answersPart
-		if kept = pauses && u.gathering.gather(local, to, packet); kept {
-			u.gathering.between -= size // the sampler counts it as sent
-		}
+		kept = pauses && u.gathering.gather(local, to, packet)
 		return !kept, kept
 	}
 	c.buffer = append(c.buffer[:0], packet...) // a trial's pings would overwrite it

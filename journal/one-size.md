@@ -51,27 +51,39 @@ Each Answer has the peer's own size, never one that it was told. Every node list
 
 Peers of 0.8.2 state no size, so their warning counts as one that can't be met, at a node that has none. The first try set Braced in every challenge, so as to hear only of peers that refuse. A newcomer among pressed peers of 0.8.2 then passed over standby peers as if nothing were lost, and drew 16.0%. It now waits while they warn at all. That costs time in a loss of over a fifth, at nodes with an empty disk, until two thirds have upgraded. New nodes still warn old ones.
 
-## Why the least of nine counts
+## How a size is counted
 
-A count of 5.5 s has a standard error σ of 3% if nine tenths of the memory answer, and 7% if half do. The size is a maximum over all time, so its estimator must not creep upward. Worked out for normal errors:
+A count of 5.5 s has a standard error of 3% if nine tenths of the memory answer, and 7% if two fifths do. The size is a maximum over all time, so luck makes it creep upward, and each point of that comes off the loss that every old node bears. But each point that is taken off for luck lets a node serve in a deeper cut.
 
-| Estimator | At first | Luckiest in a day | In a year |
+The first rule took the least of nine counts, which creeps little. It was a wrong answer: it throws away eight counts, and learns nothing from a longer run. On the real core, 150 s after three fifths of 19,000 prefixes had left and a person had accepted that, 16 nodes had sizes of 88 to 102% of the truth. One of 88% serves down to 65%, where attackers have over 15% on average.
+
+Now counts that agree are pooled, over any run of 50 s to 3 minutes, and 2.5 standard errors come off their mean. Counts that differ by more than chance still give their least, so a short visit counts for nothing. The same nodes have 95 to 101%.
+
+Errors in percent, for normal counts where two fifths of the memory answer, with runs of up to 6 minutes:
+
+| Estimator | After 135 s: lowest in 100; median; highest in 100 | Median after a day | The same where nine tenths answer |
 |---|---|---|---|
-| The mean of nine | 0 | +1.1σ | +1.5σ |
-| The third least of eleven | −0.7σ | +0.7σ | +1.2σ |
-| **The least of nine** | −1.5σ | +0.4σ | +0.9σ |
+| The least of nine | −13.6; −6.0; +0.6 | +3.1 | +1.2 |
+| The mean, less 2 errors | −5.5; −1.7; +2.9 | +4.8 | +1.9 |
+| **Less 2.5** | −6.2; −2.6; +1.8 | +4.0 | +1.3 |
+| Less 3 | −7.3; −3.6; +0.6 | +2.3 | +0.9 |
+| Less 4, plus 2% | −7.0; −3.3; +0.2 | +2.0 | +2.1 |
 
-Each point too many comes off the loss that every old node bears, so the least stays. The price is that a size which has held for only two minutes is about σ too low.
+2.5 creeps as the old rule did in a healthy memory. No estimator does much better, since 135 s of draws have an error of 1.5% there. **So one such node in a hundred is still 6% too low for some minutes.** It then goes by its peers, whose upper third is about 2% low. More draws while a size is in doubt would end that, and were not built: they would come just after a loss, when routers are fullest.
+
+A wrong guess was that liars can make a memory dead at will. Lists are audited, and under each of the tests' lies, and lists of baits and ghosts in three mixtures, 98% or more of the memory answered after 150 s. It takes a true loss.
+
+Pooling brought a fault of its own. A node that came back from five days in a cut pooled its old counts with one new one, and so undid the timer's steps. A new word now lowers the counts as it does the sizes.
 
 ## Results
 
 `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` runs nine real gates through 20 turns of events: growth, crowds, losses, cuts, restarts, lost disks, attackers who hide or lie, the timer and a person's word. It judges by the true sizes. A node must refuse under 70% of what it or a third of its peers have seen, and serve from 78% of the peak, from 60 s after each event.
 
-It held on the fresh seeds 200 to 259, in which nodes had to refuse 4,827 times for their own size and 919 times for their peers', and to serve 9,125 times. A person's word ended 1,093 refusals. `TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson` uses the same model, whose timer is a short copy of the real one.
+It held on the fresh seeds 200 to 259, in which nodes had to refuse 4,827 times for their own size and 919 times for their peers', and to serve 9,125 times. A person's word ended 1,093 refusals. `TestANetworkThatShrinksAtTheTimersPaceNeedsNoPerson` uses the same model. Its timer was then a short copy, and is now the real step.
 
 The model took three tries:
 
-- At first each memory held the whole network's ghosts, even those of a crowd beyond a cut, so that only two draws in five were answered. Three seeds of 60 then failed. In two a size of 150 s was 6 to 8% too low, and a node served at 69 to 70% of the true one. In one a start at 79% took over a minute. **The low size is real wherever most of a memory is dead,** and the model's memories now have at most a third of ghosts beside the lost.
+- At first each memory held the whole network's ghosts, even those of a crowd beyond a cut, so that only two draws in five were answered. Three seeds of 60 then failed. In two a size of 150 s was 6 to 8% too low, and a node served at 69 to 70% of the true one. In one a start at 79% took over a minute. The model's memories were made less dead, which hid [a real fault](#how-a-size-is-counted). They are as dead again now.
 - It then passed even if a restart forgot every size, since peers made up for that. Now all nodes restart together.
 - Its four usual seeds now fail if peers are ignored, a confirmed floor counts alone, the timer takes no step, a tenth is believed, a person's word is ignored, or a restart forgets. Steps by days alone, and one threshold for believing, pass it. Other tests fail on those.
 

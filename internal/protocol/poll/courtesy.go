@@ -54,7 +54,7 @@ func (c *Core) RoomToAnswer(now time.Duration, from prefix.Host, group prefix.Ke
 	if u.queue(now); u.limited(now) && !u.withinAnswers(now, group, proven) {
 		return false, false
 	}
-	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now), true
+	return u.withinCourtesy(now, from, wire.AnswerSize, answersPart) || !u.limited(now) && !u.overdrawn(), true
 }
 
 // withinAnswers counts a challenge on a limited link. As the Answers' share runs out, the prefixes that ask
@@ -84,14 +84,16 @@ func (c *Core) Carry(now time.Duration, local, to prefix.Host, packet []byte) (a
 	if answer && u.limited(now) {
 		u.answers += size
 	}
-	if answer || u.withinCourtesy(now, to, len(packet), 1) {
+	// Until the link's rate is known, Answers beyond their share are counted as replies are. So a pulse of them begins its own trial.
+	unbounded := answer && u.stated == 0 && !u.limited(now) && u.courtesyUsed(now) >= answersPart
+	if answer && !unbounded || !answer && u.withinCourtesy(now, to, len(packet), 1) {
 		// If a queue stands in spite of the limit, that is too high, and so is the share. The pause must drain it all the same.
 		pauses := u.limited(now) && u.gauge.high || answer && u.courtesyUsed(now) >= answersPart
 		kept = pauses && u.gathering.gather(local, to, packet)
 		return !kept, kept
 	}
 	c.buffer = append(c.buffer[:0], packet...) // a trial's pings would overwrite it
-	if kept = c.sendIfRoom(now, local, to); kept {
+	if kept = c.sendIfRoom(now, local, to, answer); kept {
 		u.carried += size
 	}
 	return false, kept
@@ -101,15 +103,15 @@ func (c *Core) sendRetry(now time.Duration, local, to prefix.Host, retry *wire.P
 	c.buffer = c.network.AppendPoll(c.buffer[:0], retry)
 	if c.uplink.withinCourtesy(now, to, len(c.buffer), 1) {
 		c.send(local, to, retry)
-	} else if c.sendIfRoom(now, local, to) {
+	} else if c.sendIfRoom(now, local, to, false) {
 		c.Counters.SentBytes += uint64(len(c.buffer))
 	}
 }
 
 // sendIfRoom takes a courtesy beyond the share, from the buffer.
-func (c *Core) sendIfRoom(now time.Duration, local, to prefix.Host) (sent bool) {
+func (c *Core) sendIfRoom(now time.Duration, local, to prefix.Host, anyway bool) (sent bool) {
 	u := &c.uplink
-	if u.asked = now; !c.linkAdmits(now, excess, false) {
+	if u.asked = now; !c.linkAdmits(now, excess, false) && !anyway {
 		return false
 	}
 	size := float64(len(c.buffer) + headers)

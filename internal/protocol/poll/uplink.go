@@ -38,7 +38,8 @@ const (
 	strainTime, shortTime = 2500 * time.Millisecond, time.Second
 	// The wait between trials that bring no news doubles, up to longestRetrial.
 	longestRetrial = 2 * calmPause
-	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
+	// On a link that is limited, or has room but has dropped part of a burst, a trial ends once it has
+	// its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
 	// Pings are overdue when they take overdueTime more than is usual. No vote then makes the default timeout.
 	overdueTime = 700 * time.Millisecond
@@ -289,7 +290,8 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 	for _, t := range u.trials {
 		t.blur = max(t.blur, now-u.stepped)
 	}
-	if t := u.gathering; t != nil && (now >= t.ends || u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial) {
+	brief := u.limited(now) || u.burst < firstBurst && !u.filled(now)
+	if t := u.gathering; t != nil && (now >= t.ends || brief && t.admitted >= t.planned && now-u.tried >= briefTrial) {
 		t.send(now, config)
 		u.endPause(config)
 	}

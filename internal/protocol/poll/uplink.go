@@ -164,7 +164,8 @@ func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 // A timing would come through the queue that is filling, and too late for the sampler.
 func (u *uplink) overdrawn() bool {
 	return u.gauge.high && u.unheard > u.proven*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
-		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
+		// One volley alone may have been dropped by a short queue.
+		return max(t.before.answers, t.ahead.answers) < Witnesses/2 && u.stepped-t.ahead.sent > u.gauge.usual+overdueTime
 	})
 }
 

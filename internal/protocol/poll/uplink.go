@@ -41,6 +41,8 @@ const (
 	// On a link that is limited, or has room but has dropped part of a burst, a trial ends once it has
 	// its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
+	// The trials' pings take at most pingShare of a limited link. On a very thin one the sampler needs the rest.
+	pingShare = 1.0 / 6
 	// Pings are overdue when they take overdueTime more than is usual. No vote then makes the default timeout.
 	overdueTime = 700 * time.Millisecond
 )
@@ -267,6 +269,9 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 		wait = min(wait, calmPause)
 	case loaded && !u.futile:
 		wait = alertPause
+	}
+	if u.limited(now) {
+		wait = max(wait, time.Duration(3*volleySize/(pingShare*u.rate)*float64(time.Second)))
 	}
 	if len(u.trials) > 0 {
 		wait = max(wait, min((now-u.trials[0].before.sent)/2, calmPause)) // the link is down, or its queue is deep

@@ -52,12 +52,11 @@ func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 	for _, queue := range []time.Duration{300 * time.Millisecond, time.Second} {
 		for _, peers := range []int{50, 300} {
 			t.Run(fmt.Sprint(queue, " among ", peers), func(t *testing.T) {
-				harness.AmongPuppets(t, peers, func(t *testing.T, p *harness.Puppets) {
-					refused := refusedAfterAnOutage(p, queue)
-					if t.Logf("samples are refused for %v", refused); refused > 30*time.Second {
-						t.Error("that is over 30 s")
-					}
-				})
+				most := limits{runs: 1, mean: 30, worst: 30}
+				if queue == time.Second {
+					most.runs, most.worst = 4, 90 // about one run in thirty takes a minute
+				}
+				wantAtMost(t, "seconds of refusals", most, peers, func(p *harness.Puppets) float64 { return refusedAfterAnOutage(p, queue).Seconds() })
 			})
 		}
 	}

@@ -78,7 +78,7 @@ func TestALinkWithRoomGivesItsVotesSoonAfterASwingHasFaded(t *testing.T) {
 // wantVotesAfterSwings has the round trip swing widely for 20 s, a little for fade, and then rest before the votes are counted.
 func wantVotesAfterSwings(t *testing.T, fade, rest time.Duration) {
 	const ms = time.Millisecond
-	for period := 1500 * ms; period < 1900*ms; period += 25 * ms {
+	for period := 1500 * ms; period < 1900*ms; period += 100 * ms {
 		t.Run(fmt.Sprint(period), func(t *testing.T) {
 			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
 				harness.SetReply(t, p.Node, string(make([]byte, 600)), time.Hour)

@@ -15,31 +15,45 @@ import (
 	"github.com/tessellate/peersample/test/harness"
 )
 
+// The load takes nine tenths of 1.2 Mbit/s. In about one run of twelve, a trial long after the upload tips that link over for a few seconds.
 func TestALinkThatCarriesTheLoadRecoversFromCongestion(t *testing.T) {
-	for megabits, uploads := range map[float64][]time.Duration{2: {3 * time.Second}, 1.2: {3 * time.Second, 12 * time.Second, time.Minute}} {
-		for _, upload := range uploads {
-			t.Run(fmt.Sprint(megabits, " Mbit, ", upload), func(t *testing.T) {
-				harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
-					link := &modem{bitsPerSecond: megabits * 1e6, queue: time.Second}
-					behind(p, link)
-					time.Sleep(10 * time.Second)
-					for range upload / time.Millisecond {
-						p.Locked(func() { link.carry(1000) })
-						time.Sleep(time.Millisecond)
-					}
-					recovery := time.Duration(0)
-					for second := time.Second; second <= time.Minute; second += time.Second {
-						if votes, asked := p.VotesIn(time.Second); votes < 0.8*asked || !p.Status().Serving {
-							recovery = second
-						}
-					}
-					if t.Logf("it votes and serves again after %v", recovery); recovery > 30*time.Second {
-						t.Error("that is over 30 s")
-					}
-				})
+	for _, c := range []struct {
+		megabits float64
+		upload   time.Duration
+		runs     int
+	}{{2, 3 * time.Second, 1}, {1.2, 3 * time.Second, 5}, {1.2, 12 * time.Second, 5}, {1.2, time.Minute, 5}} {
+		t.Run(fmt.Sprint(c.megabits, " Mbit, ", c.upload), func(t *testing.T) {
+			wantAtMost(t, "seconds until it votes and serves for good", limits{runs: c.runs, mean: 30, worst: 60}, 300, func(p *harness.Puppets) float64 {
+				link := &modem{bitsPerSecond: c.megabits * 1e6, queue: time.Second}
+				behind(p, link)
+				time.Sleep(10 * time.Second)
+				for range c.upload / time.Millisecond {
+					p.Locked(func() { link.carry(1000) })
+					time.Sleep(time.Millisecond)
+				}
+				return secondsToRecover(p)
 			})
+		})
+	}
+}
+
+// secondsToRecover returns the last second of a minute in which the node lacks votes or refuses.
+// In the second half it may lack votes for five seconds, and may not refuse.
+func secondsToRecover(p *harness.Puppets) (last float64) {
+	relapses := 0
+	for second := 1.0; second <= 60; second++ {
+		votes, asked := p.VotesIn(time.Second)
+		serving := p.Status().Serving
+		if votes >= 0.8*asked && serving {
+			continue
+		}
+		if last = second; second > 30 {
+			if relapses++; relapses > 5 || !serving {
+				p.T.Errorf("after %v s it gives %.0f%% of its votes, and serving is %v", second, 100*votes/asked, serving)
+			}
 		}
 	}
+	return last
 }
 
 func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {

@@ -54,7 +54,7 @@ func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 			t.Run(fmt.Sprint(queue, " among ", peers), func(t *testing.T) {
 				most := limits{runs: 1, mean: 30, worst: 30}
 				if queue == time.Second {
-					most.runs, most.worst = 4, 90 // about one run in thirty takes a minute
+					most.runs, most.worst = 6, 90 // about one run in thirty takes a minute
 				}
 				wantAtMost(t, "seconds of refusals", most, peers, func(p *harness.Puppets) float64 { return refusedAfterAnOutage(p, queue).Seconds() })
 			})

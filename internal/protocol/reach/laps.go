@@ -6,8 +6,12 @@ import "math"
 // What is left comes from the parts of laps at a window's two ends, from seats that a caller
 // is dealt once more than others, and from the lots of capped ASes.
 
-// LeastShare is the least part of a network with which any node serves. Attackers in a tenth then have 14.2%.
-const LeastShare = 0.705
+const (
+	// LeastShare is the part of a network with which a node is to serve, at the least rate that allows it. Attackers in a tenth then have 14.2%.
+	LeastShare = 0.705
+	// A node that is lucky with its answers serves a window at lineUnder beneath its line.
+	lineUnder = 0.003
+)
 
 // LapRate returns the least of a pressed node's rates of draws that is at least so high, or else the highest.
 // They divide a usual caller's 80 samples a second, so that each seat gives it as many as the next.
@@ -29,6 +33,16 @@ func (g *Gate) lapDraws() float64 {
 		rate = LapRate(rate + 1)
 	}
 	return rate
+}
+
+// line returns the least reach with which a node serves on so many draws a second. Its callers may raise
+// those to any higher rate. In a small network laps are short, so the line is lower.
+func (g *Gate) line(draws float64) float64 {
+	reach := g.reachFor(draws)
+	for rate := LapRate(draws); rate <= mostSamples; rate *= 2 {
+		reach = max(reach, g.reachFor(rate))
+	}
+	return max(min(reach+lineUnder, LeastShare), reach)
 }
 
 // reachFor returns the reach that so many draws a second give its margin. The worst window has

@@ -97,7 +97,7 @@ func (g *Gate) neededWith(samples float64) float64 {
 	if samples <= usualSamples/4 {
 		return g.Needed()
 	}
-	return min(threshold(max(g.Size.known()*max(g.reachFor(samples), LeastShare), g.Size.insisted())), g.Needed())
+	return min(threshold(max(g.Size.known()*g.line(samples), g.Size.insisted())), g.Needed())
 }
 
 // least is what the node needs with all the draws that it may make.

@@ -8,12 +8,12 @@ import (
 	"github.com/tessellate/peersample/lab/check/measure"
 )
 
-// A loss of up to 23% must be borne: nodes that are asked for enough draw more, and serve on.
+// A loss of up to 28% must be borne: nodes that are asked for enough draw more, and serve on.
 // Each is judged. One that has a poor link or is shunned reaches less than the plan says, so it counts only in the sum.
 const (
 	// A node needs just over 74% of the network, and must serve with borneShare. It counts neither its own prefix nor those
 	// that have come within knownAfter, which with churn are another point.
-	borneShare, knownAfter = 0.76, 20 * time.Second
+	borneShare, knownAfter = 0.71, 20 * time.Second
 	// borneRounds is the share of the rounds that must be served.
 	borneRounds = 0.95
 )

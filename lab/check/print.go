@@ -31,7 +31,7 @@ func (s *Summary) Print(w io.Writer) {
 			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
 	}
 	if s.Borne != nil {
-		fmt.Fprintf(w, "  in a loss of up to 23%%: %s\n", s.Borne)
+		fmt.Fprintf(w, "  in a loss of up to 28%%: %s\n", s.Borne)
 	}
 	for _, halt := range s.Halts {
 		fmt.Fprintf(w, "  the network was halted in %.0fs..%.0fs\n", halt[0], halt[1])

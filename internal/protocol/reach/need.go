@@ -174,6 +174,8 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 func (g *Gate) press(found finding) {
 	m := &g.Meter
 	m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
+	// The answers that it has lacked were short of its floor. Were they all held against its line too, it would stop at the next silence.
+	m.shortfall = max(m.shortfall-allowance/2, 0)
 }
 
 // aim works out the samples that a node wants, and ends its being pressed once its requirement is met.

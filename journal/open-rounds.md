@@ -63,6 +63,10 @@ To show that, we had 0.8.2 mark twins in the parity of `ageMs`, and recorded 180
 
 We did not give seats a number in the API, since only a checker would read it. `TestEverySeatThatComesAgainEarlyIsCountedTooSoon` checks by the numbers themselves.
 
+## A far stream
+
+One far stream had been seen with a single mark, of which no record was kept. The code that marked far streams is gone. We ran nine readers of the Go client 300 ms from their daemons, among 160, for 130 s: of `Stream`, `WhenDue` and `Polls`, each stalling for 0.6 to 1.9 s after every twelfth round. None had a round marked after its first hundred, where each `Stream` of 0.8.2 had 23. Seats that looked alike grew fewer with distance, as twins do, with no rise just under 20 rounds. Twins are so common among 160 that this would hide a few early seats, so `TestADaemonCountsAsRestOnlyTheRoundsThatItsReaderHasUsed` checks the count exactly.
+
 ## Tests
 
 `TestCallsThatOvertakeOnesWhichAreThenGivenUpRepeatNoSeatEarly`, `TestAScheduleThatDropsResultsRepeatsNoSeatEarly`, `TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly`, `TestACallerThatSaysHowManyRoundsItHoldsMeetsNoSeatEarly`, `TestADaemonCountsAsRestOnlyTheRoundsThatItsReaderHasUsed`, `TestAPollIsOpenUntilItsCallerHasTheResult` and `TestEachOpenRoundCostsAUsualUserOneDrawASecond`.

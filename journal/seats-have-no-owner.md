@@ -54,3 +54,4 @@ Three things went wrong on the way:
 - Callers of one node meet the same peers. Each one's share is as fair, but their luck is shared, so two of them are not two samplers.
 - A new `Client` or name for each job was independent of the last job by accident. Now only its first round is.
 - The audit took a node's nameless rounds as the measure of chance, since they had seats of their own. They no longer have, which would have hidden any repeat. It now takes other nodes' rounds.
+- Among 11 prefixes, a crowd's hosts that only contests seat get about a tenth fewer samples. Our guess is that seats are now dealt earlier in their tenure, before a guest sits. That was not traced.

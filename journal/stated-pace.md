@@ -30,7 +30,9 @@ The pace comes from the node's count of its reach, which is noisy. A caller at t
 |---|---|---|
 | The need of the latest count | 59 to 79 | Not tried |
 | The same, but it falls only to 1.25 times that | 2 to 7 | 21% served: the first counts after a loss are the gloomiest, and it kept them |
-| **The need's mean over 30 s, and it falls only to 1.2 times that** | 0 to 2 | All served |
+| **The need's mean over 30 s, and it falls only to 1.2 times that** | 0 to 2 | All served, on that seed |
+
+On other seeds, 10 of 85 nodes refused that caller for most of 5 minutes, where 0.8.2 refused none of 63. So a pace is sure to do only if it is a fifth over the need.
 
 Full windows had a margin of 6.6 standard errors or more. Windows that were half served fell to 4.7, as any window of few samples must. That state is the node's own, and says nothing of any caller.
 

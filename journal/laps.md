@@ -78,7 +78,7 @@ The rounds and starts are only those of the times in which the judge finds the l
 - **Near the line the margin is thin.** At 29.4%, single nodes had 6.6 across the switch, and a caller of 100 a second had 7.0 among 12,000. Half-served windows fall to 3.4.
 - **A size that is counted too low now matters.** In `TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord` a node kept 164 for a true 173, and served at 69.4%. [The least of nine counts](one-size.md#why-the-least-of-nine-counts) is low by design, and the line has no room for that.
 - **Attackers in half of each of ten capped clouds** stop 2,000 prefixes at 28%, and 27% is served. The manual must say so. The study starved three honest tenants of a cloud, which we did not try again.
-- **25 tests of `core` failed** before the last two changes. Eight work out a margin as if draws were independent, and need the measuring test's estimate by prefix. About ten demand a stop at 26 to 30%, or show a bug that laps end. Not traced: an idle node's share beside voters, a crowd's rarest host, a voter's full router, and the draws of a vain hope.
+- **25 tests of `core` failed** before the last two changes. Nine work out a margin as if draws were independent, and need the measuring test's estimate by prefix. About ten demand a stop at 26 to 30%, or show a bug that laps end. Not traced: an idle node's share beside voters, a crowd's rarest host, a voter's full router, and the draws of a vain hope.
 - The lab's judge still asks each node, and not only the network, to serve at 28%. Its deadline for refusing, the audit's lines, the allowances in `luck_test.go`, the comment on the gate and the manual have not moved.
 
 ## Repeating this

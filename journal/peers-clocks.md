@@ -58,12 +58,23 @@ In 200 node-minutes of lying clocks, with an eighth of the network lost, no node
 
 A second reader stopped one of 24 real daemons, with all its clocks set back by the pause. After a silent 45 s it returned a dead peer for 1.0 to 1.6 s, and none if its date was set at the thaw. With steps of +4 s, +1 h and -4 s every 32 s, all 512 calls of `Sample` were served, and 500, 499 and 512 polls.
 
-The reader also found a hole. With four witnesses kept of each second, a freeze in a proof's first 3 s went unnoticed, and a peer that was dead for 45 s was dealt 12 s after the thaw. Twelve are now kept of each (`TestAFreezeEarlyInAProofIsNoticed`).
+The reader also found a hole. With four witnesses kept of each second, a freeze in a proof's first 3 s went unnoticed, and a peer that was dead for 45 s was dealt 12 s after the thaw. Keeping twelve of each only narrowed it: 19 of 120 freezes in a proof's first 2.5 s still passed. So the draws that make the first 24 witnesses are now no part of a proof, and none of 120 passes (`TestAFreezeEarlyInAProofIsNoticed`). That has a price, which finer periods than a second could cut:
+
+| Mean of 8 seeds, among 24, 600 and 12,000 prefixes | Without that bar | With it, and 12 witnesses a second | **With 24** |
+|---|---|---|---|
+| A join | 8.3, 9.8, 13.4 s | 9.5, 10.5, 13.4 s | 9.5, 9.8, 13.4 s |
+| A restart | 7.5, 7.5, 7.3 s | 9.0, 9.0, 9.1 s | 8.0, 8.7, 8.1 s |
+
+Taking the first 24 *answers* for the witnesses would cost less. But attackers answer first, and could then fail every start of a node on a slow link.
+
+Fresh seeds showed two more flaws:
+
+- A silent witness counted against the node, so for some seconds a sudden loss added to the attackers' say. With a quarter lost and scattered dates, 11 of 40 nodes stopped. Up to half may now abstain, unless the host has seen a sign, and none of 240 stops (`TestASuddenLossGivesAttackersClocksNoMoreSay`).
+- Where a fifth of the peers state no clock, about one check in 400 wrongly clears a node. The next came 4 s later, so stale peers lasted 7.25 s. It now comes after 2 s, and a network in which every date is wrong pays 7 challenges a second, not 4.
 
 ## What is left
 
 - Until its peers have answered, a node is in the very state that it would have without the freeze. No rule can end that first moment.
 - A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
-- A freeze in about the first second of a proof leaves too few witnesses from before it. If no date is set, that second's winners can be seated. To bar them would add a second to every start.
 - A silent freeze of 3 s costs a whole new proof, about 11 s, though no peer is yet too old.
 - Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. A cure would be a second rule, only for old peers.

@@ -108,6 +108,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance()
+	c.gate.Meter.Bar(c.freeze.Covered())
 
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {

@@ -173,10 +173,28 @@ func TestAFreezeEarlyInAProofIsNoticed(t *testing.T) {
 			c.victim.KeepNeighbours(4)
 			c.lost += 5 * time.Second
 			c.passUntil(false, 6*time.Second)
-			c.idle(1250*time.Millisecond + time.Duration(seed)*Step)
-			if stale := c.thaw(35*time.Second, false); stale > 6*time.Second || c.voided != 2 {
+			c.idle(time.Duration(1+seed) * Step)
+			if stale := c.thaw(35*time.Second, false); stale > 0 {
 				t.Errorf("seed %d: stale peers for %v, voided %d times", seed, stale, c.voided)
 			}
 		}
 	})
+}
+
+// Scattered dates keep checks running, and for some seconds after a loss many witnesses are silent.
+func TestASuddenLossGivesAttackersClocksNoMoreSay(t *testing.T) {
+	t.Parallel()
+	voided := 0
+	for seed := range uint64(40) {
+		c := newClocks(t, 300, seed, scatteredDates)
+		c.liesBy = func() time.Duration { return c.now }
+		c.idle(15 * time.Second)
+		c.blocked = c.prefixes / 4
+		c.idle(20 * time.Second)
+		voided += c.voided
+	}
+	// Chance gives one in about 1,000 nodes.
+	if t.Logf("%d of 40 nodes voided their proofs", voided); voided > 1 {
+		t.Fail()
+	}
 }

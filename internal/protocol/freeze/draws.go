@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// keptEach random draws are kept of each of the last keptSeconds. So a proof has enough witnesses from its first second on.
-	keptEach, keptSeconds = 12, 16
+	// keptEach random draws are kept of each of the last keptSeconds.
+	keptEach, keptSeconds = mostWitnesses, 12
 	// The draws of the latestSeconds, the present one included, are no witnesses. They may follow the freeze.
 	latestSeconds = 2
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.
@@ -21,6 +21,10 @@ type draws struct {
 	seconds [keptSeconds]second
 	// Challenges from before from are left out.
 	from time.Duration
+	// first counts the witnesses since the list was last empty, up to a full set, whose last second ends at covered.
+	// newest is the latest challenge.
+	first           int
+	covered, newest time.Duration
 }
 
 type second struct {
@@ -50,6 +54,12 @@ func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand
 	}
 	s := d.at(sent / time.Second)
 	place := s.all
+	if sent > d.newest+(keptSeconds-latestSeconds)*time.Second {
+		d.first = 0
+	}
+	if d.newest = max(d.newest, sent); d.first < mostWitnesses && place < keptEach {
+		d.first, d.covered = d.first+1, max(d.covered, (s.number+1)*time.Second)
+	}
 	if s.all++; place >= keptEach {
 		place = random.IntN(s.all)
 	}

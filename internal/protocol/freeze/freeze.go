@@ -3,7 +3,7 @@
 // A virtual machine's clocks can stop while it is frozen. Every proof then seems younger than it is, and
 // the node would return peers that are long gone. Peers' clocks have run on, and each Answer states one.
 //
-//	A check challenges 24 witnesses, which are peers that the node drew about 15 seconds ago. It compares each one's
+//	A check challenges 24 witnesses, which are peers that the node drew about 11 seconds ago. It compares each one's
 //	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
 //
 // So no date has to be right. A check begins when the host has seen a sign of a pause, or when
@@ -29,7 +29,7 @@ const (
 	// The median of under leastWitnesses is too often an attacker's to go by, and under leastAhead draws may be a few wrong dates.
 	leastWitnesses, leastAhead = 12, 6
 	// Where dates are scattered, many draws are always ahead. They begin a check only restTime after the last.
-	restTime = 4 * time.Second
+	restTime = 2 * time.Second
 )
 
 // Watch keeps a node's witnesses, and checks them.
@@ -51,8 +51,8 @@ type Watch struct {
 type check struct {
 	// doubted is set if the host has asked for it.
 	doubted bool
-	// needed are the witnesses that must still be in step, and spare those that may still fail.
-	needed, spare int
+	// Of all the witnesses, so many have yet to answer, are in step, and have stayed silent.
+	all, open, inStep, silent int
 }
 
 // New returns a watch that calls frozen when the node's proofs are void.
@@ -109,26 +109,35 @@ func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
 
 func (w *Watch) begin() {
 	all := w.draws.witnesses(w.x.Now(), nil)
-	c := &check{doubted: w.suspect, needed: len(all)/2 + 1}
-	w.suspect = false
-	if c.spare, w.check = len(all)-c.needed, c; c.spare < 0 {
-		w.end(true)
-	}
+	c := &check{doubted: w.suspect, all: len(all), open: len(all)}
+	w.check, w.suspect = c, false
+	w.judge()
 	over := func() bool { return w.check != c }
 	for _, kept := range all {
 		w.x.Ask(exchange.Request{Kind: wire.Challenge, To: kept.host, Tries: exchange.Insist, Aside: true, Moot: over, Done: func(r *exchange.Reply) {
-			switch {
-			case over():
-			case r != nil && w.inStep(c, kept, r):
-				if c.needed--; c.needed == 0 {
-					w.end(false)
-				}
-			default:
-				if c.spare--; c.spare < 0 {
-					w.end(true)
-				}
+			if over() {
+				return
 			}
+			if c.open--; r == nil {
+				c.silent++
+			} else if w.inStep(c, kept, r) {
+				c.inStep++
+			}
+			w.judge()
 		}})
+	}
+}
+
+// judge ends the check once its outcome is sure. Unless the host has seen a sign, up to half
+// of the witnesses may abstain by silence. Otherwise a sudden loss would add to the attackers' say.
+func (w *Watch) judge() {
+	c := w.check
+	voters := c.all
+	if !c.doubted {
+		voters -= min(c.silent, c.all/2)
+	}
+	if cleared := c.inStep > voters/2; cleared || c.inStep+c.open <= voters/2 {
+		w.end(!cleared)
 	}
 }
 
@@ -152,3 +161,6 @@ func (w *Watch) end(frozen bool) {
 		w.frozen()
 	}
 }
+
+// Covered returns from when on draws have a full set of witnesses before them. A freeze just after an earlier one could pass.
+func (w *Watch) Covered() time.Duration { return w.draws.covered }

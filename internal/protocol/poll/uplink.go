@@ -38,8 +38,11 @@ const (
 	strainTime, shortTime = 2500 * time.Millisecond, time.Second
 	// The wait between trials that bring no news doubles, up to longestRetrial.
 	longestRetrial = 2 * calmPause
-	// A limited link's trial ends once it has its burst, after briefTrial or more. A short queue would drop the rest.
+	// On a link that is limited, or has room but has dropped part of a burst, a trial ends once it has
+	// its burst, after briefTrial or more. A short queue would drop the rest.
 	briefTrial = 120 * time.Millisecond
+	// The trials' pings take at most pingShare of a limited link. On a very thin one the sampler needs the rest.
+	pingShare = 1.0 / 6
 	// Pings are overdue when they take overdueTime more than is usual. No vote then makes the default timeout.
 	overdueTime = 700 * time.Millisecond
 )
@@ -163,7 +166,8 @@ func (u *uplink) lacksBurst(now, queue time.Duration) bool {
 // A timing would come through the queue that is filling, and too late for the sampler.
 func (u *uplink) overdrawn() bool {
 	return u.gauge.high && u.unheard > u.proven*overdueTime.Seconds() && slices.ContainsFunc(u.trials, func(t *trial) bool {
-		return t.before.answers < Witnesses/2 && u.stepped-t.before.sent > u.gauge.usual+overdueTime
+		// One volley alone may have been dropped by a short queue.
+		return max(t.before.answers, t.ahead.answers) < Witnesses/2 && u.stepped-t.ahead.sent > u.gauge.usual+overdueTime
 	})
 }
 
@@ -266,6 +270,9 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	case loaded && !u.futile:
 		wait = alertPause
 	}
+	if u.limited(now) {
+		wait = max(wait, time.Duration(3*volleySize/(pingShare*u.rate)*float64(time.Second)))
+	}
 	if len(u.trials) > 0 {
 		wait = max(wait, min((now-u.trials[0].before.sent)/2, calmPause)) // the link is down, or its queue is deep
 	}
@@ -289,7 +296,8 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 	for _, t := range u.trials {
 		t.blur = max(t.blur, now-u.stepped)
 	}
-	if t := u.gathering; t != nil && (now >= t.ends || u.limited(now) && t.admitted >= t.planned && now-u.tried >= briefTrial) {
+	brief := u.limited(now) || u.burst < firstBurst && !u.filled(now)
+	if t := u.gathering; t != nil && (now >= t.ends || brief && t.admitted >= t.planned && now-u.tried >= briefTrial) {
 		t.send(now, config)
 		u.endPause(config)
 	}

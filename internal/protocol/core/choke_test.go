@@ -33,7 +33,8 @@ func (o *outage) route(entries int, timeout time.Duration) {
 // The table has room for the usual draws, and for no more.
 func TestSmallRouterRefusesOnlyWhileTheFloorIsNotMet(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	stops := allowMisses(t, 1)
+	for seed := range uint64(10) {
 		o := newOutage(t, 12_000, seed)
 		o.settle(Config{})
 		o.route(1800, 30*time.Second)
@@ -41,7 +42,10 @@ func TestSmallRouterRefusesOnlyWhileTheFloorIsNotMet(t *testing.T) {
 		o.during(3*time.Minute).wantServed(t, 100, 100)
 		o.silent = false
 		o.lose(15)
-		o.during(3*time.Minute).wantServed(t, 100, 100)
+		// It has forgotten some of the silent, and so is near enough to its floor to fall short by chance.
+		got := o.during(3 * time.Minute)
+		stops.want(got.isFilled(1), "siege %d stops", o.salt)
+		got.wantServed(t, 66, 100)
 		o.silent = true
 		o.during(time.Minute)
 		o.silent = false

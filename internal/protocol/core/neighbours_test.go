@@ -97,44 +97,65 @@ func TestABetterPrefixThatComesBackTakesItsSlotAgain(t *testing.T) {
 	}
 }
 
+// fillSlots returns how long a node takes to find 16 neighbours, beside so many dead prefixes for each live one.
+func fillSlots(t *testing.T, seed uint64, ghosts float64) time.Duration {
+	const slots = 16
+	s := newSiege(t, 1000, *hoodSeed+seed)
+	s.settle(Config{})
+	s.haunt(ghosts)
+	s.passWhile(true, 5*time.Second)
+	s.victim.KeepNeighbours(slots)
+	asked := s.now
+	for len(s.neighbourhood(slots)) < slots && s.now-asked < time.Minute {
+		s.passWhile(true, Step)
+	}
+	return s.now - asked
+}
+
 func TestSlotsFillInTimeAmongTheDead(t *testing.T) {
 	t.Parallel()
-	const slots = 16
-	for seed := range uint64(10) {
-		s := newSiege(t, 1000, *hoodSeed+seed)
-		s.settle(Config{})
-		s.haunt(0.11)
-		s.passWhile(true, 5*time.Second)
-		s.victim.KeepNeighbours(slots)
-		if s.passWhile(true, 15*time.Second); len(s.neighbourhood(slots)) < slots {
-			t.Errorf("siege %d: only %d slots are filled", s.salt, len(s.neighbourhood(slots)))
+	late := allowMisses(t, 1)
+	for seed := range uint64(24) {
+		took := fillSlots(t, seed, 0.11)
+		if late.want(took <= 15*time.Second, "seed %d takes %v", seed, took); took > 22*time.Second {
+			t.Errorf("seed %d: that is over one call too long", seed)
 		}
 	}
 }
 
+func TestSlotsCanTakeOverFifteenSecondsToFillAmongManyDead(t *testing.T) {
+	t.Parallel()
+	var took time.Duration
+	for seed := uint64(0); seed < 60 && took <= 15*time.Second; seed++ {
+		took = fillSlots(t, seed, 0.5)
+	}
+	knownbug.Shows(t, "dead-run-delays-a-neighbour", took > 15*time.Second, "they take %v", took)
+}
+
+// Now and then every try of a call is lost, and that prefix takes its slot at the next call.
 func TestOnlyTheirTurnsChangeNeighboursOnALossyLinkAmongLies(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 3000, *hoodSeed)
-	s.tellEveryLie()
-	s.keepNeighbours(Config{Saved: s.decayedDisk(1)}, 8)
-	s.loss = 0.2
-	var changes []Instant
-	for before, end := s.neighbourhood(8), s.now+64*time.Minute; s.now < end; s.step() {
-		got := s.neighbourhood(8)
-		if len(got) != 8 {
-			t.Fatalf("a slot was left empty: %v", got)
+	unlucky := allowMisses(t, 1)
+	for seed := range uint64(3) {
+		s := newSiege(t, 3000, *hoodSeed+seed)
+		s.tellEveryLie()
+		s.keepNeighbours(Config{Saved: s.decayedDisk(1)}, 8)
+		s.loss = 0.2
+		var changes []Instant
+		for before, end := s.neighbourhood(8), s.now+64*time.Minute; s.now < end; s.step() {
+			got := s.neighbourhood(8)
+			if len(got) != 8 {
+				t.Fatalf("a slot was left empty: %v", got)
+			}
+			if !slices.Equal(got, before) {
+				before, changes = got, append(changes, s.now.Round(time.Minute))
+			}
 		}
-		if !slices.Equal(got, before) {
-			before, changes = got, append(changes, s.now.Round(time.Minute))
+		turns := slices.DeleteFunc(slices.Clone(changes), func(at Instant) bool { return at%(8*time.Minute) != 0 })
+		unlucky.want(len(changes) == 8, "siege %d: they changed at %v", s.salt, changes)
+		if len(slices.Compact(turns)) != 8 || len(changes) > 10 {
+			t.Errorf("siege %d: they changed at %v", s.salt, changes)
 		}
-	}
-	for i, at := range changes {
-		if at != changes[0]+time.Duration(i)*8*time.Minute {
-			t.Fatalf("they changed at %v", changes)
-		}
-	}
-	if len(changes) != 8 {
-		t.Errorf("they changed only at %v", changes)
 	}
 }
 

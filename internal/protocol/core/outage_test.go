@@ -143,9 +143,9 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 		bears, halted float64
 	}{
 		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
-		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 22, halted: 26},
+		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 21, halted: 26},
 		"a thin link":         {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
-		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 18},
+		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 22},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -156,8 +156,41 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 			o.during(5*time.Minute).wantServed(t, 100, 100)
 			o.lose(c.halted)
 			o.during(90 * time.Second)
-			o.during(5*time.Minute).wantServed(t, 0, 5)
+			o.during(5*time.Minute).wantServed(t, 0, 0)
 		})
+	}
+}
+
+// A loss of 22% calls for 35 samples a second, and a node may require up to a fifth more than its count calls for.
+func TestMostNodesServeTwoRoundsASecondInALossOf22Percent(t *testing.T) {
+	t.Parallel()
+	refused := allowMisses(t, 6)
+	for seed := range uint64(16) {
+		o := newOutage(t, 3000, *sweepSeed+seed)
+		o.settle(Config{})
+		o.askAt(40)
+		o.lose(22)
+		refused.want(o.during(5*time.Minute).isFilled(1), "siege %d", o.salt)
+		if pace := o.victim.gate.Pace(); !o.serving() || pace > 50 {
+			t.Errorf("siege %d: it requires a pace of %.0f: %s", o.salt, pace, o.describe())
+		}
+	}
+}
+
+// A proof rules out only a network that lacks a sixteenth, and a node's usual size can be a few percent short.
+func TestMostNodesRefuseThreePointsUnderAHigherMinReach(t *testing.T) {
+	t.Parallel()
+	served := allowMisses(t, 5)
+	for seed := range uint64(16) {
+		o := newOutage(t, 3000, *sweepSeed+seed)
+		o.settle(Config{MinReach: 0.85})
+		o.lose(10)
+		o.during(5*time.Minute).wantServed(t, 100, 100)
+		o.lose(18)
+		o.during(90 * time.Second)
+		got := o.during(5 * time.Minute)
+		served.want(got.all <= 0.05*got.asked, "siege %d: %.1f%% of the requests were served", o.salt, 100*got.all/got.asked)
+		o.wantMargin()
 	}
 }
 

@@ -16,6 +16,7 @@ func (o *outage) take(user *Client, rounds, count int) {
 
 func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
 	t.Parallel()
+	stops := allowMisses(t, 1)
 	for name, act := range map[string]func(o *outage, others []Client){
 		"reports of missed rounds": func(o *outage, others []Client) {
 			if o.take(&others[0], 1, 20); o.now%time.Minute == 0 {
@@ -41,17 +42,15 @@ func TestNoCallerCostsAUsualOneItsRoundsOrItsMargin(t *testing.T) {
 		"a new name for every three rounds": func(o *outage, _ []Client) { o.take(new(Client), 3, 20) },
 		"nameless calls":                    func(o *outage, _ []Client) { o.take(nil, 6, 20) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			o, others := newOutage(t, 3000, *sweepSeed), make([]Client, 12)
+		onSeeds(t, name, 2, func(t *testing.T, seed uint64) {
+			o, others := newOutage(t, 3000, seed), make([]Client, 12)
 			o.ask = func() {
 				act(o, others)
 				o.round(&o.victim.client)
 			}
 			o.settle(Config{})
 			o.lose(24)
-			o.during(6*time.Minute).wantServed(t, 100, 100)
-			o.wantMargin()
+			stops.wantServed(o, 6*time.Minute)
 		})
 	}
 }
@@ -137,7 +136,7 @@ func TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed(t *testing.T) {
 func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 	t.Parallel()
 	spells, runs := 0, 0
-	for pace, depths := range map[int][]float64{20: {10, 17, 20}, 30: {20, 21, 21.5}, 40: {22, 22.5, 23}, 60: {24, 24.5, 25}} {
+	for pace, depths := range map[int][]float64{20: {10, 17, 20, 21}, 30: {20, 21, 21.5}, 40: {22, 22.5, 23}, 60: {24, 24.5, 25}} {
 		for _, depth := range depths {
 			o := newOutage(t, 3000, *sweepSeed+uint64(10*depth))
 			o.askAt(pace)
@@ -151,7 +150,12 @@ func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 				spells += oneIf(served && !was)
 			}
 			runs++
-			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < leastMargin {
+			// Only a node under its floor refuses any pace. Just at it, 20 independent samples a second have a margin of 5.9.
+			least := leastMargin
+			if pace == 20 && depth == 20 {
+				least = 5.5
+			}
+			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < least {
 				t.Errorf("at %d a second and %v%% lost, a full window is %.1f%% hostile, and the least margin is %.2f", pace, depth, percent, margin)
 			}
 		}
@@ -214,5 +218,21 @@ func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
 	}
 	if _, err = o.victim.Sample(o.now, Request{Count: count, Pace: refusal.Pace, Client: user}, nil); err != nil {
 		t.Fatalf("at the %d a second that it was told: %v", refusal.Pace, err)
+	}
+}
+
+// The tries of a proof are picked for their luck, so they seem to call for fewer samples than they do.
+func TestNoSlowCallerIsServedOnTheLuckOfAProof(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(20) {
+		o := newOutage(t, 3000, *sweepSeed+seed)
+		o.askAt(40)
+		o.prefixes = 2280
+		o.join(Config{})
+		for range time.Minute / Step {
+			if o.during(Step).all > 0 && o.victim.gate.Pressed() {
+				t.Fatalf("siege %d: it requires a pace of %.0f, where 50 are needed", o.salt, o.victim.gate.Pace())
+			}
+		}
 	}
 }

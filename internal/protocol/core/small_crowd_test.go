@@ -38,25 +38,28 @@ func TestEveryHostOfACrowdInASmallNetworkIsSampledOften(t *testing.T) {
 func TestContestsGainAttackersNoSamplesAndNoSayInLateness(t *testing.T) {
 	t.Parallel()
 	for _, prefixes := range []int{20, 100, 1000} {
-		s := newSiege(t, prefixes, 1)
-		s.settle(Config{})
-		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 1500 * time.Millisecond }
-		var samples, repeating share
-		s.each = func() {
-			for n := range 200 {
-				caller := public(n % s.hostile)
-				caller.Lo += s.random.Uint64N(250)<<8 + s.random.Uint64N(250)
-				s.victim.push(caller, wire.Announce, caller)
+		var repeating share
+		for seed := range uint64(3) {
+			s := newSiege(t, prefixes, 1+seed)
+			s.settle(Config{})
+			s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 1500 * time.Millisecond }
+			var samples share
+			s.each = func() {
+				for n := range 200 {
+					caller := public(n % s.hostile)
+					caller.Lo += s.random.Uint64N(250)<<8 + s.random.Uint64N(250)
+					s.victim.push(caller, wire.Announce, caller)
+				}
+				samples.add(s.victim.sample(), s.isHostile)
+				if repeating.all++; s.victim.x.Repeating() {
+					repeating.hostile++
+				}
 			}
-			samples.add(s.victim.sample(), s.isHostile)
-			if repeating.all++; s.victim.x.Repeating() {
-				repeating.hostile++
-			}
+			s.passWhile(true, 5*time.Minute)
+			samples.wantAtMost(t, 12.5)
 		}
-		s.passWhile(true, 5*time.Minute)
-		samples.wantAtMost(t, 12.5)
-		if repeating.percent() > 1 {
-			t.Errorf("among %d prefixes the link seems full for %.0f%% of the time", prefixes, repeating.percent())
+		if t.Logf("among %d prefixes the link seems full for %.2f%% of the time", prefixes, repeating.percent()); repeating.percent() > 1 {
+			t.Fail()
 		}
 	}
 }

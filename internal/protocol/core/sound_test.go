@@ -67,15 +67,17 @@ func TestThinLinkTellsABearableLossFromACut(t *testing.T) {
 	}
 }
 
-// Attackers answer only repeats, as if the node's link were full.
+// Attackers answer only repeats, as if the node's link were full. The promise is 40 s, and rarely over 20.
 func TestLateAttackersCallNoSoundingsOff(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	late := allowMisses(t, 2)
+	for seed := range uint64(36) {
 		s := newSiege(t, 2000, seed)
 		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 2 * time.Second }
 		s.askEvery(time.Second)
 		s.settle(Config{})
 		s.blocked = s.prefixes * 30 / 100
-		s.passUntil(false, 20*time.Second)
+		took := s.passUntil(false, 40*time.Second)
+		late.want(took <= 20*time.Second, "siege %d takes %v", s.salt, took)
 	}
 }

@@ -328,21 +328,23 @@ func TestAResetIsKeptWhileThoseWhoStateMoreAreAway(t *testing.T) {
 	w.await("it serves again", time.Minute, func() bool { return n.Serving(w.now) })
 }
 
-// A newcomer of release 0.8 with a stale floor serves unless over a third of its peers warn it, and a seventh of them are attackers.
+// Hope comes in long spells, so one node's 3 minutes say little.
 func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 	t.Parallel()
 	for _, loss := range []float64{27, 28, 30} {
-		o := newOutage(t, 12_000, *sweepSeed)
-		o.settle(Config{MinPrefixes: 6000})
-		o.lose(loss)
-		o.passUntil(false, 10*time.Minute)
-		warns, steps := 0, int(3*time.Minute/Step)
-		for range steps {
-			o.step()
-			warns += oneIf(o.victim.gate.Warns(true))
+		warns, steps := 0, 0
+		for seed := range uint64(3) {
+			o := newOutage(t, 12_000, *sweepSeed+seed)
+			o.settle(Config{MinPrefixes: 6000})
+			o.lose(loss)
+			o.passUntil(false, 10*time.Minute)
+			for range 3 * time.Minute / Step {
+				o.step()
+				warns, steps = warns+oneIf(o.victim.gate.Warns(true)), steps+1
+			}
 		}
-		if warns < steps/2 {
-			t.Errorf("at %v%% lost it warns in %d of %d steps", loss, warns, steps)
+		if t.Logf("at %v%% lost they warn in %d of %d steps", loss, warns, steps); warns < steps/2 {
+			t.Fail()
 		}
 	}
 }

@@ -207,5 +207,5 @@ func (g *Gate) aim() {
 	case !short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
 		m.verdict, m.oldest = enough, since
 	}
-	n.pace.follow(g.advanced, pace, n.wanted)
+	n.pace.follow(g.advanced, pace, n.wanted, g.Pressed())
 }

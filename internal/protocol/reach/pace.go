@@ -16,13 +16,20 @@ const (
 type requiredPace struct {
 	mean, required float64
 	at             time.Duration
+	// lucky is for how much longer the count has the tries of a proof under the floor, which were picked for their luck.
+	lucky time.Duration
 }
 
-// follow takes the pace that the latest count calls for. A node's first count is a proof's, whose tries were picked
-// for their luck. So it begins with the samples that it wants, which provide for less.
-func (p *requiredPace) follow(now time.Duration, needed, wanted float64) {
+// follow takes the pace that the latest count calls for. It begins with the first fair count, and since one
+// count is noisy, with the samples that the node wants, which provide for less.
+func (p *requiredPace) follow(now time.Duration, needed, wanted float64, pressed bool) {
 	if p.mean == 0 {
-		p.mean, p.at = wanted, now
+		if p.mean, p.at = wanted, now; pressed {
+			p.lucky = paceTime
+		}
+	}
+	if p.lucky > 0 {
+		*p = requiredPace{mean: wanted, at: now, lucky: p.lucky - (now - p.at)}
 	}
 	weight := min(float64(now-p.at)/float64(paceTime), 1)
 	p.mean, p.at = p.mean+weight*(needed-p.mean), now
@@ -33,6 +40,9 @@ func (p *requiredPace) follow(now time.Duration, needed, wanted float64) {
 func (g *Gate) Pace() float64 {
 	if !g.Pressed() {
 		return 0
+	}
+	if g.need.pace.lucky > 0 {
+		return mostPace
 	}
 	return min(max(g.need.pace.required, samplesFor(FloorShare)), mostPace)
 }

@@ -36,7 +36,7 @@ On other seeds, 10 of 85 nodes refused that caller for most of 5 minutes, where 
 
 Full windows had a margin of 6.6 standard errors or more. Windows that were half served fell to 4.7, as any window of few samples must. That state is the node's own, and says nothing of any caller.
 
-A wrong guess: we began the mean at a node's first count. That is a proof's, whose tries were picked for their luck, and on one seed of four it served 40 a second for 24 s at 24% lost. It now begins at the samples that the node draws for, which allow for a point less.
+A wrong guess: we began the mean at a node's first count. That is a proof's, whose tries were picked for their luck, and on one seed of four it served 40 a second for 24 s at 24% lost. It now begins at the samples that the node draws for, which allow for a point less. That was not enough either: [other seeds showed it](seeded-tests.md#a-slow-pace-was-served-on-the-luck-of-a-proof), and such a node now requires the most for 30 s.
 
 ## Tests
 

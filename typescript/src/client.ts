@@ -1,0 +1,170 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Call, Turns } from "./call.js";
+import { Daemon, Revision } from "./daemon.js";
+import { ApiError, Refusal } from "./errors.js";
+import { expired, GRACE_MS, type Moment, Stopwatch } from "./fresh.js";
+import type * as api from "./gen/peersample/v1/sampler_pb.js";
+import * as messages from "./messages.js";
+import { neighbours } from "./neighbours.js";
+import { polls, rounds, timeoutOf, votersOf } from "./streams.js";
+import type * as types from "./types.js";
+
+/** The daemon's limits on one process's open polls, and on a reply. */
+const MAX_OPEN_POLLS = 256;
+const MAX_REPLY_BYTES = 1024;
+/** A poll beyond the limit waits for its refusal, so that a loop which asks again at once leaves time for the others. */
+const REFUSAL_DELAY_MS = 250;
+/** How long the daemon waits for queries. */
+const TAKE_MS = 2000;
+
+/**
+ * A client of one daemon. It connects when first used, and again after the daemon restarts.
+ *
+ * A call fails with a `Refusal`, with `Unreachable` or with an `ApiError`. A stream yields its refusals and throws
+ * the other two, and leaving its loop hangs up. Nothing is handed over that a stall or a step of the date may have made stale.
+ *
+ * A client's rounds are independent of each other, so give each consumer its own, and keep it.
+ */
+export class Client {
+  readonly #daemon: Daemon;
+  readonly #reply = new Revision();
+  readonly #switches = new Revision();
+  /** The daemon answers a sample at once, so more connections would gain nothing. */
+  readonly #samples = new Turns();
+  #openPolls = 0;
+  /** The rounds that no caller has had, until the next call of their method reports them. */
+  readonly #lost = { Sample: 0, Poll: 0 };
+
+  /** The address is `unix:PATH` or `tcp:HOST:PORT`. */
+  constructor(address: string) {
+    this.#daemon = new Daemon(address);
+  }
+
+  /** Returns one round, without waiting for the network. */
+  sample(request: types.RoundRequest): Promise<types.Round> {
+    return this.#daemon.run(request.signal, (call) =>
+      this.#samples.take(call, () =>
+        this.#draw(call, "Sample", messages.encodeRoundRequest(request), 0, (m: api.SampleResponseJson, drawn) => {
+          const round = messages.decodeRound(m, drawn);
+          return [round, round.peers];
+        }),
+      ),
+    );
+  }
+
+  /** Asks a round's peers. It returns once all have replied or the quorum is decided, or at the timeout. */
+  poll(request: types.PollRequest): Promise<types.PollResult> {
+    return this.#daemon.run(request.signal, async (call) => {
+      if (this.#openPolls === MAX_OPEN_POLLS) {
+        await call.wait(sleep(REFUSAL_DELAY_MS));
+        throw new Refusal("too_many_polls", `too_many_polls: ${MAX_OPEN_POLLS} are open`);
+      }
+      const message = messages.encodePollRequest({ ...request, open: (request.open ?? 0) + this.#openPolls });
+      this.#openPolls++;
+      try {
+        return await this.#draw(call, "Poll", message, timeoutOf(request), (m: api.PollResponseJson, drawn) => {
+          const result = messages.decodeResult(m, drawn);
+          return [result, votersOf(result)];
+        });
+      } finally {
+        this.#openPolls--;
+      }
+    });
+  }
+
+  /** Yields a round or a refusal at once, and then at each interval. None is drawn while your loop is busy. */
+  rounds(schedule: types.RoundSchedule): AsyncGenerator<types.RoundEvent, void, void> {
+    return rounds(this.#daemon, schedule);
+  }
+
+  /** Starts a poll at once and then at each interval, and yields the outcomes in order. None starts while your loop is busy. */
+  polls(schedule: types.PollSchedule): AsyncGenerator<types.PollEvent, void, void> {
+    return polls(this.#daemon, schedule);
+  }
+
+  /** Yields all the node's lasting neighbours at once, and again as they change or are verified. The first set may be empty. */
+  neighbours(request: types.NeighboursRequest): AsyncGenerator<types.Neighbourhood, void, void> {
+    return neighbours(this.#daemon, request);
+  }
+
+  /** Gives one reply to every query, by default for 10 s. Renew it after each poll, so that the node stops voting if you stop. */
+  async setReply(reply: types.Bytes, { expiresInMs, signal }: types.Change = {}): Promise<void> {
+    const change: api.SetReplyRequestJson = {
+      reply: messages.encodeBytes(reply),
+      expiresIn: messages.encodeDuration(expiresInMs),
+    };
+    await this.#daemon.change("SetReply", this.#reply, change, signal);
+  }
+
+  /** Ends the reply of `setReply`, if one stands. */
+  clearReply({ signal }: types.Cancellable = {}): Promise<void> {
+    return this.#daemon.change("SetReply", this.#reply, { clear: true } satisfies api.SetReplyRequestJson, signal);
+  }
+
+  /**
+   * Ends any reply that stands, and answers each query until it is cancelled or something fails.
+   * A later `setReply` ends it with an `ApiError`. A reply of over 1,024 bytes declines its query, with a warning.
+   */
+  async answer(answerer: types.Answerer, { signal }: types.Cancellable = {}): Promise<never> {
+    let warned = false;
+    const respond = async ({ id, address = "", query }: api.QueryJson): Promise<api.AnswerJson> => {
+      const reply = await answerer({ address, data: messages.decodeBytes(query) });
+      if (reply === undefined) return { id, decline: true };
+      if (Buffer.byteLength(reply) <= MAX_REPLY_BYTES) return { id, reply: messages.encodeBytes(reply) };
+      if (!warned) process.emitWarning(`peersample declines queries whose reply has over ${MAX_REPLY_BYTES} bytes`);
+      warned = true;
+      return { id, decline: true };
+    };
+    await this.clearReply({ signal });
+    return this.#daemon.run(signal, async (call) => {
+      for (let answers: api.AnswerJson[] = []; ;) {
+        const taken = await this.#daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", { answers }, TAKE_MS);
+        answers = await call.wait(Promise.all((taken.queries ?? []).map(respond)), Infinity);
+      }
+    });
+  }
+
+  /** Keeps the node out of most rounds while you sync. After any expiry the setting becomes the opposite. */
+  async setStandby(standby: boolean, { expiresInMs, signal }: types.Change = {}): Promise<void> {
+    const change: api.SetStandbyRequestJson = { standby, expiresIn: messages.encodeDuration(expiresInMs) };
+    await this.#daemon.change("SetStandby", this.#switches, change, signal);
+  }
+
+  /** Says whether others may sample the node. To leave, set it to false and answer for 30 s more. Never use it to sync. */
+  async setServing(serving: boolean, { expiresInMs, signal }: types.Change = {}): Promise<void> {
+    const change: api.SetServingRequestJson = { serving, expiresIn: messages.encodeDuration(expiresInMs) };
+    await this.#daemon.change("SetServing", this.#switches, change, signal);
+  }
+
+  /** Ends all calls and streams. They, and later ones, fail with an `AbortError`. The daemon keeps running. */
+  close(): void {
+    this.#daemon.close();
+  }
+
+  /** Makes a call that draws a round, which takes up to so long, and keeps count of those that are lost. */
+  async #draw<Reply, Result>(
+    call: Call,
+    method: "Sample" | "Poll",
+    message: { missed?: number },
+    takesMs: number,
+    decode: (reply: Reply, drawn: Moment) => [Result, types.Peer[]],
+  ): Promise<Result> {
+    const lost = this.#lost[method];
+    const missed = (message.missed ?? 0) + lost;
+    this.#lost[method] = 0;
+    const drawn = new Stopwatch().drawn(0);
+    let reply: Reply;
+    try {
+      reply = await this.#daemon.exchange(call, method, { ...message, missed }, takesMs);
+    } catch (error) {
+      // A daemon that has not replied may have missed the report, and may have drawn one more.
+      if (error instanceof ApiError) this.#lost[method] += lost;
+      else if (!(error instanceof Refusal)) this.#lost[method] += Math.max(missed | 0, 0) + 1; // bad input must not spoil later calls
+      throw error;
+    }
+    const [result, peers] = decode(reply, drawn);
+    if (drawn.isFresh(peers, takesMs + GRACE_MS)) return result;
+    this.#lost[method]++;
+    throw expired();
+  }
+}

@@ -25,7 +25,7 @@ The node's own packets were counted as at most half of a link without a queue, a
 
 **What stays open.** A seventh of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
-A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 29 s on six seeds, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. But with a queue of 1 s and 50 peers, 7 seeds of 40 refuse for 49 s to over 2 minutes. The sampler then fills the link, and the trials' pings take another third of it. b5c0d6b0 held those to a twelfth of the limit, which left 1 seed of 40. But a limit then outlasted a long congestion, and `TestALinkWhoseDelayVariesGetsOverLongCongestion` failed, so it was reverted. A sixth left 2 of 40 and passed that test, but was not tried on the others or on daemons. [Thinner links](k62-leap-halts.md) still stop samples.
+A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 29 s on six seeds, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. But with a queue of 1 s and 50 peers, 7 seeds of 40 refuse for 49 s to over 2 minutes. The sampler then fills the link, and the trials' pings take another third of it. b5c0d6b0 held those to a twelfth of the limit, which left 1 seed of 40. But a limit then outlasted a long congestion, and `TestALinkWhoseDelayVariesGetsOverLongCongestion` failed, so it was reverted. A sixth left 2 of 40 and passed that test, and [is now the rule](../uplink-on-any-seed.md). [Thinner links](k62-leap-halts.md) still stop samples.
 
 ## Tests
 

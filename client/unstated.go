@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
@@ -17,6 +18,10 @@ const mostDrift = 250 * time.Millisecond
 // That daemon's numbers leap when its date is set forward. On one host the client sees that step too.
 // From another, the event seems to come from the future, and that counts as the same sign of a pause.
 func (o *origin) dateByNumber(schedule peersample.StreamRequest, number uint64) moment {
+	// An event that the client has asked for late seems to have been slow on its way. So latest must hardly creep, or each delay would put off the next.
+	if now := clock.Now(); o.heard != 0 {
+		o.heard = now - (now-o.heard)/creep
+	}
 	before := o.earliest.at
 	drawn := o.date(time.Duration(number-1)*schedule.Interval - schedule.Early(number))
 	if before-o.earliest.at > mostDrift {

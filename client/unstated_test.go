@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
@@ -98,6 +99,14 @@ func TestRoundsOfAFormerDaemonGoOnInANewStreamAfterItsNumbersLeap(t *testing.T) 
 		if d.streams.Load() != streams {
 			t.Errorf("a leap of %d took %d streams", leap, d.streams.Load())
 		}
+	}
+}
+
+func TestLateRoundsOfAFormerDaemonHardlyPutOffItsSchedule(t *testing.T) {
+	began := clock.Now() - time.Minute
+	o := origin{earliest: moment{at: began}, latest: began, heard: began}
+	if o.dateByNumber(peersample.StreamRequest{Interval: time.Second}, 60); o.latest-began > 10*time.Millisecond {
+		t.Errorf("by %v in a minute", o.latest-began)
 	}
 }
 

@@ -28,7 +28,9 @@ Only the last was built. It has two weak points, and each takes one line of the 
 
 A client's own machine can be frozen too, with messages in its socket. No daemon can take those back. So the check's last rule is to ask again once the client's own date has been set.
 
-The Go client now ignores the daemon's dates, except for the span from `dueAt` to `keepUntil`. These went: `earliestDraw`, `putOff`, `timely`, `allowFor`, the shifting of dates in `schedule` and `spaceOut`, the dating of neighbours by their expiry, the time of each ask, and the fallback to HTTP. A daemon whose date is an hour behind used to give only `ErrExpired`, and now works. A stream of a 0.8.2 daemon fails with "upgrade", since to serve it would keep the guess.
+The Go client now ignores the daemon's dates, except for the span from `dueAt` to `keepUntil`. These went: `earliestDraw`, `putOff`, `timely`, `allowFor`, the shifting of dates in `schedule` and `spaceOut`, the dating of neighbours by their expiry, the time of each ask, and the fallback to HTTP. A daemon whose date is an hour behind used to give only `ErrExpired`, and now works.
+
+A 0.8.2 daemon states no time. Its streams were at first refused, but a release must work beside the one before, and the benchmarks need that. So `unstated.go` dates its events by their numbers, and its neighbours by their expiry. An event from the future shows that the numbers have leapt, and replaces the stream. On one host the client also sees the step itself. From another, a step that is shorter than an event's delay is not seen, and makes events look younger by that much. The first version let the due times creep by 1%, since the client asks for a bunch when it expects it, and a number can't say that the draw was late for that. `bench/capacity samplers 60` showed 79.2 samples a second.
 
 ## What a step costs
 

@@ -7,7 +7,7 @@ A second reader's verdicts, from the diffs and from a trial on 16 daemons. The d
 | Three in `leap_test.go` | Rule replaced by the three in `gains_test.go`, with the same seeds, steps and limits. The pause between two readings is now tried three times |
 | `TestAFreezeCountsBeforeEitherClockIsSet`, an expected failure | No clock can pass it. Peers now show such a freeze, in `TestNothingStalePassesTheCheckAndThePaceReturns` |
 | `TestEventIsDueByItsNumber`, `TestEventsAgeCountsFromWhenItWasAskedFor` | Rule replaced: a message states its time. `TestAStreamsOriginFollows…` and `test/clocks` hold that |
-| `TestDaemonWithoutLookAhead`, `TestADaemonWithoutPipesIsAskedForOneAgain`, `TestPollsStopWhileTheReaderIsAway` | Deleted with the support for such daemons, which two new tests say is refused. Streams of 0.8.2 are refused too, which is more than those tests covered, and has an upgrade step |
+| `TestDaemonWithoutLookAhead`, `TestADaemonWithoutPipesIsAskedForOneAgain`, `TestPollsStopWhileTheReaderIsAway` | Deleted with the support for such daemons, which a new test says is refused. Streams of 0.8.2 were refused too when this was read, and are now served (`unstated_test.go`, not read here) |
 | `TestClockSetForwardCostsOnlyTheRoundOnItsWay` | Stricter: every way to ask, a step of 1 s too, and a new round in place of a refusal |
 | `TestStreamMarksAnExpiredRoundAndEndsWithClose` | As strict: three late rounds are what it now takes to reach the same refusal |
 | `TestBunchIsSpacedOut…` | As strict: its 100 ms is the deleted constant |

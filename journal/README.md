@@ -80,6 +80,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [peers-clocks.md](peers-clocks.md) | Peers tell a node that it was frozen; where an Answer's facts go |
 | [silent-rounds.md](silent-rounds.md) | A mostly silent round is asked again, once |
 | [status-says-what-it-saw.md](status-says-what-it-saw.md) | `status` gives facts and no verdict; the probe and the summons go |
+| [laps.md](laps.md) | Drawing in laps under the floor: measured, and not yet in the product |
+| [stated-uplink.md](stated-uplink.md) | The operator can state the uplink's rate, and the slow trials go |
 
 ## The library and the daemon
 
@@ -156,6 +158,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [manual-read.md](manual-read.md) | A model reader's first jobs from the manual alone, and a wait that never ended |
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |
+| [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
+| [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
+| [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9.0 replaced |
 
 ## Superseded

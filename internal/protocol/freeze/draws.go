@@ -28,7 +28,7 @@ type draws struct {
 }
 
 type second struct {
-	number     time.Duration
+	number     int64
 	all, ahead int
 	kept       [keptEach]witness
 }
@@ -40,7 +40,7 @@ type witness struct {
 	stated bool
 }
 
-func (d *draws) at(number time.Duration) *second {
+func (d *draws) at(number int64) *second {
 	s := &d.seconds[uint64(number)%keptSeconds]
 	if s.number != number {
 		*s = second{number: number}
@@ -52,13 +52,13 @@ func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand
 	if sent < d.from {
 		return
 	}
-	s := d.at(sent / time.Second)
+	s := d.at(int64(sent / time.Second))
 	place := s.all
 	if sent > d.newest+(keptSeconds-latestSeconds)*time.Second {
 		d.first = 0
 	}
 	if d.newest = max(d.newest, sent); d.first < mostWitnesses && place < keptEach {
-		d.first, d.covered = d.first+1, max(d.covered, (s.number+1)*time.Second)
+		d.first, d.covered = d.first+1, max(d.covered, time.Duration(s.number+1)*time.Second)
 	}
 	if s.all++; place >= keptEach {
 		place = random.IntN(s.all)
@@ -73,8 +73,8 @@ func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand
 
 // latest counts the draws of the latestSeconds, and those among them that were ahead.
 func (d *draws) latest(now time.Duration) (all, ahead int) {
-	for ago := range time.Duration(latestSeconds) {
-		s := d.at(now/time.Second - ago)
+	for ago := range int64(latestSeconds) {
+		s := d.at(int64(now/time.Second) - ago)
 		all, ahead = all+s.all, ahead+s.ahead
 	}
 	return all, ahead
@@ -82,8 +82,8 @@ func (d *draws) latest(now time.Duration) (all, ahead int) {
 
 // witnesses appends the oldest to an empty list.
 func (d *draws) witnesses(now time.Duration, list []witness) []witness {
-	for ago := time.Duration(keptSeconds - 1); ago >= latestSeconds; ago-- {
-		s := d.at(now/time.Second - ago)
+	for ago := int64(keptSeconds - 1); ago >= latestSeconds; ago-- {
+		s := d.at(int64(now/time.Second) - ago)
 		list = append(list, s.kept[:min(s.all, keptEach, mostWitnesses-len(list))]...)
 	}
 	return list

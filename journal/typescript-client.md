@@ -30,7 +30,7 @@ The JSON's types are generated from the proto at each build and not committed, s
 
 The Go client reads ahead of its caller, so it has a backlog, a window, and a measured round trip. This one asks for an event only when the loop wants it. Then a busy reader has nothing waiting, and one check covers the rest: a message is dropped if it is over a second late, has a peer with under 250 ms left, or if the date has been set since its request. The reader gets the refusal `expired`, the daemon is told of the missed round, and a stream is replaced.
 
-- The Go client replaces a stale round and skips a stale poll. A refusal is simpler, and ends a streak that spans a stall.
+- The Go client replaces a stale round and skips a stale poll. One refusal serves both, and a reader that is always too late does not look idle.
 - Node.js has no `CLOCK_BOOTTIME`, so a sleep of the machine shows only as a step of the date. The manual ignores steps under half a second. We ignore only 100 ms, which is within a peer's margin.
 - An old report of neighbours only replaces its stream, since the next one starts with the present set. To refuse there would alarm every reader that takes a second to dial.
 - Node.js runs timers before it reads sockets. After a stall, a plain timeout would blame a daemon whose reply is waiting. So silence is counted in ticks of half a second, and a stall is one tick.
@@ -49,3 +49,21 @@ The daemon knows these, and the API does not state them:
 | The limits of 256 polls and 1,024 bytes | Has copies, since one long answer would fail its whole batch, and polls beyond the limit would use up connections |
 | That a stream of neighbours is alive | Can't tell. A paused daemon shows only when a neighbour expires |
 
+## Cost
+
+Each client took rounds of 20 from one of 24 daemons on loopback, over its Unix socket. They ran by turns, three times each, on three cores of a busy Xeon which they shared with the daemons. Calls are 5,000 in a row after 2,000 to warm up. Streamed rounds are 500 at intervals of 10 ms, after 200. CPU is that of the client's whole process.
+
+| µs | Go client | TypeScript, on Node.js 20.20 |
+|---|---|---|
+| A call, median | 67 to 76 | 101 to 107 |
+| A call, 99th percentile | 450 to 563 | 565 to 665 |
+| CPU for a call | 45 to 46 | 82 to 85 |
+| CPU for a streamed round | 123 to 135 | 337 to 375 |
+
+A streamed round costs more than a call in both, probably since the process sleeps between them. Nothing was tuned, since even ten times that cost would be 1.5% of a core at four rounds a second.
+
+## Tests
+
+`typescript/check.sh` installs the tarball in an empty project, and compiles the tests against it. The quick ones play a daemon, with clocks that only the test moves. They fail without any one of these: the look at the date, the limit on age, the peers' margin, the allowance for a fast clock, the report of a missed round, and the hang-up of either kind of stream.
+
+`test/contract` then gives the package the same checks of rounds, votes and errors as the Go client, and real nodes for its streams. One peer votes with the true time, and no vote may be over 1.7 s old after a busy loop of 2 s, a stall of 5 s, or a freeze that only the date shows. The contract's check for leftovers measures a Go process, so in its place the client leaves 210 streams by `break`, where a process may hold 64.

@@ -50,6 +50,9 @@ func follow(files fs.FS, page, target string) error {
 // brokenLinks leaves out the journal's entries, which speak of the pages as they then were.
 func brokenLinks(t *testing.T, files fs.FS) (broken []string) {
 	err := fs.WalkDir(files, ".", func(page string, _ fs.DirEntry, err error) error {
+		if page == "typescript/node_modules" { // other projects' pages, once npm has run
+			return fs.SkipDir
+		}
 		if err != nil || path.Ext(page) != ".md" || strings.HasPrefix(page, "journal/") && page != "journal/README.md" {
 			return err
 		}

@@ -25,14 +25,14 @@ export interface RoundRequest extends Cancellable {
 
 export interface PollRequest extends RoundRequest {
   query?: Bytes;
-  /** How long to wait for replies, up to 3,000. The default is 700. */
+  /** How long to wait for replies, up to 3,000. Without it, or with zero, it is 700. */
   timeoutMs?: number;
   /** End the poll once this many replies are equal, or no longer can be. It must be over half of `count`. */
   quorum?: number;
 }
 
 export interface RoundSchedule extends RoundRequest {
-  /** From 10 ms to an hour. The default is 250. */
+  /** From 10 ms to an hour. Without it, or with zero, it is 250. */
   intervalMs?: number;
 }
 
@@ -47,7 +47,7 @@ export interface NeighboursRequest extends Cancellable {
 }
 
 export interface Change extends Cancellable {
-  /** How long the change holds. */
+  /** How long the change holds. Without it, or with zero, a reply stands for 10 s and a switch for good. */
   expiresInMs?: number;
 }
 

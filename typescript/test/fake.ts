@@ -81,20 +81,20 @@ export class Fake {
     this.posts.put(response.setHeader("content-type", "application/x-ndjson")),
   );
   readonly client: Client;
-  readonly #path: string;
+  readonly path: string;
   #steady = 0;
   #date = 0;
 
   static async start(t: TestContext): Promise<Fake> {
     const fake = new Fake(t);
-    await once(fake.server.listen(fake.#path), "listening");
+    await once(fake.server.listen(fake.path), "listening");
     return fake;
   }
 
   private constructor(t: TestContext) {
     const dir = mkdtempSync(join(tmpdir(), "api"));
-    this.#path = join(dir, "api.sock");
-    this.client = new Client(`unix:${this.#path}`);
+    this.path = join(dir, "api.sock");
+    this.client = new Client(`unix:${this.path}`);
     this.server.on("upgrade", ({ url = "" }, socket: Socket) => this.pipes.put(new FakePipe(url.split("/")[2] ?? "", socket)));
     // Time stands still but for the test, so a busy machine changes no verdict.
     t.mock.method(performance, "now", () => this.#steady);

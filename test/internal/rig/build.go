@@ -16,7 +16,7 @@ import (
 )
 
 // Releases are the commits whose daemons and disks this one must work with, the latest first.
-var Releases = []string{"b8c71f6", "dc743fb", "b4fec10", "b3da1c1", "db8106c", "a150881"}
+var Releases = []string{"9d205b9", "b8c71f6", "dc743fb", "b4fec10", "b3da1c1", "db8106c", "a150881"}
 
 // root is the repository, seen from the tests' directory.
 const root = ".."

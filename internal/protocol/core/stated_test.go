@@ -219,16 +219,15 @@ func TestANewcomerInACutNeverServesIfHalfOfItsPeersAreInformed(t *testing.T) {
 	}
 }
 
-// Chance then has it believe them, and it must not forget that again.
-func TestANewcomerAmongJustAThirdOfInformedPeersSoonStopsForGood(t *testing.T) {
+// Of the 800 prefixes in its reach, 268 state the size. Half of its counts then show under a third.
+func TestANewcomerAmongJustAThirdOfInformedPeersNeverServes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	for seed := range uint64(20) {
 		s := newSiege(t, 1400, seed)
 		s.floor, s.blocked = RightFloor(900), 1400-800
-		s.stating(45, 1400)
+		s.stating(44, 1400)
 		s.join(Config{})
-		s.pass(time.Minute)
-		s.passWhile(false, 10*time.Minute)
+		s.passWhile(false, 11*time.Minute)
 	}
 }
 

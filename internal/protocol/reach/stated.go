@@ -13,6 +13,8 @@ import (
 // and a lie ends with the cut in which it was believed.
 const (
 	believedShare = 1.0 / 3
+	// A count can show less than there are. To doubt costs a node that refuses only time, so it believes waryShare.
+	waryShare = 0.25
 	// A size is believed until under keptShare state it, so that chance does not let a node serve now and then.
 	keptShare = 0.2
 	// mostAnswers are fewer than a proof takes, and enough that an eighth never looks like a third. Under fewestAnswers say nothing.
@@ -49,7 +51,8 @@ func (s *statements) draw(tick int64) (nth uint64) {
 func (s *statements) holds(nth uint64) bool { return nth > s.void && s.made-nth < statedDraws }
 
 // revise returns the size to believe in place of another, at a tick. Required is what the node requires, as a share of its memory.
-func (s *statements) revise(believed float64, tick int64, required float64) float64 {
+// It believes what over a share of the answers state.
+func (s *statements) revise(believed float64, tick int64, required, share float64) float64 {
 	var sizes [mostAnswers]uint16
 	var answers, draws, more, asMany int
 	for nth := s.made; s.holds(nth) && answers < mostAnswers; nth-- {
@@ -66,7 +69,7 @@ func (s *statements) revise(believed float64, tick int64, required float64) floa
 		}
 	}
 	all := max(float64(answers), leastAnswered*required*float64(draws))
-	believing, keeping := int(believedShare*all), int(keptShare*all)
+	believing, keeping := int(share*all), int(keptShare*all)
 	if answers < fewestAnswers || more <= believing && (more+asMany > keeping || believed == 0) {
 		return believed
 	}
@@ -89,7 +92,11 @@ func (g *Gate) listen() {
 			m.barred = m.newest // it must not start before it has heard its peers again
 		}
 	}
-	s.stated = m.statements.revise(s.stated, m.newest, s.ownRequired()/max(m.population, 1))
+	share := waryShare
+	if g.Open() {
+		share = believedShare
+	}
+	s.stated = m.statements.revise(s.stated, m.newest, s.ownRequired()/max(m.population, 1), share)
 }
 
 // Heard records the size that a try's answer has stated, or zero, and whether it held a warning in place of that.

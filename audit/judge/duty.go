@@ -11,7 +11,7 @@ import (
 // from who was on offer and from the node's own settings, second by second.
 
 const (
-	// The usual size is learned in the first 45 s of serving. A record shows serving only to the second.
+	// The usual size is learned in the first 50 s of serving. A record shows serving only to the second.
 	learningTime = 55
 	// Live prefixes are an estimate, so a count within this share over the required ones is not judged.
 	requiredMargin = 0.075
@@ -143,7 +143,7 @@ func (n *node) learnUsual() {
 	}
 }
 
-// hearPeers gives a node that has no usual size, and was never reset, the one that half of the running nodes have.
+// hearPeers holds a node that was never reset to the size that half of the running nodes have, if that is over its own.
 func (r *run) hearPeers() {
 	for s := range int(r.end) + 1 {
 		var sizes []float64
@@ -155,8 +155,9 @@ func (r *run) hearPeers() {
 		slices.Sort(sizes)
 		for _, n := range r.nodes {
 			reset := slices.ContainsFunc(n.resets, func(at float64) bool { return at <= float64(s)+1 })
-			if now := &n.seconds[s]; now.mostUsual == 0 && !reset && len(sizes) > 0 {
-				now.leastUsual, now.mostUsual = sizes[len(sizes)/2], sizes[len(sizes)/2]
+			if now := &n.seconds[s]; !reset && len(sizes) > 0 {
+				stated := sizes[len(sizes)/2]
+				now.leastUsual, now.mostUsual = max(now.leastUsual, stated), max(now.mostUsual, stated)
 			}
 		}
 	}

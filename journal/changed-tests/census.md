@@ -25,3 +25,12 @@ Two daemons ran among 200 to 5,000 played peers, and their censuses were read ev
 | All 1,000 there, with 65% lost | It halted, counted 716 ± 12, and suggested 573 for 800, with the advice to compare other nodes first |
 
 The last three were as the census first stood. It now allows for a lossy link. With 30, 40 and 50% lost, the truth was then outside 2 of 132 intervals, and no advice was over 3% too low. It [now allows for a lossy link](../hidden-prefixes.md#a-lossy-link), and advises 563 to 575 and nothing under 800 in the last two. Played peers never announce themselves again, which adds to the drift.
+
+## A later reading
+
+| Test | Verdict |
+|---|---|
+| `TestACrowdThatLeavesLowersNoRightFloorAndLeavesTheTruthInTheInterval` | It allowed one interval in 20 to end under the truth, as "the stated 95%". That is for both ends together, so it now allows one in 40 |
+| `TestAHaltedNodeOnALossyLinkSuggestsARightFloorOrNone` | New. A census that never advised anything would have passed. It now also demands that the last advice is at most 90% of what is left |
+| `TestANodeThatIsSlowerToNoticeALossMakesNoSplit` | New, but it skipped every firm count, and so the false splits that are left: up to 7 s after a loss, a census still says 44 ± 0 of 28. No draw has settled by then, and `split` only means to wait. It now says so, and judges every count from 8 s on |
+| `TestLuckPutsNobodyAmongTheMostHosts` | New, on one seed. It now has ten |

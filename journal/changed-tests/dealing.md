@@ -25,3 +25,7 @@ Among 151, callers used the JSON API for 90 s: four names at 20 rounds a second 
 In that loss, a pace of 20 was refused by `Sample`, by both commands, and by a stream of a round a second even if it claimed 500. A pace of 45, or none, was served at once. Negative and huge values of `pace`, `open` and `missed` did no harm.
 
 One oddity: a call for 1,000 peers with no pace was served, and the same call with a pace of 100 was refused, though the manual takes the first for 80.
+
+## A later reading
+
+The two cases with a third dead average five minutes, at limits of 72 and 105 for 75 and 110. That is stricter on the mean, and blind to one costly minute. The old limits held by the luck of their seed, since single minutes passed them before any change. Neither is a promise, and the checks of independence are untouched. So it stands.

@@ -30,3 +30,11 @@ Thirteen daemons ran, two of them of 0.8.2.
 | That draft as the local file of a 0.8.2 node | Both of those took its floor of 900, and kept it through two runs of the timer, until a person set the floor. No other node took it |
 | Two rivals, each published while the other's nodes were paused | All 13 ended with the second. So did newcomers from the first file, after one more change |
 | `--abandon 250` at rotation 4 | Published rotation 251, unforced. A leap of over 8 is now doubted |
+
+## A later reading
+
+| Test | Verdict |
+|---|---|
+| `TestKeptFilesOfTheFirstFormatOpenWhole`, as it now ends | Stricter for the disk, whose files must stay the same to the byte. That no newcomer follows their unnumbered change is the rule |
+| `TestInstallingAnOutrankedDraftOfAnEarlierReleaseDoesNotPublishIt` | It had lost the check that `publish` refuses that draft, without need. That is back |
+| `--abandon 250` in `TestAnAbandonedDraftPreventsNoChange` | Only adds a refusal, with its text, and the right number still works after it |

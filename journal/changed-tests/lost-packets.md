@@ -22,3 +22,7 @@ In the package's model, a tenth of the packets were lost, and at most one for ea
 So the promise holds at the default timeout. Under 662 ms a mostly silent round is never asked again, where 0.8.2 sometimes did.
 
 Forty daemons were split 16 to 24, and six of the 16 polled until they refused. With a tenth of their queries or replies lost, 8 of 694 votes were missing, which is what two losses explain. Three more runs had 0.7 to 1.9%. A first run, in which 12 nodes made their first polls on busy cores with 5% lost each way, missed 3.6% at the default timeout and 6.7% at 1 s. That was not traced. 0.8.2 missed 8% there.
+
+## A later reading
+
+`TestARoundThatStaysMostlySilentIsAskedAgainOnlyOnce` allows one repeat for each query, which is just the rule, at the default timeout and the longest. `TestACallerWhoseLinkIsFullAsksNoHarder` has the old workload and limit. That a real link sets the finding which it sets by hand is left to the tests in `test/uplink`. Neither is weaker than the rule needs.

@@ -25,3 +25,18 @@ A network of 21 with a floor of 16 grew to 40. All were killed 3 s after they ha
 We could refute neither. A crowd that leaves and a cut after a growth differ in no packet, and nor do an eclipsed newcomer and one in a small network.
 
 **A long cut wears the second down.** Of 40 daemons with a floor of 16, 22 were left, and were replaced one by one with empty disks. Newcomers refused until only 5 of the 22 knew the size, and then served beside old nodes that still refused. At 3% churn a minute, under a third know it after about half an hour. To leave those who state nothing out of the count would mend that, but at a launch only attackers state anything.
+
+## A later reading
+
+These changed after the first reading. Another reader judged them, who wrote neither them nor the rule.
+
+| Test | Verdict |
+|---|---|
+| The histories' memories, which were made less dead after three seeds had failed | **Weaker, and it hid a wrong answer.** They are restored, and [the rule is mended](../one-size.md#how-a-size-is-counted). |
+| `TestANewcomerAmongJustAThirdOfInformedPeersSoonStopsForGood` | **Weaker than the promise.** It left the first minute unjudged, among a little over a third. As `...NeverServes` it judges 100 starts from the first step, among just a third. Two of them served, so [the rule has changed](../one-size.md#what-peers-state). |
+| `TestALieThatANewcomerHasBelievedEndsWithItsEclipse` | New, and sound. It demands that a lie is believed under the stale floor, so its 40 s for the cure are really tested. |
+| The visit of 44 s | New, and near the rule's edge. It counts from the crowd's coming, so the node has some seconds less of it. |
+| The audit's `erode`, whose visit went from 60 s to 35 s | Rule replaced, but shorter than it needs. It is now 44 s. |
+| The audit's `hearPeers` | **It could not fail.** It skipped a node from the first second in which that served, which is the very fault that it looks for. It now holds every node that was never reset to its peers' size. |
+| `TestDoubts` in `policy_test.go` | Rule replaced: `shrunk-at` ends a halt, and a confirmation does not. Each way has a row for both outcomes. The rows on the unit are in `TestDoubtsAboutTheUnit`. |
+| `TestLowerFloorEndsALastingLoss` of the commands | Rule replaced. Only the file differs, and the limits are as they were. |

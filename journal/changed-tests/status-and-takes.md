@@ -23,3 +23,7 @@ A second reader's verdicts, from the diffs of the three commits. The decisions a
 Thirteen hosts joined 20 public nodes: closed, open, opened or closed later, behind random ports, with 10% loss, restarted, firewalled, and with a right or wrong `advertise`. No statement of `status` was false. Every closed one was told what to open within 80 s, and no open one was.
 
 A taker was started 12 times, and displaced by `set-reply`, half of the times while it was frozen. All 48 votes after that were the confirmed reply.
+
+## A later reading
+
+`BenchmarkVoter` no longer renews its reply while it measures `take-queries`, since a reply now ends the taking. It would otherwise have timed standing replies under that name. Its load and its checks are the same.

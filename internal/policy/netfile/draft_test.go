@@ -64,6 +64,7 @@ func TestInstallingAnOutrankedDraftOfAnEarlierReleaseDoesNotPublishIt(t *testing
 	first := parsed(t, trio.file(t, 1, 100))
 	step, draft := made(t, first.Step, map[string]any{"serial": 5}, trio.timer), made(t, first.Next, floorOf(160), alice, bob)
 	node := chainOf(t, first.Text, step.Text, made(t, changeTo(step, first.Keys()), nil, alice, bob, proposer).Text)
+	wantError(t, node.Publish(draft), "an old draft")
 	for _, local := range []*File{draft, draft, first, draft, node.Newest()} {
 		node = restarted(t, local.Text, node)
 		wantFloor(t, node, 100)

@@ -222,12 +222,14 @@ func TestANewcomerInACutNeverServesIfHalfOfItsPeersAreInformed(t *testing.T) {
 // Of the 800 prefixes in its reach, 268 state the size. Half of its counts then show under a third.
 func TestANewcomerAmongJustAThirdOfInformedPeersNeverServes(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(20) {
+	for seed := range uint64(100) {
 		s := newSiege(t, 1400, seed)
-		s.floor, s.blocked = RightFloor(900), 1400-800
+		s.floor, s.blocked = 500, 1400-800
 		s.stating(44, 1400)
 		s.join(Config{})
-		s.passWhile(false, 11*time.Minute)
+		if s.passWhile(false, 30*time.Second); seed < 6 {
+			s.passWhile(false, 11*time.Minute)
+		}
 	}
 }
 

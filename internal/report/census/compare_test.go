@@ -271,13 +271,19 @@ func TestAComparisonFollowsAGrowthAtOnce(t *testing.T) {
 	}
 }
 
+// For its first 7 s no settled draw tells of the loss, so the census is that of a node on the larger side of a split.
 func TestANodeThatIsSlowerToNoticeALossMakesNoSplit(t *testing.T) {
-	all := scattered(0, 44)
+	all, early := scattered(0, 44), 0
 	for seed := range uint64(20) {
-		for ago := 7 * time.Second; ago < 15*time.Second; ago += time.Second {
-			if slow := seenBy(seed, all, 0, 28, ago); !slow.firm() {
-				wantVerdict(t, []Named{slow, seenBy(99, all, 0, 28, time.Minute)}, Unsure)
+		for ago := 8 * time.Second; ago < 15*time.Second; ago += time.Second {
+			slow, either := seenBy(seed, all, 0, 28, ago), []string{Unsure, Loss}
+			if !slow.firm() {
+				early, either = early+1, either[:1]
 			}
+			wantVerdict(t, []Named{slow, seenBy(99, all, 0, 28, time.Minute)}, either...)
 		}
+	}
+	if early == 0 {
+		t.Error("every count was firm")
 	}
 }

@@ -80,6 +80,9 @@ func TestAHaltedNodeOnALossyLinkSuggestsARightFloorOrNone(t *testing.T) {
 				t.Errorf("%+v: it counts %d ± %d, and suggests %d", c, r.LivePrefixes, r.LiveError, r.SuggestedMinPrefixes)
 			}
 		}
+		if floor := w.report().SuggestedMinPrefixes; 10*floor > 9*c.left {
+			t.Errorf("%+v: in the end it suggests %d, which leaves no room", c, floor)
+		}
 	}
 }
 

@@ -44,9 +44,11 @@ func TestACappedCloudAndCrowdedPrefixesStandOutAmongEqualShares(t *testing.T) {
 }
 
 func TestLuckPutsNobodyAmongTheMostHosts(t *testing.T) {
-	w := newIdeal(1, nil, scattered(0, 1000))
-	if w.run(Window, nil); len(w.report().MostHosts) > 0 {
-		t.Errorf("%+v", w.report().MostHosts)
+	for seed := range uint64(10) {
+		w := newIdeal(seed, nil, scattered(0, 1000))
+		if w.run(Window, nil); len(w.report().MostHosts) > 0 {
+			t.Errorf("seed %d: %+v", seed, w.report().MostHosts)
+		}
 	}
 }
 

@@ -13,8 +13,9 @@ const (
 	countTime                = 5500 * time.Millisecond
 	// Counts agree if they lie within agreeing standard errors of each other, as they nearly always do while the size stays.
 	agreeing = 6
-	// So many standard errors of their mean are taken off. The luckiest run of a day is then about one over the true size.
-	luckyErrors = 2.5
+	// A size that is kept for good has lastingErrors standard errors taken off, so the luckiest run of a day is about one over the truth.
+	// A cut may come before enough runs have made up for that. So the latest runs also count with only latestErrors off, until newer ones replace them.
+	lastingErrors, latestErrors = 2.5, 1
 )
 
 // A reading is a count of live prefixes, with the variance that chance gives it.
@@ -24,6 +25,8 @@ type reading struct{ live, variance float64 }
 type readings struct {
 	// made has the newest first.
 	made [mostCounts]reading
+	// likely has the size that had held at each, with latestErrors off.
+	likely [mostCounts]float64
 	// sum adds up the parts of the next, each times its seconds, which are length so far.
 	sum    reading
 	length time.Duration
@@ -40,13 +43,15 @@ func (r *readings) add(elapsed time.Duration, part reading) (length time.Duratio
 	length, seconds := r.length, r.length.Seconds()
 	copy(r.made[1:], r.made[:])
 	r.made[0] = reading{r.sum.live / seconds, r.sum.variance / (seconds * seconds)}
+	copy(r.likely[1:], r.likely[:])
+	r.likely[0] = r.held(latestErrors)
 	r.sum, r.length = reading{}, 0
 	return length
 }
 
-// held returns the largest size that has held over any run of the latest counts, or zero.
+// held returns the largest size that has held over any run of the latest counts, less so many standard errors, or zero.
 // If they differ by more than chance the size has changed, and only the least of them has held.
-func (r *readings) held() (size float64) {
+func (r *readings) held(errors float64) (size float64) {
 	var sum reading
 	least, most := math.Inf(1), 0.0
 	for i, count := range r.made {
@@ -58,7 +63,7 @@ func (r *readings) held() (size float64) {
 		switch n := float64(i + 1); {
 		case n < fewestCounts:
 		case most-least < agreeing*math.Sqrt(sum.variance/n):
-			size = max(size, (sum.live-luckyErrors*math.Sqrt(sum.variance))/n)
+			size = max(size, (sum.live-errors*math.Sqrt(sum.variance))/n)
 		default:
 			size = max(size, least)
 		}
@@ -69,6 +74,6 @@ func (r *readings) held() (size float64) {
 // lower takes off the counts what a new word takes off a size, since they may be days old.
 func (r *readings) lower(from, to Word) {
 	for i := range r.made {
-		r.made[i].live = Seen{r.made[i].live, from}.under(to)
+		r.made[i].live, r.likely[i] = Seen{r.made[i].live, from}.under(to), Seen{r.likely[i], from}.under(to)
 	}
 }

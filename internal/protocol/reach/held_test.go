@@ -39,6 +39,24 @@ func TestASizeIsNearTheTruthHoweverDeadTheMemory(t *testing.T) {
 	}
 }
 
+// It is then least sure of its size, and no more than 4% too low stops it at 70%.
+func TestANodeGoesByNearlyAllOfASizeThatHasOnlyJustHeld(t *testing.T) {
+	random, low, high := rand.New(rand.NewPCG(1, 2)), 0, 0
+	for range 1000 {
+		c := newCounter()
+		if c.count(random, 1500, 0.4, 150*time.Second); c.Whole() < 0.96*1500 {
+			low++
+		}
+		// Luck that later counts have replaced takes nothing off the loss that it bears.
+		if c.count(random, 1500, 0.9, 7*time.Minute); c.Whole() > 1.03*1500 {
+			high++
+		}
+	}
+	if low > 10 || high > 10 {
+		t.Errorf("of 1,000 nodes, %d go by too little at first, and %d by too much later", low, high)
+	}
+}
+
 func TestShortVisitsAreNotPooledIntoASize(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, visit := range []time.Duration{countTime, 20 * time.Second, 45 * time.Second} {

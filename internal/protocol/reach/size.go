@@ -27,6 +27,8 @@ type Size struct {
 	kept   Usual
 	// usual is what the kept sizes count for under the floors.
 	usual float64
+	// likely is the most that the latest counts show. It is neither saved nor stated.
+	likely float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
 	afresh bool
@@ -51,7 +53,7 @@ func (s *Size) SetFloors(f Floors) {
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}
-	s.floors, s.usual = f, s.kept.under(f.word())
+	s.floors, s.usual, s.likely = f, s.kept.under(f.word()), slices.Max(s.counts.likely[:])
 }
 
 // SetUnit says how the node counts prefixes. It forgets the sizes that were counted in another way.
@@ -71,7 +73,7 @@ func (s *Size) Reset() {
 }
 
 func (s *Size) countAfresh() {
-	s.counts = readings{}
+	s.counts, s.likely = readings{}, 0
 	s.stated, s.afresh = 0, true
 }
 
@@ -93,7 +95,7 @@ func (s *Size) Stated() float64 {
 }
 
 // counted returns the size of which a share is required.
-func (s *Size) counted() float64 { return max(math.Round(s.usual), s.Stated()) }
+func (s *Size) counted() float64 { return max(math.Round(max(s.usual, s.likely)), s.Stated()) }
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
@@ -140,7 +142,8 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if length == 0 {
 		return
 	}
-	if held := s.counts.held(); held > 0 {
+	s.likely = slices.Max(s.counts.likely[:])
+	if held := s.counts.held(lastingErrors); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
 	}

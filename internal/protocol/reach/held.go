@@ -21,12 +21,18 @@ const (
 // A reading is a count of live prefixes, with the variance that chance gives it.
 type reading struct{ live, variance float64 }
 
-// readings are a node's latest, and the one that it is making.
+// A count is a reading of countTime. It may be days old, so a later word lowers it as it does a size.
+type count struct {
+	reading
+	word Word
+	// likely is the size that had held when it was made, with latestErrors off.
+	likely float64
+}
+
+// readings are a node's latest counts, and the one that it is making.
 type readings struct {
 	// made has the newest first.
-	made [mostCounts]reading
-	// likely has the size that had held at each, with latestErrors off.
-	likely [mostCounts]float64
+	made [mostCounts]count
 	// sum adds up the parts of the next, each times its seconds, which are length so far.
 	sum    reading
 	length time.Duration
@@ -34,7 +40,7 @@ type readings struct {
 
 // add takes the live prefixes for a time, with the variance that a second's count of them has.
 // It returns the length of the count that this completes, or zero.
-func (r *readings) add(elapsed time.Duration, part reading) (length time.Duration) {
+func (r *readings) add(elapsed time.Duration, part reading, w Word) (length time.Duration) {
 	r.sum.live += part.live * elapsed.Seconds()
 	r.sum.variance += part.variance * elapsed.Seconds()
 	if r.length += elapsed; r.length < countTime {
@@ -42,24 +48,24 @@ func (r *readings) add(elapsed time.Duration, part reading) (length time.Duratio
 	}
 	length, seconds := r.length, r.length.Seconds()
 	copy(r.made[1:], r.made[:])
-	r.made[0] = reading{r.sum.live / seconds, r.sum.variance / (seconds * seconds)}
-	copy(r.likely[1:], r.likely[:])
-	r.likely[0] = r.held(latestErrors)
+	r.made[0] = count{reading: reading{r.sum.live / seconds, r.sum.variance / (seconds * seconds)}, word: w}
+	r.made[0].likely = r.held(latestErrors, w)
 	r.sum, r.length = reading{}, 0
 	return length
 }
 
 // held returns the largest size that has held over any run of the latest counts, less so many standard errors, or zero.
 // If they differ by more than chance the size has changed, and only the least of them has held.
-func (r *readings) held(errors float64) (size float64) {
+func (r *readings) held(errors float64, w Word) (size float64) {
 	var sum reading
 	least, most := math.Inf(1), 0.0
-	for i, count := range r.made {
-		if count.live == 0 {
+	for i, c := range &r.made {
+		live := Seen{c.live, c.word}.under(w)
+		if live == 0 {
 			break
 		}
-		sum = reading{sum.live + count.live, sum.variance + count.variance}
-		least, most = min(least, count.live), max(most, count.live)
+		sum = reading{sum.live + live, sum.variance + c.variance}
+		least, most = min(least, live), max(most, live)
 		switch n := float64(i + 1); {
 		case n < fewestCounts:
 		case most-least < agreeing*math.Sqrt(sum.variance/n):
@@ -71,9 +77,10 @@ func (r *readings) held(errors float64) (size float64) {
 	return size
 }
 
-// lower takes off the counts what a new word takes off a size, since they may be days old.
-func (r *readings) lower(from, to Word) {
-	for i := range r.made {
-		r.made[i].live, r.likely[i] = Seen{r.made[i].live, from}.under(to), Seen{r.likely[i], from}.under(to)
+// likely returns the most that any of the counts has found likely.
+func (r *readings) likely(w Word) (size float64) {
+	for _, c := range &r.made {
+		size = max(size, Seen{c.likely, c.word}.under(w))
 	}
+	return size
 }

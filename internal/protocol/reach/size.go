@@ -49,11 +49,10 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. The next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.kept.adopt(f.word())
-	s.counts.lower(s.floors.word(), f.word())
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}
-	s.floors, s.usual, s.likely = f, s.kept.under(f.word()), slices.Max(s.counts.likely[:])
+	s.floors, s.usual, s.likely = f, s.kept.under(f.word()), s.counts.likely(f.word())
 }
 
 // SetUnit says how the node counts prefixes. It forgets the sizes that were counted in another way.
@@ -138,12 +137,12 @@ func (s *Size) rest(elapsed time.Duration) { s.kept.Accepted = s.kept.Accepted &
 
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live reading) {
-	length := s.counts.add(elapsed, live)
+	length := s.counts.add(elapsed, live, s.floors.word())
 	if length == 0 {
 		return
 	}
-	s.likely = slices.Max(s.counts.likely[:])
-	if held := s.counts.held(lastingErrors); held > 0 {
+	s.likely = s.counts.likely(s.floors.word())
+	if held := s.counts.held(lastingErrors, s.floors.word()); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
 	}

@@ -70,11 +70,20 @@ Errors in percent, for normal counts where two fifths of the memory answer, with
 | Less 3 | −7.3; −3.6; +0.6 | +2.3 | +0.9 |
 | Less 4, plus 2% | −7.0; −3.3; +0.2 | +2.0 | +2.1 |
 
-2.5 creeps as the old rule did in a healthy memory. No estimator does much better, since 135 s of draws have an error of 1.5% there. **So one such node in a hundred is still 6% too low for some minutes.** It then goes by its peers, whose upper third is about 2% low. More draws while a size is in doubt would end that, and were not built: they would come just after a loss, when routers are fullest.
+2.5 creeps as the old rule did in a healthy memory. No estimator does much better, since 135 s of draws have an error of 1.5% there.
+
+**That was not enough.** We took the tail for a limit, and the next change to the random stream had the new test's own node serve at 70%, with a size 5.4% low. One number can't be both safe at once and free of a day's luck. But luck does lasting harm only in what is kept. So a node also goes by its latest 3 minutes of counts with only one error off, until newer counts replace them. It makes none while it is pressed or refuses, so that size stays through a cut. It is neither saved nor stated.
+
+| 60 real cores, 150 s after three fifths of 10,000 prefixes left | Share of the true size | Serve at 70% |
+|---|---|---|
+| The size that is kept | 94.6 to 100.9% | Those under about 95.5% would |
+| With the latest counts | 97.2 to 104.4% | None |
+
+What is left: a node with 104% bears a loss of 20% and not 23, if that comes in those minutes. A restart in them leaves a node its kept size and its peers', whose upper third is about 2% low. More draws while a size is in doubt would narrow both ends, and were not built: they would come just after a loss, when routers are fullest.
 
 A wrong guess was that liars can make a memory dead at will. Lists are audited, and under each of the tests' lies, and lists of baits and ghosts in three mixtures, 98% or more of the memory answered after 150 s. It takes a true loss.
 
-Pooling brought a fault of its own. A node that came back from five days in a cut pooled its old counts with one new one, and so undid the timer's steps. A new word now lowers the counts as it does the sizes.
+Pooling brought a fault of its own. A node that came back from five days in a cut pooled its old counts with one new one, and so undid the timer's steps. Each count now has its word, as a size has. To lower them at each new file failed, since hourly files then each took no step.
 
 ## Results
 
@@ -87,6 +96,25 @@ The model took three tries:
 - At first each memory held the whole network's ghosts, even those of a crowd beyond a cut, so that only two draws in five were answered. Three seeds of 60 then failed. In two a size of 150 s was 6 to 8% too low, and a node served at 69 to 70% of the true one. In one a start at 79% took over a minute. The model's memories were made less dead, which hid [a real fault](#how-a-size-is-counted). They are as dead again now.
 - It then passed even if a restart forgot every size, since peers made up for that. Now all nodes restart together.
 - Its four usual seeds now fail if peers are ignored, a confirmed floor counts alone, the timer takes no step, a tenth is believed, a person's word is ignored, or a restart forgets. Steps by days alone, and one threshold for believing, pass it. Other tests fail on those.
+
+With its dead memories back, the view's real paces and the real timer, it ran on 100 fresh seeds for each rule:
+
+| Rule | Seeds | An unfair node | A start that takes over a minute |
+|---|---|---|---|
+| The least of nine | 1000 to 1099 | 0, but 2 of seeds 0 to 59 at the model's earlier paces | 2 |
+| Pooled counts | 1000 to 1099 | 1, among just a third of informed peers | 3 |
+| As it is now | 2000 to 2099 | 0 | 2 |
+
+So the model seldom shows a low size, which takes a cut to just 70%. The tests of `held_test.go` and on the real core do. The late starts are all within three points of the floor, with under 55% of the memory answering. That is [a slow proof](bugs/slow-proof-in-a-loss.md), which the real core has too, so the model's judge stays as it is and **fails on about one seed in fifty**.
+
+The parts were also tried together on daemons, and each step ended with all serving:
+
+| Case | Result |
+|---|---|
+| The timer's real command on 11 days, while 26 nodes shrank to 15. Its dates were set back in the build, and the census's hour was 30 s | Each run confirmed, the floor went from 20 to 12, and no node was seen to refuse. A node that was off throughout served in 12 s |
+| A growth from 16 to 30, an announced family, and a loss of 12 before its date | Halted before and after the date. `network update` cured it in 14 s, and so a second loss. Old disks and a newcomer served in 11 s, and one with the launch file said what to install |
+| No publishers: two losses, each cured by a shipped file with `shrunk-at` | 8 to 10 s, by a reload or a restart, at the first node that had it and with the oldest disk too |
+| The same after an announced date | A file that kept the announcement cured nothing, since `next-min-prefixes` was the floor. The runbook now says to put the new values in place, which cured it in 8 s |
 
 On real daemons, 21 of 0.8.2 ran for 80 s, and 12 were upgraded and kept their size. 14 more came, and 16 were stopped. The new ones refused within 6 s, and so did a new newcomer, while the old ones served on at 54%. One `network set` had all serve in 13 s, taking its `shrunk-at` back stopped them in 7 s, and 0.8.2's own `network update` cured them in 15 s. The audit's trials `erode`, `shrink`, `signed` and `cures` held every check.
 

@@ -8,4 +8,6 @@ It now [makes 260 a second for as long as it has hope](../gate-by-draws.md#start
 
 No rate ends this at the very edge, where a proof takes unboundedly many tries. With a weaker proof, nodes just under the edge would serve in short spells, and those are not fair.
 
+It also shows at the floor itself, if half of the memory is dead. A node hastens only under its floor, and a minute of 60 tries a second is then too little for the usual proof. Of 48 real cores at 79 or 81% of 2,000 or 7,000 prefixes, 9 took from 61 to 81 s, until their draws had forgotten enough of the dead. None of 48 in smaller networks did. To hasten there too is untried.
+
 `TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe` shows it.

@@ -67,3 +67,5 @@ A streamed round costs more than a call in both, probably since the process slee
 `typescript/check.sh` installs the tarball in an empty project, and compiles the tests against it. The quick ones play a daemon, with clocks that only the test moves. They fail without any one of these: the look at the date, the limit on age, the peers' margin, the allowance for a fast clock, the report of a missed round, and the hang-up of either kind of stream.
 
 `test/contract` then gives the package the same checks of rounds, votes and errors as the Go client, and real nodes for its streams. One peer votes with the true time, and no vote may be over 1.7 s old after a busy loop of 2 s, a stall of 5 s, or a freeze that only the date shows. The contract's check for leftovers measures a Go process, so in its place the client leaves 210 streams by `break`, where a process may hold 64.
+
+Without the limit on age, a vote of 5.4 s came through. Without the hang-up, the daemon ran out of streams, as in the trial.

@@ -57,7 +57,7 @@ func (d daemon) runLiveTests(t *testing.T) {
 		_, err := other.SampleRound(peersample.Request{Count: peers, MinDistinct: peers})
 		return err == nil
 	})
-	out, err := exec.CommandContext(ctx, "node", filepath.Join(*compiled, "live.js"), "unix:"+d.socket, "unix:"+d.socket+"2").CombinedOutput()
+	out, err := exec.CommandContext(ctx, "node", "--test-force-exit", filepath.Join(*compiled, "live.js"), "unix:"+d.socket, "unix:"+d.socket+"2").CombinedOutput()
 	t.Logf("%s", out)
 	check(t, err)
 }

@@ -46,7 +46,7 @@ Deliveries, and the slowest. The figures for 0.8.2 are of the first form of thes
 | It publishes 50 of 25 KB, 6 s apart: deliveries of 550 | 539 to 550 | 517 to 550 |
 | Their median delay | 60 to 83 s | 51 to 120 s |
 
-So the tests hold every other host to the aim, and the overloaded one only to nothing twice and half of plain gossipsub's count.
+So the tests hold every other host to the aim, and the overloaded one only to nothing twice and a part of plain gossipsub's count. [A second reading](#a-second-reading) found that more seeds do show a difference.
 
 **The block that stayed missing beside a throttled 0.8.1 host was not found again.** It had no record but that sentence. The real code of 0.8.1 ran on 200 kbit/s among ten hosts and two homes, with all publishing, on four seeds. No other host missed a block, with this package or with 0.8.2. The test has a stand-in with 0.8.1's settings.
 
@@ -63,7 +63,53 @@ So the tests hold every other host to the aim, and the overloaded one only to no
 
 - The slowest 1% of small blocks take 183 and 352 ms in peace, for 150 and 250, since more hosts fetch. A host sends 5.2 to 5.9 copies, for about 8.
 - A hostile neighbour that announces first and sends nothing delays a fetch by a turn. Before, it could not. A home has at least one such neighbour 57% of the time, and four 0.5% of the time. Callers take no turns.
-- Gossipsub's table of seen messages has no bound, and whoever signs junk can now fill it for seven times as long. It was not measured. By arithmetic a valid message takes about 250 bytes, in two tables.
+- Messages were at first remembered in gossipsub's own table, which [junk could fill](#junk).
 - A host with under four neighbours loses part of a burst or a stall by default, as in plain gossipsub, and a full queue no longer prefers a host's own blocks. In 0.8.2 neither was so.
 - A peer of 0.8.2 is no longer spared late copies, and forgets after two minutes. So beside an overloaded host it can deliver a block again until it upgrades, as plain gossipsub does.
 - A publisher that waits for a mesh of seven or eight now waits in vain, unless it raises `Count`. Three of the testers' scripts wait so. With six in that place they pass.
+
+## A second reading
+
+**The argument holds for one run, and not for the mean.** No test of one seed can demand "within a second". But 24 seeds measure the difference: this package is about as good in count or better, and worse in early delay. These are the tests' own loads, before the change under [Junk](#junk). A cell is the mean, with its standard error or range.
+
+| Ours; plain | Deliveries | Within 20 s | Within 60 s | Median delay, s | Repeats in all runs |
+|---|---|---|---|---|---|
+| To a host on 100 kbit/s, of 90 | 85 (80-90); 78 (69-88) | **9; 18** | 35; 33 | 81 ± 6; 80 ± 3 | 0; 6,981 |
+| To such a host of 0.8.1 | **78 (67-89); 81 (69-85)** | 32; 7 | 62; 25 | 27 ± 1; 99 ± 5 | 0; 16,374 |
+| From an author on 100 kbit/s, of 240 | All; all | **17; 55** | 122; 123 | 62 ± 2; 62 ± 5 | 0; 472 |
+| The same, quicker and unnamed, of 200 | 190 (112-200); 161 (88-200) | **24; 45** | **86; 126** | **68 ± 3; 34 ± 2** | 0; 888 |
+| Along ever slower hosts | 506 (491-518); 501 (485-514) | 228; 227 | 342; 341 | 21; 21 | 0; 2,369 |
+
+The first two rows have 23 seeds. The last has 20 for plain gossipsub, since four runs had not ended after minutes of CPU: a run waited for a quiet minute, and blocks that are taken for new can circle that ring. So the test could hang. A run now ends after half an hour.
+
+One rule was changed at a time, on nine or ten seeds:
+
+| Within 20 s; median in s | To the slow host | From the slow author | Unnamed |
+|---|---|---|---|
+| As it is | 8; 80 | 19; 60 | 24; 70 |
+| No second turns | 13; 71 | 20; 61 | 25; 74 |
+| No announcements | 10; 81 | 18; 101 | 23; 81 |
+| **Requests are answered for 5 s, not 30** | 17; 68 | 114; 26 | 38; 46 |
+
+So late answers are the chief cause. But with 5 s a home that stalls for 7 or 12 s gets about 198 of 400 blocks, where it now gets all. A lost block is worse than a late one on a link that can't carry the load, so 30 s stays, and [the bug is open](bugs/gossip-overloaded-link-later.md).
+
+One run must now reach 65 to 90% of plain gossipsub's count, by load, for half. The unnamed author's stays at half, since either side alone varies so much. Over many seeds (`-runs`) each load must reach 90%.
+
+### Junk
+
+A caller sent signed messages that the validator rejected. Gossipsub notes an ID before it validates, and the default ID is the author and a number of any length.
+
+| Junk | With 20 minutes in gossipsub's table | Now | Plain |
+|---|---|---|---|
+| 100 with a number of 400 KB | 404 KB of heap each, still after 19 minutes | Dropped at once | 404 KB each, for two or three minutes |
+| 20,000 of 127 bytes | Kept for 20 minutes, with no bound | Kept for two or three | Two or three |
+
+By arithmetic, the first let a caller on 50 Mbit/s hold 7.5 GB. In its first minute a small one takes 280 bytes, against 130 in plain gossipsub, which keeps no scores.
+
+| Option | |
+|---|---|
+| A budget of new messages for callers | The mesh is one-way, so nearly every block comes from a caller. Junk would shut those out |
+| Our own table, in a validator | It knows the true ID. But unsigned messages would then pass through the 32 places for validation, and the application's validators would see each late copy |
+| **Our own table of delivered messages, before gossipsub** | Rejected junk never enters it. It holds 8-byte hashes, 960,000 at most |
+
+Only the last was built. It knows a copy by its content. So if two authors sign the same data under one ID, the second one's copy is delivered if it is over two minutes late, as by plain gossipsub. Junk that validators accept can shorten its memory to gossipsub's. That table is still bounded only by its two minutes and the link.

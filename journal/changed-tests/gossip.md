@@ -28,3 +28,12 @@ A second reader's verdicts, from the diffs and from six more loads. The decision
 | 500 a second, on sound links | 27,000 and 27,000 | 0.16 and 0.12 |
 
 Nothing came twice in any of them.
+
+## A later reading
+
+| Test | Verdict |
+|---|---|
+| `TestNeighboursOutlastARestartOfTheDaemon` has `ErrClosed` last | Stricter: the mesh must outlast a closed source. `Follow`'s own test lost `ErrClosed` as a passing trouble, since that rule was replaced: `TestFollowEndsWithItsNode` |
+| The comparisons skip under `-short` | As strict, since CI runs them whole in another step. That step has no race detector, which still sees the other loads |
+| `TestAHostWithAllItsNeighboursIsReadyToPublish` | New and sound: a mesh that is not full within a second fails the publication |
+| `wantAboutAsMany` | Replaced by a limit for each load, of which [four are stricter](../gossip-fetches.md#a-second-reading) |

@@ -27,13 +27,14 @@ import (
 // DefaultCount leaves one host in a hundred million without an honest neighbour, if attackers have a tenth of the prefixes.
 const DefaultCount = 8
 
+// DefaultRemember outlasts a copy's wait in an overloaded peer's queue, behind 32 writes of up to 30 s.
+const DefaultRemember = 20 * time.Minute
+
 const (
 	// heartbeat is the longest that an announcement waits. A caller with the default settings heeds ten a second.
 	heartbeat = 125 * time.Millisecond
 	// keepTime is how long a message can be asked for. A longer silence ends a QUIC connection.
 	keepTime = 30 * time.Second
-	// seenTime is how long a host knows a message that comes again. A copy can wait behind 32 writes of up to writeTime.
-	seenTime = 20 * time.Minute
 )
 
 // Options may all be left out.
@@ -44,6 +45,9 @@ type Options struct {
 	// so nobody earns a place in the mesh. Leave out those for mesh deliveries: a neighbour owes none.
 	Score      pubsub.PeerScoreParams
 	Thresholds pubsub.PeerScoreThresholds
+	// Remember is how long a copy of a message is not delivered again, unless 240,000 others come first.
+	// The default is DefaultRemember. Whatever it is, gossipsub knows each ID for the time of pubsub.WithSeenMessagesTTL.
+	Remember time.Duration
 	// Logger is told when the neighbours may be unfair. The default is slog.Default.
 	Logger *slog.Logger
 }
@@ -54,7 +58,6 @@ type Options struct {
 // While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
-// It raises the default of WithSeenMessagesTTL to 20 minutes.
 func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, options Options, more ...pubsub.Option) (*pubsub.PubSub, error) {
 	request := peersample.NeighboursRequest{Count: cmp.Or(options.Count, DefaultCount)}
 	if err := request.Validate(); err != nil {
@@ -69,13 +72,12 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions}
-	trace := newTracer(l.sessions)
-	defaults := []pubsub.Option{pubsub.WithSeenMessagesTTL(seenTime)}
+	trace := newTracer(l.sessions, cmp.Or(options.Remember, DefaultRemember))
 	overrides := []pubsub.Option{
 		pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows), pubsub.WithAppSpecificRpcInspector(trace.inspect),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, l.sessions.inMesh),
 	}
-	ps, err := pubsub.NewGossipSub(ctx, seen, slices.Concat(defaults, more, overrides)...)
+	ps, err := pubsub.NewGossipSub(ctx, seen, slices.Concat(more, overrides)...)
 	if err != nil {
 		return nil, err
 	}

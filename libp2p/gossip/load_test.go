@@ -88,12 +88,13 @@ func (w *world) read(at int, self peer.ID, blocks *pubsub.Subscription) {
 func nameOf(m *pb.Message) string { return string(m.GetData()[:16]) }
 
 func (w *world) Trace(event *pb.TraceEvent) {
-	if event.DeliverMessage != nil || event.DuplicateMessage != nil {
+	bare := event.RecvRPC != nil && event.GetRecvRPC().GetMeta().GetControl() == nil // as is left of a copy that was dropped as late
+	if bare || event.DeliverMessage != nil || event.DuplicateMessage != nil {
 		w.busy.Store(true)
 	}
 }
 
-// run ends once no copy has come for a minute.
+// run ends once no copy has come for a minute, or after half an hour: with plain gossipsub, blocks can circle for ever.
 func (l load) run(t *testing.T, join joiner) (got deliveries) {
 	inBubble(t, func(t *testing.T) {
 		w := &world{t: t, deliveries: deliveries{delays: make([][]time.Duration, len(l.places))}}
@@ -128,7 +129,8 @@ func (l load) run(t *testing.T, join joiner) (got deliveries) {
 			}
 		}
 		l.publish(w)
-		for w.busy.Store(true); w.busy.Swap(false); {
+		w.busy.Store(true)
+		for end := time.Now().Add(30 * time.Minute); w.busy.Swap(false) && time.Now().Before(end); {
 			time.Sleep(time.Minute)
 		}
 		w.mu.Lock()

@@ -94,45 +94,6 @@ func joinAsOf081(t *testing.T, h host.Host, neighbours []host.Host, options ...p
 		withScore(pubsub.PeerScoreParams{}, pubsub.PeerScoreThresholds{}, isNeighbour))...)
 }
 
-// The first host's link is overloaded for minutes. QUIC then starves and resets its streams at random, so what crosses
-// it differs between two runs of plain gossipsub by a third, and by a minute. Only the other hosts can be compared closely.
-func TestAnOverloadedHostCostsOthersNothingAndBringsNoBlockBack(t *testing.T) {
-	old := withFirstOn(100e3, withHome(mixed(9), sound))
-	old[0].join = joinAsOf081
-	for name, places := range map[string][]place{"of this release": withFirstOn(100e3, withHome(mixed(9), sound)), "of 0.8.1": old} {
-		t.Run(name, func(t *testing.T) {
-			ours, plain := load{places, nil, sends(1, time.Second, 90, 8000)}.beside(t)
-			for i := 1; i < len(places); i++ {
-				wantAsGood(t, ours.delays[i], plain.delays[i])
-			}
-			wantAboutAsMany(t, ours.delays[0], plain.delays[0])
-		})
-	}
-}
-
-func wantAboutAsMany(t *testing.T, ours, plain []time.Duration) {
-	t.Helper()
-	if 2*len(ours) < len(plain) {
-		t.Errorf("%d came, and with plain gossipsub %d", len(ours), len(plain))
-	}
-}
-
-// With its default settings, gossipsub forgets a message after two minutes, and takes a later copy for a new one.
-func TestBlocksThatAreMinutesLateComeOnlyOnce(t *testing.T) {
-	shortcut := inRow(sound, 640e3, 320e3, 160e3, 80e3, 40e3, sound)
-	shortcut[0].neighbours = []int{1, 6}
-	for name, l := range map[string]load{
-		"from a slow author":      {withFirstOn(100e3, mixed(9)), nil, sends(0, 6*time.Second, 30, 25e3)},
-		"that name no author":     {withFirstOn(100e3, mixed(9)), nameless, sends(0, 2*time.Second, 25, 25e3)},
-		"along ever slower hosts": {shortcut, nameless, sends(0, 300*time.Millisecond, 150, 50e3)},
-	} {
-		t.Run(name, func(t *testing.T) {
-			ours, plain := l.beside(t)
-			wantAboutAsMany(t, ours.all(), plain.all())
-		})
-	}
-}
-
 func TestACallerWithDefaultSettingsGetsAHundredMessagesASecond(t *testing.T) {
 	const sent = 1000
 	places := append(inRow(sound, sound, sound), place{rate: sound, neighbours: []int{2}, join: joinPlain})

@@ -127,7 +127,7 @@ func TestSessionsThatAreOutOfStepDoNotEndEachOtherForEver(t *testing.T) {
 			var err error
 			hosts[i], err = newSessionHost(t.Context(), newHost(t, internet, i, 0))
 			must(t, err)
-			_, err = pubsub.NewGossipSub(t.Context(), hosts[i], pubsub.WithRawTracer(newTracer(hosts[i].sessions)), pubsub.WithLogger(quiet))
+			_, err = pubsub.NewGossipSub(t.Context(), hosts[i], pubsub.WithRawTracer(newTracer(hosts[i].sessions, DefaultRemember)), pubsub.WithLogger(quiet))
 			must(t, err)
 		}
 		a, b := hosts[0], hosts[1]

@@ -12,13 +12,16 @@ import (
 
 // tracer follows what gossipsub does.
 type tracer struct {
-	sessions *sessions
-	fetches  *fetches
+	sessions  *sessions
+	fetches   *fetches
+	delivered *delivered
 	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
 }
 
-func newTracer(s *sessions) tracer { return tracer{s, newFetches(), map[string]bool{}} }
+func newTracer(s *sessions, remember time.Duration) tracer {
+	return tracer{s, newFetches(), newDelivered(remember), map[string]bool{}}
+}
 
 // shows hides callers in the other topics. Those have no mesh, and gossipsub would publish to
 // a few peers at random, whatever their handicap.
@@ -30,7 +33,12 @@ func (t tracer) Join(topic string)                             { t.hasMesh[topic
 func (t tracer) Leave(topic string)                            { delete(t.hasMesh, topic) }
 func (t tracer) OnNewOutboundStream(id peer.ID, _ protocol.ID) { t.sessions.inUse(id) }
 
-func (t tracer) DeliverMessage(m *pubsub.Message)   { t.fetches.end(m.ID) }
+func (t tracer) DeliverMessage(m *pubsub.Message) {
+	t.fetches.end(m.ID)
+	t.delivered.note(t.delivered.ofID(m.ID))
+	t.delivered.note(t.delivered.ofMessage(m.Message))
+}
+
 func (t tracer) DuplicateMessage(m *pubsub.Message) { t.fetches.end(m.ID) }
 func (t tracer) ValidateMessage(m *pubsub.Message)  { t.fetches.end(m.ID) }
 
@@ -38,6 +46,9 @@ func (t tracer) ValidateMessage(m *pubsub.Message)  { t.fetches.end(m.ID) }
 func (t tracer) DropRPC(rpc *pubsub.RPC, to peer.ID) { t.SendRPC(rpc, to) }
 
 func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
+	for _, m := range rpc.GetPublish() { // a tracer is not told of the host's own in any other way
+		t.delivered.note(t.delivered.ofMessage(m))
+	}
 	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
 		t.fetches.begin(to, requests)
 	}
@@ -49,6 +60,7 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 // A neighbour has what it announces, so that counts as an IDONTWANT. A caller's own IDONTWANT would only take memory,
 // since it is sent nothing unasked. Callers take no turns at being asked, or a crowd of them could hold up every message.
 func (t tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
+	t.delivered.sift(rpc)
 	control := rpc.GetControl()
 	if control == nil {
 		return nil

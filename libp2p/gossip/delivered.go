@@ -1,0 +1,71 @@
+package gossip
+
+import (
+	"hash/maphash"
+	"slices"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+)
+
+const (
+	// lateTime is the age from which a copy is dropped here. Gossipsub knows younger ones itself, and counts them.
+	lateTime = time.Minute
+	// maxNotes bounds each half of the table. A message takes two, so a half holds 20 minutes of 200 a second.
+	maxNotes = 480_000
+)
+
+// delivered keeps late copies of a message from gossipsub, which forgets it after two minutes. A longer time for
+// gossipsub's own table would do that too, but that has no bound, and also keeps the junk that validators reject.
+//
+// Only gossipsub's own loop uses it.
+type delivered struct {
+	remember time.Duration
+	seed     maphash.Seed
+	epoch    time.Time
+	// These have when each hash of an ID or of a message was noted. The newer half began at turned.
+	newer, older map[uint64]time.Duration
+	turned       time.Duration
+}
+
+func newDelivered(remember time.Duration) *delivered {
+	return &delivered{remember: remember, seed: maphash.MakeSeed(), epoch: time.Now(), newer: map[uint64]time.Duration{}}
+}
+
+func (d *delivered) ofID(id string) uint64 { return maphash.String(d.seed, id) }
+
+// ofMessage goes by the content, since only gossipsub knows how the application makes an ID of that.
+func (d *delivered) ofMessage(m *pb.Message) uint64 {
+	return maphash.Comparable(d.seed, [...]uint64{
+		maphash.String(d.seed, m.GetTopic()), maphash.Bytes(d.seed, m.GetFrom()), maphash.Bytes(d.seed, m.GetSeqno()), maphash.Bytes(d.seed, m.GetData()),
+	})
+}
+
+func (d *delivered) note(hash uint64) {
+	now := time.Since(d.epoch)
+	if len(d.newer) >= maxNotes || now-d.turned >= d.remember {
+		d.newer, d.older, d.turned = map[uint64]time.Duration{}, d.newer, now
+	}
+	d.newer[hash] = now
+}
+
+func (d *delivered) isLate(hash uint64) bool {
+	at, ok := d.newer[hash]
+	if !ok {
+		at, ok = d.older[hash]
+	}
+	age := time.Since(d.epoch) - at
+	return ok && age >= lateTime && age < d.remember
+}
+
+// sift takes the late copies and announcements out of an RPC. It also takes out messages whose
+// author and number are too long, since gossipsub would keep those for minutes as their ID.
+func (d *delivered) sift(rpc *pubsub.RPC) {
+	rpc.Publish = slices.DeleteFunc(rpc.GetPublish(), func(m *pb.Message) bool {
+		return len(m.GetFrom())+len(m.GetSeqno()) > maxID || d.isLate(d.ofMessage(m))
+	})
+	for _, a := range rpc.GetControl().GetIhave() {
+		a.MessageIDs = slices.DeleteFunc(a.GetMessageIDs(), func(id string) bool { return d.isLate(d.ofID(id)) })
+	}
+}

@@ -18,6 +18,9 @@ import (
 	"github.com/tessellate/peersample"
 )
 
+// errNotStarted is for a server that would keep every call waiting for ever, even once it has started.
+var errNotStarted = errors.New("start the server first")
+
 // ServiceKey is what the node of a server with this key publishes, beside the server's TCP port.
 func ServiceKey(key *ecdsa.PublicKey) []byte { return crypto.CompressPubkey(key) }
 
@@ -40,6 +43,9 @@ func Follow(ctx context.Context, server *p2p.Server, source peersample.Neighbour
 	if count < 1 {
 		return fmt.Errorf("the server may dial %d peers, which leaves none for neighbours: see its MaxPeers, DialRatio and NoDial", server.MaxDialedConns())
 	}
+	if server.LocalNode() == nil {
+		return errNotStarted
+	}
 	statics := newStatics(server)
 	return peersample.Follow(ctx, source, peersample.Follower{
 		Count:  min(count, peersample.MaxNeighbours),
@@ -56,6 +62,9 @@ func Gate(ctx context.Context, server *p2p.Server, node *peersample.Node) error 
 	places := limit - max(1, limit/8)
 	if places < 1 {
 		return fmt.Errorf("the server takes %d callers, and a gate needs two: see its MaxPeers and DialRatio", limit)
+	}
+	if server.LocalNode() == nil {
+		return errNotStarted
 	}
 	gate, changed := peersample.NewInboundGate(places, node), changesOf(ctx, server)
 	for known := map[*p2p.Peer]func(){}; ; {

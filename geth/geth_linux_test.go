@@ -114,3 +114,12 @@ func TestAServerThatCannotBeFairIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerThatHasNotStartedIsRefused(t *testing.T) {
+	server := newServer(t, address(127, 1, 0, 1), 25)
+	for _, err := range []error{geth.Gate(t.Context(), server, nil), geth.Follow(t.Context(), server, make(scripted.Source))} {
+		if err == nil || !strings.Contains(err.Error(), "start") {
+			t.Errorf("got %v", err)
+		}
+	}
+}

@@ -49,3 +49,10 @@ The attack is the trial's, but that honest servers have go-ethereum's default of
 | No gate | 91 of 91 | 193 of 193 |
 
 Every follower had an honest peer. The share is over a tenth because about 90 of 800 slots had no connection: at this churn an honest neighbour has often just left, and a hostile one never has. Hostile peers held 315 of 3,200 slots, or 9.8%. The aim was 12%, and the test's limit for a single run is 14%, since one run varies by 1.1 points.
+
+## What an adopter's trial found
+
+- **The recipe for TCP did not dial every 2 s.** The swarm puts off an address that has failed, for up to five minutes. The recipe now bypasses that.
+- **`geth.Gate` hung for ever on a server that had not started,** whatever its context. It and `geth.Follow` now refuse one.
+- The gate held for IPv6, mapped addresses, zones and 6to4, with a map and without, after `Close`, and for a second `leave`. Its table is its places. A call to a full gate takes 22 µs among 34 places, and 460 among 1,000.
+- 30 servers each began before their real daemons. Three daemons were stopped, and their servers lost no peer meanwhile. After the restart they changed most neighbours at once, as the slots get a new order, and had 12 peers or more in each look, 5 s apart.

@@ -29,6 +29,7 @@ func follow(ctx context.Context, h host.Host, source peersample.NeighbourSource)
 			}
 			tag := "neighbour " + p.Addr.String() // several neighbours may publish one ID
 			h.ConnManager().Protect(id, tag)
+			ctx = network.WithForceDirectDial(ctx, tag) // or failed dials put the next off for up to five minutes
 			for again := time.Tick(2 * time.Second); ctx.Err() == nil; {
 				_ = h.Connect(ctx, peer.AddrInfo{ID: id, Addrs: []ma.Multiaddr{addr}}) // at once, if it is connected
 				select {

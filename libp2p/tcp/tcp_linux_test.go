@@ -12,11 +12,13 @@ import (
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	ma "github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/scripted"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -78,4 +80,20 @@ func TestHostsThatSybilsHaveFilledStillReachTheirNeighbours(t *testing.T) {
 	harness.Await(t, time.Minute, "the first host's links are closed", func() bool {
 		return !slices.ContainsFunc(hosts, func(h host.Host) bool { return h.Network().Connectedness(hosts[0].ID()) == network.Connected })
 	})
+}
+
+func TestANeighbourThatWasLongAwayIsDialledWithoutBackoff(t *testing.T) {
+	h, neighbour, source := newHost(t, "127.1.0.1"), newHost(t, "127.2.0.1"), make(scripted.Source)
+	addr := neighbour.Network().ListenAddresses()[0]
+	for range 20 { // as after so many failed dials: five minutes
+		h.Network().(*swarm.Swarm).Backoff().AddBackoff(neighbour.ID(), addr)
+	}
+	at, err := manet.ToNetAddr(addr)
+	harness.WantNoError(t, err)
+	key, err := peersample.NewServiceKey([]byte(neighbour.ID()))
+	harness.WantNoError(t, err)
+	go func() { _ = follow(t.Context(), h, source) }()
+	service := at.(*net.TCPAddr).AddrPort()
+	source <- peersample.Neighbourhood{Peers: []peersample.Peer{{Addr: service, ServicePort: service.Port(), ServiceKey: key}}}
+	harness.Await(t, 20*time.Second, "a connection", func() bool { return h.Network().Connectedness(neighbour.ID()) == network.Connected })
 }

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/internal/host/clock"
 )
 
 // askAgainAfter paces the calls to a daemon that is away.
@@ -81,7 +83,7 @@ func (f *Follower) replace(ctx context.Context, old []link, peers []Peer) (links
 		}
 	}
 	for _, l := range gone {
-		<-l.done
+		awaitClosed(ctx, l.done)
 	}
 	for _, p := range peers {
 		if !slices.ContainsFunc(links, func(l link) bool { return l.peer.isDialledAs(p) }) {
@@ -93,13 +95,19 @@ func (f *Follower) replace(ctx context.Context, old []link, peers []Peer) (links
 
 func (f *Follower) dial(ctx context.Context, p Peer) link {
 	term, stop := context.WithCancel(ctx)
-	done := make(chan struct{})
+	done, awaitTurn := make(chan struct{}), clock.TurnsOf(ctx).Take()
 	go func() {
 		defer close(done)
+		awaitTurn()
 		f.Dial(term, p)
-		if <-term.Done(); f.HangUp != nil {
+		if awaitClosed(ctx, term.Done()); f.HangUp != nil {
 			f.HangUp(p)
 		}
 	}()
 	return link{p, stop, done}
+}
+
+func awaitClosed(ctx context.Context, c <-chan struct{}) {
+	defer clock.TurnsOf(ctx).Take()()
+	<-c
 }

@@ -72,3 +72,16 @@ The harness does not use the conductor. Its tests call nodes, sleep and freeze p
 
 `peersample-lab run SCENARIO -- COMMAND` shares the devnet's way to run a program. A daemon has one reply, so the lab's clients only sample then. Attackers can't know a program's format, so they echo its query, which in Snowball is
 the asker's own colour, or say a fixed text. The lab does not judge agreement for it: it has the exit status, and keeps the logs. The Python example ran unchanged beside 40 daemons.
+
+## What an adopter's trial found
+
+The guide ran as printed, and its replay gave the same history. So did workers on a channel, and contexts with timeouts, through kills, pauses and a split. These did not hold:
+
+| Fault | Now |
+|---|---|
+| `Follow` ran its dials side by side: three orders in three runs | They take turns |
+| A `select` among several ready channels, inside `Wait`: three histories in three runs | Go picks at random and has no hook, so the guide says to use one channel |
+| A loop that ignored `Sleep`'s error stopped virtual time, and the test hung without a word | The test fails, and says why |
+| A program that crashed beside every daemon ended the run with "No promise broke", and status 1 | The last line says that the program failed |
+
+A goroutine that waits for ever is named, but `synctest` then panics, which ends the other tests too.

@@ -84,6 +84,7 @@ func TestNoScenario(t *testing.T) { run(t, "no.toml", func(context.Context, *Nod
 func TestFault(t *testing.T) { run(t, "short-of-cpu", func(context.Context, *Node) {}) }
 func TestPanic(t *testing.T) { t.Run("it's (odd)", func(t *testing.T) { run(t, "flood-10", func(context.Context, *Node) { panic("oh") }) }) }
 func TestStuck(t *testing.T) { run(t, "flood-10", func(context.Context, *Node) { select {} }) }
+func TestDeaf(t *testing.T) { run(t, "flood-10", func(_ context.Context, n *Node) { for { n.Sleep(time.Second) } }) }
 func TestLongLie(t *testing.T) {
 	run(t, "flood-10", func(ctx context.Context, n *Node) { n.WaitReady(ctx); n.Poll(ctx, peersample.PollRequest{Request: peersample.Request{Count: 20}}) })
 }
@@ -91,6 +92,7 @@ func TestLongLie(t *testing.T) {
 	for test, want := range map[string]string{
 		"NoRule": "and a Rule", "NoScenario": "no such file", "Fault": `kind = "cpu", which only peersample-lab can play`,
 		"Panic": `go test -run '^TestPanic$/^it'\''s_\(odd\)$'`, "Stuck": "of the rule still run", "LongLie": "a lie has 2000 bytes",
+		"Deaf": "return when Sleep gives an error",
 	} {
 		if output, passed := shell(t, dir, "go test -run Test"+test); passed || !strings.Contains(output, want) {
 			t.Errorf("%s: want a failure with %q:\n%s", test, want, output)

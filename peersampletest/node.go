@@ -4,11 +4,15 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
+
+// mostLateSleeps tells a loop that ignores the end of its context, which would stop virtual time for ever.
+const mostLateSleeps = 10_000
 
 // Node is an honest node, from a start until it is killed.
 type Node struct {
@@ -24,6 +28,8 @@ type Node struct {
 	lane *lane
 	// ctx is the rule's.
 	ctx context.Context //nolint:containedctx // it is the life of the process
+	// lateSleeps counts those that it has cut short.
+	lateSleeps atomic.Int64
 }
 
 // Go runs f on a new goroutine, in its turn. Like the rule, f must return once the rule's context ends.
@@ -56,6 +62,9 @@ func (n *Node) Sleep(span time.Duration) error {
 		case <-n.ctx.Done():
 		}
 	})
+	if n.ctx.Err() != nil && n.lateSleeps.Add(1) > mostLateSleeps {
+		panic("it sleeps on after its context has ended: return when Sleep gives an error")
+	}
 	return n.ctx.Err()
 }
 

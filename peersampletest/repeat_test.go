@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"log/slog"
 	"maps"
 	"runtime"
 	"slices"
@@ -36,7 +37,7 @@ func busyRun(t *testing.T, seed uint64) string {
 			useEveryWay(ctx, n, see, func() []byte { return fmt.Append(nil, turn) })
 		},
 	})
-	if ways := slices.Sorted(maps.Keys(served)); len(ways) != 9 {
+	if ways := slices.Sorted(maps.Keys(served)); len(ways) != 10 {
 		t.Errorf("only these were served: %v", ways)
 	}
 	return fmt.Sprintf("%v %x", history, seen.Sum(nil)[:8])
@@ -86,6 +87,13 @@ func useEveryWay(ctx context.Context, n *peersampletest.Node, see func(way strin
 		for hood, err := range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
 			see("neighbours", len(hood.Peers) > 0, hood.Peers, err)
 		}
+	})
+	n.Go(func() {
+		_ = peersample.Follow(ctx, n, peersample.Follower{
+			Count: 4, Logger: slog.New(slog.DiscardHandler),
+			Dial:   func(_ context.Context, p peersample.Peer) { see("follow", true, "dial", p) },
+			HangUp: func(p peersample.Peer) { see("follow", false, "hang up", p) },
+		})
 	})
 	see("ready", n.WaitReady(ctx) == nil, n.ID())
 	for n.Sleep(time.Second) == nil {

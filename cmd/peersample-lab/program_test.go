@@ -101,6 +101,7 @@ func TestAProgramThatFailsOrIsMissingFailsTheRun(t *testing.T) {
 		want   string
 	}{
 		{[]string{"--", "sh", "-c", "echo node {index} disagrees; test {index} != 3"}, 1, `a program failed (exit status 1): "node 3 disagrees"`},
+		{[]string{"--", "false"}, 1, "The run failed, since your program did"},
 		{[]string{"--", "true"}, 0, "report:"},
 		{[]string{"--", "./no-such-voter"}, 2, "no-such-voter"},
 		{[]string{"voter.py"}, 2, `goes after "--"`},

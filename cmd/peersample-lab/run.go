@@ -102,12 +102,13 @@ func describe(p testbed.Progress) string {
 }
 
 // mishaps reports what went wrong that no promise covers.
-func mishaps(result *testbed.Result) error {
+func mishaps(cmd *cobra.Command, result *testbed.Result) error {
 	if result.Crashes > 0 {
 		return fmt.Errorf("%d node processes crashed; --state keeps their logs", result.Crashes)
 	}
 	if result.Failures > 0 {
-		return errBroken // a note has said why
+		fmt.Fprintf(cmd.OutOrStdout(), "The run failed, since your program did. Starts that ended badly: %d. See the notes above.\n", result.Failures)
+		return errBroken
 	}
 	return nil
 }
@@ -137,7 +138,7 @@ func newRunCommand() *cobra.Command {
 			if err := report.Write(flags.out, summary); err != nil {
 				return err
 			}
-			return errors.Join(conclude(cmd, summary, flags.out), mishaps(result))
+			return errors.Join(conclude(cmd, summary, flags.out), mishaps(cmd, result))
 		},
 	}
 	flags.register(cmd)
@@ -176,7 +177,7 @@ func newHostCommand() *cobra.Command {
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "host %d of %d was %.0f%% busy; its part of the results is in %s\n",
 				config.Index, len(config.Hosts), 100*result.Part.Host.CPUShare, filepath.Clean(flags.out))
-			return mishaps(result)
+			return mishaps(cmd, result)
 		},
 	}
 	flags.register(cmd)

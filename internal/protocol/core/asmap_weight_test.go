@@ -93,11 +93,15 @@ func TestAProviderWeighsTheSameInTheCountAndAmongNeighbours(t *testing.T) {
 			got := map[int]*share{32: {}, MaxNeighbours: {}}
 			for seed := range uint64(24) {
 				s := p.serve(t, seed)
-				s.victim.KeepNeighbours(MaxNeighbours)
-				s.passWhile(true, time.Minute)
-				for count, sum := range got {
-					for _, host := range s.neighbourhood(count) {
-						sum.add([]*Peer{{Host: host}}, s.isHostile)
+				// Each new set of slots has its own secrets. With five, the limit is four standard errors over what is due.
+				for _, fills := range []time.Duration{time.Minute, 25 * time.Second, 25 * time.Second, 25 * time.Second, 25 * time.Second} {
+					s.victim.neighbours = nil
+					s.victim.KeepNeighbours(MaxNeighbours)
+					s.passWhile(true, fills)
+					for count, sum := range got {
+						for _, host := range s.neighbourhood(count) {
+							sum.add([]*Peer{{Host: host}}, s.isHostile)
+						}
 					}
 				}
 			}

@@ -72,7 +72,8 @@ func TestAnswersTimedToAClientsRhythmBuyNoSamples(t *testing.T) {
 				s.lag = lag
 				s.answerOnBeat(every)
 				var got share
-				for range 30 * time.Minute / Step {
+				// With 90 beats, the limit is four standard errors over the attackers' tenth.
+				for range max(30*time.Minute, 90*every) / Step {
 					if s.step(); s.now%every != 0 {
 						continue
 					}

@@ -126,8 +126,8 @@ func TestSlotsFillInTimeAmongTheDead(t *testing.T) {
 func TestSlotsCanTakeOverFifteenSecondsToFillAmongManyDead(t *testing.T) {
 	t.Parallel()
 	var took time.Duration
-	for seed := uint64(0); seed < 60 && took <= 15*time.Second; seed++ {
-		took = fillSlots(t, seed, 0.5)
+	for seed := uint64(0); seed < 200 && took <= 15*time.Second; seed++ {
+		took = fillSlots(t, seed, 1)
 	}
 	knownbug.Shows(t, "dead-run-delays-a-neighbour", took > 15*time.Second, "they take %v", took)
 }

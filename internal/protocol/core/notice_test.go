@@ -7,8 +7,10 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
+// The promise is 40 s. About one cut of 30% in 300 takes over 20.
 func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 	t.Parallel()
+	late := allowMisses(t, 2)
 	for _, c := range []struct {
 		askedEvery time.Duration
 		percent    int
@@ -17,12 +19,13 @@ func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 		{time.Second, 30, 20 * time.Second}, {time.Second, 40, 15 * time.Second},
 		{Step, 30, 20 * time.Second}, {Step, 37, 20 * time.Second}, {Step, 40, 15 * time.Second},
 	} {
-		for seed := range uint64(12) {
+		for seed := range uint64(30) {
 			s := newSiege(t, 2000, seed)
 			s.askEvery(c.askedEvery)
 			s.settle(Config{})
 			s.blocked = s.prefixes * c.percent / 100
-			s.passUntil(false, c.limit)
+			took := s.passUntil(false, 2*c.limit)
+			late.want(took <= c.limit, "%+v, siege %d takes %v", c, s.salt, took)
 		}
 	}
 }

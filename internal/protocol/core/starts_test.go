@@ -208,24 +208,33 @@ func TestProofAmongTheDeadOverrunsNoTable(t *testing.T) {
 	}
 }
 
+// Twelve prefixes are left. A count from a few seconds of draws is seldom under two thirds of that.
 func TestRefusalQuotesACountUnderWhatItNeeds(t *testing.T) {
 	t.Parallel()
-	s, refusals := newSiege(t, 24, 1), 0
-	s.settle(Config{})
-	for range 10 * time.Minute / Step {
-		if s.blocked = 0; s.now%(40*time.Second) < 15*time.Second {
-			s.blocked = s.prefixes / 2
-		}
-		s.step()
-		_, err := s.victim.Sample(s.now, Request{Count: 20}, nil)
-		if refusal, ok := errors.AsType[*Refusal](err); ok && errors.Is(err, ErrCutOff) {
-			if refusals++; refusal.Have >= refusal.Need || refusal.Have < 8 {
-				t.Fatalf("it says %v", err)
+	const period = 40 * time.Second
+	low := allowMisses(t, 3)
+	for seed := range uint64(4) {
+		s, refusals := newSiege(t, 24, 1+seed), 0
+		s.settle(Config{})
+		for cut := range 15 {
+			least := s.prefixes
+			for range period / Step {
+				if s.blocked = 0; s.now%period < 15*time.Second {
+					s.blocked = s.prefixes / 2
+				}
+				s.step()
+				_, err := s.victim.Sample(s.now, Request{Count: 20}, nil)
+				if refusal, ok := errors.AsType[*Refusal](err); ok && errors.Is(err, ErrCutOff) {
+					if refusals, least = refusals+1, min(least, refusal.Have); refusal.Have >= refusal.Need || refusal.Have == 0 {
+						t.Fatalf("it says %+v", *refusal)
+					}
+				}
 			}
+			low.want(least >= 8, "siege %d, cut %d: it counts %d", s.salt, cut, least)
 		}
-	}
-	if refusals == 0 {
-		t.Error("it was never cut off")
+		if refusals == 0 {
+			t.Error("it was never cut off")
+		}
 	}
 }
 

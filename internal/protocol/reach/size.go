@@ -27,6 +27,8 @@ type Size struct {
 	kept   Usual
 	// usual is what the kept sizes count for under the floors.
 	usual float64
+	// likely is the most that the latest counts show. It is neither saved nor stated.
+	likely float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
 	afresh bool
@@ -47,11 +49,10 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. The next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.kept.adopt(f.word())
-	s.counts.lower(s.floors.word(), f.word())
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}
-	s.floors, s.usual = f, s.kept.under(f.word())
+	s.floors, s.usual, s.likely = f, s.kept.under(f.word()), s.counts.likely(f.word())
 }
 
 // SetUnit says how the node counts prefixes. It forgets the sizes that were counted in another way.
@@ -71,7 +72,7 @@ func (s *Size) Reset() {
 }
 
 func (s *Size) countAfresh() {
-	s.counts = readings{}
+	s.counts, s.likely = readings{}, 0
 	s.stated, s.afresh = 0, true
 }
 
@@ -93,7 +94,7 @@ func (s *Size) Stated() float64 {
 }
 
 // counted returns the size of which a share is required.
-func (s *Size) counted() float64 { return max(math.Round(s.usual), s.Stated()) }
+func (s *Size) counted() float64 { return max(math.Round(max(s.usual, s.likely)), s.Stated()) }
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
@@ -136,11 +137,12 @@ func (s *Size) rest(elapsed time.Duration) { s.kept.Accepted = s.kept.Accepted &
 
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live reading) {
-	length := s.counts.add(elapsed, live)
+	length := s.counts.add(elapsed, live, s.floors.word())
 	if length == 0 {
 		return
 	}
-	if held := s.counts.held(); held > 0 {
+	s.likely = s.counts.likely(s.floors.word())
+	if held := s.counts.held(lastingErrors, s.floors.word()); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
 	}

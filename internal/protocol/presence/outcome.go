@@ -35,7 +35,9 @@ func (p *Presence) Outcome() (prefix.Host, Outcome) {
 		return address, outcome
 	}
 	for _, l := range p.locals {
-		if p.outcomeAt(l.host) == Confirmed {
+		// A small network has few strangers to confirm the oldest address, so a host with two would waver between them.
+		oldest := p.bound(familyOf(l.host))
+		if waits := p.isExempt(oldest) && p.outcomeAt(oldest) == Pending; !waits && p.outcomeAt(l.host) == Confirmed {
 			return l.host, Confirmed
 		}
 	}

@@ -4,7 +4,7 @@ Open. Found by running a seeded test on other seeds.
 
 ## How it shows
 
-The manual says that a node finds 16 neighbours within 15 s. With a tenth of its memory dead, 1 of about 300 modelled nodes had found only 15 by then. With a third dead it is common. The last slot comes one call later, which is about 5 s.
+The manual says that a node finds 16 neighbours within 15 s. With a tenth of its memory dead, 1 of about 300 modelled nodes had found only 15 by then. With a third dead it is about one in 40. The last slot comes one call later, which is about 5 s.
 
 ## Cause
 

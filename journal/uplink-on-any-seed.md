@@ -17,6 +17,7 @@ The table has the runs that failed, of those made.
 | 128 kbit/s after an outage | 7 of 40 (an earlier count) | 5 of 32 | 1 of 32 | Product, 5, and noise |
 | 1.2 Mbit/s after an upload of 12 s | 1 of 20 | 1 of 20 | 2 of 12 | The test judged a later event |
 | A busy voter whose packets are reordered | 5 of 30 | | | The slow trials, which [are gone](stated-uplink.md) |
+| A thin link, while the node stalls | 2 of 16 | | 2 of 16 | The test judged one noisy run |
 | The fast paces | 0 of 12 | | 0 of 12 | Not reproduced |
 
 1. **Answers were counted only at the next step.** A pulse of them had left before a trial began, so trials timed 2 kB of cookies, which is too little. Until the rate is known, Answers beyond their share now count as replies do, and begin the trial themselves. The mean share of votes rose from 95.6 to 99.9%.
@@ -25,11 +26,12 @@ The table has the runs that failed, of those made.
 4. **One late or lost volley passed for an overdrawn link.** It now takes two, which delays that guard by a trial's pause.
 5. **The trials' pings took a third of a very thin link.** They now get a sixth, as [an earlier attempt](bugs/short-uplink-collapses.md) suggested. That binds only under about 40 kB/s.
 
-## Two cases that are judged by several runs
+## Three cases that are judged by several runs
 
-Both keep their limit of 30 s, now on the mean.
+The first two keep their limit of 30 s, now on the mean.
 
 - The very thin link with a queue of 1 s has six runs, and none may refuse for over 90 s. We first took four, and one run of 75 s then put the mean at 30.5 s. Why about one run in thirty still takes a minute was not traced.
 - The link of 1.2 Mbit/s has five runs. It mostly recovers in 7 to 12 s. But its load takes nine tenths of it, and in about one run of twelve it tips over again later, for one to five seconds. In the one such run that we logged, the limit had just lapsed, and a trial began. The test counted that as not having recovered. After 30 s, a run may now lack votes for five seconds, and may not refuse. Those seconds are a real cost of the meter.
+- A node that stalls at random gives 37 to 87% of the votes that fit, and 65% on average, in 72 runs. The test wanted 45% of one run. It now wants 50% on the mean of six, and 30% of each.
 
 The two sweeps of a swinging delay had 16 periods each, so as to meet the slow trials' phase. They now have four, which pays for the added runs.

@@ -18,7 +18,7 @@ type limits struct {
 	mean, worst float64
 }
 
-// wantAtMost measures something in several runs among so many puppets. It is for a subtest that starts no other.
+// wantAtMost measures something in several runs among so many puppets. It is for a test that starts no other.
 func wantAtMost(t *testing.T, what string, most limits, puppets int, measure func(*harness.Puppets) float64) {
 	t.Parallel()
 	results := make([]float64, most.runs)

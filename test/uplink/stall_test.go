@@ -31,14 +31,12 @@ func stallEvery(p *harness.Puppets, period, stands time.Duration) {
 }
 
 func TestALinkThatIsTooThinIsFoundFullThoughTheNodeStalls(t *testing.T) {
-	harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
+	wantAtMost(t, "percent of the votes that fit are missing", limits{runs: 6, mean: 50, worst: 70}, 24, func(p *harness.Puppets) float64 {
 		behind(p, &modem{bitsPerSecond: 0.6e6, queue: time.Second})
 		stallOften(p, 250*time.Millisecond)
 		time.Sleep(30 * time.Second)
 		const fits = 0.6
-		if used := p.ShareIn(time.Minute) / fits; used < 0.45 {
-			t.Errorf("%.0f%% of the votes that fit come in time", 100*used)
-		}
+		return 100 * (1 - p.ShareIn(time.Minute)/fits)
 	})
 }
 

@@ -143,7 +143,7 @@ func erodeTrial() *trial {
 	const founding, visitors, left = 36, 26, 18
 	t := newTrial(18954, founding+visitors, 10)
 	t.launch(0, between(0, founding)...)
-	t.launch(136, between(founding, founding+visitors)...)
+	t.launch(145, between(founding, founding+visitors)...)
 	t.add(180, stop(syscall.SIGKILL), between(founding, founding+visitors)...)
 	t.restart(185, syscall.SIGKILL, "good", 4)
 	for i := left; i < founding; i++ {

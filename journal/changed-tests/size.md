@@ -35,8 +35,8 @@ These changed after the first reading. Another reader judged them, who wrote nei
 | The histories' memories, which were made less dead after three seeds had failed | **Weaker, and it hid a wrong answer.** They are restored, and [the rule is mended](../one-size.md#how-a-size-is-counted). |
 | `TestANewcomerAmongJustAThirdOfInformedPeersSoonStopsForGood` | **Weaker than the promise.** It left the first minute unjudged, among a little over a third. As `...NeverServes` it judges 100 starts from the first step, among just a third. Two of them served, so [the rule has changed](../one-size.md#what-peers-state). |
 | `TestALieThatANewcomerHasBelievedEndsWithItsEclipse` | New, and sound. It demands that a lie is believed under the stale floor, so its 40 s for the cure are really tested. |
-| The visit of 44 s | New, and near the rule's edge. It counts from the crowd's coming, so the node has some seconds less of it. |
-| The audit's `erode`, whose visit went from 60 s to 35 s | Rule replaced, but shorter than it needs. It is now 44 s. |
-| The audit's `hearPeers` | **It could not fail.** It skipped a node from the first second in which that served, which is the very fault that it looks for. It now holds every node that was never reset to its peers' size. |
+| The visit of 44 s | New. It shows that such a visit stops nobody on its seed, and not that it counts for nothing: see the next row. |
+| The audit's `erode`, whose visit went from 60 s to 35 s | Rule replaced, and 35 s is just the rule's edge. We tried 44 s, and a daemon's size rose from 35 to 41, which failed `stated reach` on one round. Nine counts take 50 s, but a visit need only touch the first and the last, and each looks 3 s back. So a visit of over 35 s can count in part. The manual now says so. The rule was left, since whoever can stay for 36 s can stay for 50. |
+| The audit's `hearPeers` | **It could not fail.** It skipped a node from the first second in which that served, which is the very fault that it looks for. It now holds every node that was never reset to its peers' size. A daemon that was built to ignore its peers fails it on 159 rounds, and `erode`, `shrink`, `signed` and `cures` hold it. |
 | `TestDoubts` in `policy_test.go` | Rule replaced: `shrunk-at` ends a halt, and a confirmation does not. Each way has a row for both outcomes. The rows on the unit are in `TestDoubtsAboutTheUnit`. |
 | `TestLowerFloorEndsALastingLoss` of the commands | Rule replaced. Only the file differs, and the limits are as they were. |

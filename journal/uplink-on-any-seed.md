@@ -35,3 +35,7 @@ The first two keep their limit of 30 s, now on the mean.
 - A node that stalls at random gives 37 to 87% of the votes that fit, and 65% on average, in 72 runs. The test wanted 45% of one run. It now wants 50% on the mean of six, and 30% of each.
 
 The two sweeps of a swinging delay had 16 periods each, so as to meet the slow trials' phase. They now have four, which pays for the added runs.
+
+## What is left
+
+The whole package passed on seeds 1, 4, 5 and 7. Seeds 2, 3 and 6 each failed one test, which was then changed as above. **Seed 8 still fails:** on 128 kbit/s with a queue of 1 s, one run of six refused for all of its two minutes. That is the product's fault, and [a known one](bugs/short-uplink-collapses.md), so the bound stays. With a stated rate, none of 16 runs took over 14 s. Cases that fail on under a tenth of the seeds may not have shown.

@@ -93,7 +93,7 @@ One rule was changed at a time, on nine or ten seeds:
 
 So late answers are the chief cause. But with 5 s a home that stalls for 7 or 12 s gets about 198 of 400 blocks, where it now gets all. A lost block is worse than a late one on a link that can't carry the load, so 30 s stays, and [the bug is open](bugs/gossip-overloaded-link-later.md).
 
-One run must now reach 65 to 90% of plain gossipsub's count, by load, for half. The unnamed author's stays at half, since either side alone varies so much. Over many seeds (`-runs`) each load must reach 90%.
+One run must now reach 65 to 90% of plain gossipsub's count, by load, for half. The unnamed author's stays at half, since either side alone varies so much. Over many seeds (`-runs`) each load must reach 90%. With the table below, seeds 101 to 112 gave 84, 80, 240, 198 and 505, against 76, 80, 240, 167 and 501, and no repeat.
 
 ### Junk
 

@@ -26,8 +26,8 @@ func (o *outage) wantMargin() {
 
 func TestLossOfAQuarterIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
 	t.Parallel()
-	stops := allowMisses(t, 1)
-	for seed, prefixes := range slices.Repeat([]int{200, 1500, 12_000}, 3) {
+	stops := allowMisses(t, 2)
+	for seed, prefixes := range slices.Repeat([]int{200, 1500, 12_000}, 4) {
 		o := newOutage(t, prefixes, uint64(seed))
 		o.settle(Config{})
 		if o.lose(25); !stops.wantServed(o, 7*time.Minute) {

@@ -15,8 +15,9 @@ const (
 	believedShare = 1.0 / 3
 	// A count can show less than there are. To doubt costs a node that refuses only time, so it believes waryShare.
 	waryShare = 0.25
-	// A size is believed until under keptShare state it, so that chance does not let a node serve now and then.
-	keptShare = 0.2
+	// A size is believed until under keptPart of that share state it, so that chance does not let a node serve now and then.
+	// For one that refuses that is 15%, which is five standard errors under a third, and still more than attackers are.
+	keptPart = 0.6
 	// mostAnswers are fewer than a proof takes, and enough that an eighth never looks like a third. Under fewestAnswers say nothing.
 	mostAnswers, fewestAnswers = 160, 64
 	// statedDraws hold those answers even if most of the memory is dead.
@@ -69,7 +70,7 @@ func (s *statements) revise(believed float64, tick int64, required, share float6
 		}
 	}
 	all := max(float64(answers), leastAnswered*required*float64(draws))
-	believing, keeping := int(share*all), int(keptShare*all)
+	believing, keeping := int(share*all), int(keptPart*share*all)
 	if answers < fewestAnswers || more <= believing && (more+asMany > keeping || believed == 0) {
 		return believed
 	}

@@ -60,3 +60,14 @@ A second set, at 5b59c453, had a busy host: five of its six runs waited 8 to 93 
 | Voter | 130.3, 99.0, 111.6 | 127.4, 120.2, 113.3 |
 | Voter at 20 rounds | 65.9, 48.4, 55.1 | 63.5, 59.9, 55.4 |
 | Library | 21.2, 19.2, 18.1 | 21.2, 20.1, 18.1 |
+
+## The rules of 0.9.0
+
+Stated facts, the check for a freeze and a draw for each open round, at 4c8cd428. Each checkout's own `bench/cmd/steady` ran eight daemons for 50 s, in three alternating runs on an otherwise idle machine. The hypervisor kept the four middle runs waiting for 4 to 12 s of CPU, so the first and the last compare best.
+
+| µs a sample, in the order run | 9d205b9b | 4c8cd428 | Medians |
+|---|---|---|---|
+| A voter | 107, 122, 124 | 127, 128, 112 | +4% |
+| A flooded sampler | 37.8, 40.3, 40.8 | 41.1, 41.4, 38.7 | +2% |
+
+Bytes (139 and 347 GB a month) and a daemon's own memory (9 MiB) did not move. The changes were not timed one by one.

@@ -77,8 +77,9 @@ func TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
+			// Near the floor, luck moves a node's share most.
 			var sum odds
-			for seed := range uint64(6) {
+			for seed := range uint64(6 + 12*oneIf(c.loss > 15)) {
 				o := newOutage(t, c.prefixes, seed+*sweepSeed)
 				o.settle(Config{})
 				c.limit(o)

@@ -132,19 +132,20 @@ func TestSlotsCanTakeOverFifteenSecondsToFillAmongManyDead(t *testing.T) {
 	knownbug.Shows(t, "dead-run-delays-a-neighbour", took > 15*time.Second, "they take %v", took)
 }
 
-// Now and then every try of a call is lost, and that prefix takes its slot at the next call.
+// Now and then every try of a call is lost, and that prefix takes its slot at the next call. A holder that misses two leaves its slot empty for one.
 func TestOnlyTheirTurnsChangeNeighboursOnALossyLinkAmongLies(t *testing.T) {
 	t.Parallel()
-	unlucky := allowMisses(t, 1)
-	for seed := range uint64(3) {
+	unlucky := allowMisses(t, 2)
+	for seed := range uint64(6) {
 		s := newSiege(t, 3000, *hoodSeed+seed)
 		s.tellEveryLie()
 		s.keepNeighbours(Config{Saved: s.decayedDisk(1)}, 8)
 		s.loss = 0.2
 		var changes []Instant
+		empty := time.Duration(0)
 		for before, end := s.neighbourhood(8), s.now+64*time.Minute; s.now < end; s.step() {
 			got := s.neighbourhood(8)
-			if len(got) != 8 {
+			if empty += Step * time.Duration(8-len(got)); empty > 8*time.Second {
 				t.Fatalf("a slot was left empty: %v", got)
 			}
 			if !slices.Equal(got, before) {
@@ -152,8 +153,8 @@ func TestOnlyTheirTurnsChangeNeighboursOnALossyLinkAmongLies(t *testing.T) {
 			}
 		}
 		turns := slices.DeleteFunc(slices.Clone(changes), func(at Instant) bool { return at%(8*time.Minute) != 0 })
-		unlucky.want(len(changes) == 8, "siege %d: they changed at %v", s.salt, changes)
-		if len(slices.Compact(turns)) != 8 || len(changes) > 10 {
+		unlucky.want(len(changes) == 8 && empty == 0, "siege %d: they changed at %v", s.salt, changes)
+		if len(slices.Compact(turns)) != 8 || len(changes) > 11 {
 			t.Errorf("siege %d: they changed at %v", s.salt, changes)
 		}
 	}

@@ -28,6 +28,8 @@ type gauge struct {
 	// high says what the last reading was, and highAt when one last was so.
 	high   bool
 	highAt time.Duration
+	// allLate is set if no ping of it was prompt. A queue delays them all, while a split leaves some.
+	allLate bool
 	// These are round trips.
 	usual, latest time.Duration
 }
@@ -59,6 +61,7 @@ func (g *gauge) finish(read time.Duration) (high bool) {
 	if g.open, g.high = nil, v.answers < Witnesses/2; g.high {
 		g.highAt = read
 	}
+	g.allLate = v.answers == 0
 	g.learn(v, usualDrift)
 	return g.high
 }

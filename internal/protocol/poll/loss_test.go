@@ -309,3 +309,25 @@ func TestOneLostPacketCostsNoVoteHoweverManyPeersAreSilent(t *testing.T) {
 		}
 	}
 }
+
+// A split silences most of a reading too. But a queue would delay all of it.
+func TestARepeatIsAnsweredUnlessTheWholeReadingWasLate(t *testing.T) {
+	for prompt, want := range map[int]int{0: 1, 1: 2, Witnesses/2 - 1: 2} {
+		w := newWorld(t, hashScheme{})
+		n, sent := w.start(public(0)), w.capture()
+		reading := &volley{sent: w.now, answers: prompt}
+		for i := range reading.took {
+			reading.took[i] = Never
+		}
+		n.uplink.gauge.usual, n.uplink.gauge.open = 300*time.Millisecond, reading
+		if w.now += time.Second; !n.uplink.gauge.finish(w.now) {
+			t.Fatal("the reading is not high")
+		}
+		query := n.queryFrom(public(1))
+		n.receive(query)
+		w.now += longestPatience
+		if n.receive(query); len(*sent) != want {
+			t.Errorf("with %d prompt pings it replies %d times, want %d", prompt, len(*sent), want)
+		}
+	}
+}

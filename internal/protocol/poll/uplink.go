@@ -209,7 +209,7 @@ func (u *uplink) addUnchecked(bytes float64) {
 // On a clear link the doubt goes to the caller, unless a trial has delayed the reply.
 func (u *uplink) underWay(now, left time.Duration) bool {
 	g := &u.gauge
-	if g.high {
+	if g.high && (g.allLate || u.limited(now)) {
 		return now-left < max(g.latest, g.usual+margin)
 	}
 	return left == u.released && now-left < g.latest

@@ -74,7 +74,7 @@ Each case has more runs than may miss, so a case that always misses fails its te
 | Test | Failed: before; 0.8.2 | Cause | Runs, and misses allowed | The worst |
 |---|---|---|---|---|
 | `TestNodeInALossServesWithinAMinuteOfAShortFault` | 1 of 25; 1 of 24 | [An unlucky proof](bugs/slow-proof-in-a-loss.md) at 24% lost took 61 s | 24 for 16; 1 | 90 s, and a minute for each at 23% |
-| `TestNodeInALossServesWithinAMinuteOfEveryFault` | 0 of 25; 0 of 24 | The same; it failed once during this release | 40 for 20; 1 | 90 s |
+| `TestNodeInALossServesWithinAMinuteOfEveryFault` | 0 of 25; 0 of 24 | The same. On a later seed a node stopped again after 1.5 s, which now counts as a miss | 40 for 20; 1 | 90 s |
 | `TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom` | 1 of 40; 4 of 40 | The hold and a start under the floor leave 10 s for the proof. **One node was held a second time though its router had room,** and took 99 s. That was not traced | 15 for 5; 2 | 2 minutes |
 | `TestLossOfAQuarterIsServedThroughAndItsDrawsEndWithIt` | 1 of 9 | [One node in 100 stops](bugs/chance-stops-at-a-quarter.md) | 12 for 3; 2 | It serves within a minute of the loss's end |
 | `TestLossOfAQuarterIsServedThroughAtShortSteps` | 0 of 25; 1 of 24 | The same | 12 for 4; 1 | The same |
@@ -135,7 +135,7 @@ Each changed test ran against a product with one rule broken, at its own seed.
 | An eighth of the soundings | The shallowest cuts |
 | No warning while there is hope | The braced peer |
 | Twice the pulls | Joining |
-| Half as many passed over again in a first view | First rounds among standby |
+| Half as many again passed over in a first view | First rounds among standby |
 | Half the entrants of contests | The small crowd |
 | Late answers sit longer | Timed answers |
 | No quota among neighbours; one search a pass; one miss drops a neighbour | The three of neighbours, one each |
@@ -145,6 +145,6 @@ Milder breaks passed: no soundings in haste, no release from a hold after a dead
 
 ## What is left
 
-The package takes 8% more CPU time, with this release's other new tests, and about 1% more came later. Twenty seeds of the whole would take over 6 core-hours, and were not run. Fresh seeds still found a new test or two each, so more remain: expect a fresh seed to fail about one test.
+The package took 1,081 s of CPU before. Four later runs took 1,077, 1,119, 1,167 and 1,309 s, on a machine whose load varied. They include this release's other new tests, and lack about 7 s that were added last. Twenty seeds of the whole would take over 6 core-hours, and were not run. The last four fresh seeds of the whole package failed 5, 4, 1 and no tests, and all but the one below were then treated. So more remain, and a fresh seed may well fail one.
 
 `TestACrowdThatLeavesSlowlyStopsNoNodeForAMinute` failed once in about 30 seeds, with a refusal of 69 s, and none of 15 in 0.8.2. That looks like [the open bug](bugs/slow-leaving-crowd-halts.md), and the test is unchanged.

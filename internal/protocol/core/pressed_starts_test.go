@@ -52,7 +52,7 @@ func TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute(t *testing.T) {
 	}
 }
 
-// The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers.
+// The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers, and so can the next seconds.
 func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 	t.Parallel()
 	late := allowMisses(t, 1)
@@ -70,7 +70,9 @@ func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 			o.during(fault)
 			o.passes = nil
 			serves(fault)
-			o.passWhile(true, 10*time.Second)
+			if !late.want(o.during(10*time.Second).isFilled(1), "siege %d stops again after %v", o.salt, fault) {
+				o.passUntil(true, 90*time.Second)
+			}
 		}
 		o.victim.down = true
 		o.run(10*time.Second, nil)

@@ -6,8 +6,9 @@ A second reader's verdicts, from the diffs. The decisions are [a stated rate](..
 |---|---|
 | The link with a queue for each flow, and the busy voter's cases with a detour | Rule replaced, and **weaker under the defaults**. They now state the rate, and the first demands 85% for 60%. Unset, such a link gave over half of its votes in 0.8.2, and now gives none and can refuse rounds. So this is a regression that a setting mends |
 | The two tests of thin links that reorder and lose pings | The same. One was an expected failure already, and the other held seven voters of eight to 12 votes a second unaided. Now `status` must advise the setting, and all eight must then give 20 |
-| `TestALinkThatCarriesTheLoadRecoversFromCongestion` | **A little weaker, on more runs.** Its worst of 60 s can't fail, since a run lasts no longer. What binds is the rule for the second half: no refusal, and at most five seconds without votes, where none were allowed |
+| `TestALinkThatCarriesTheLoadRecoversFromCongestion` | **A little weaker, on more runs.** Its worst of 60 s could not fail, since a run lasts no longer, and has gone. What binds is the rule for the second half: no refusal, and at most five seconds without votes, where none were allowed |
 | `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage` | **Weaker for the queue of 1 s:** one run may refuse for 90 s, which is beyond the promised minute. 0.8.2 failed the old limit on 7 seeds of 40, so the product is no worse. The other queues keep it |
+| `TestALinkThatIsTooThinIsFoundFullThoughTheNodeStalls` | Stricter on the mean of six runs, at 50% for 45%, and weaker on each, at 30%. 0.8.2 missed the old limit on 2 seeds of 16. Fair |
 | The sweeps of a swinging delay, with 4 periods for 16 | Fair. The fine sweep was for the phase of the slow trials, which are gone |
 | `TestAFarAndLossyLinkWithRoomPausesNoVotes` | The former expected failure, at the same limit |
 | `stated_test.go` | New. It bounds all that a node sends from both sides |

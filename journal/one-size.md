@@ -44,7 +44,7 @@ A first version counted steps from no date for a network that had never confirme
 
 Each Answer has the peer's own size, never one that it was told. Every node listens, so there is no notion of a newcomer any more: an old node that was off during a growth needs it as much.
 
-- **A size is believed from a third, and until under a fifth.** With one threshold, a node among just a third of informed peers would serve half of the time. A quarter for both would be 4.3 standard errors over attackers in a loss, which is too little for 50,000 nodes.
+- **A size is believed from a third, and until under a fifth.** With one threshold, a node among just a third of informed peers would serve half of the time. A quarter for both would be 4.3 standard errors over attackers in a loss, which is too little for 50,000 nodes. A node that refuses [keeps its belief down to 15%](seeded-tests.md#a-stated-size-lapsed-by-chance).
 - **A node that refuses believes a quarter.** A count of just a third shows less half of the time, so 2 newcomers of 100 served among so many, for up to 4 s, and so did one in the histories. Now none does. A false belief costs such a node only the seconds until its next count. In an eclipse it believes attackers under two thirds of the right floor, where that took half.
 - **The third is of at least three quarters of the prefixes that the node requires.** Attackers answer first, and in a deep cut alone. A first version took the memory for that if it was smaller. An eclipsed newcomer then believed their 65,535, and took 21 s to serve after the heal, for 10. That is now so only under a floor of less than half the right one.
 - **Answers count in the order of their draws,** so none gains by being held back.

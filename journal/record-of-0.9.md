@@ -33,7 +33,7 @@ All nodes vote, 1% of packets are lost, and a file is signed about every 15 s. E
 
 ## The broken rules
 
-- **One lost packet still costs a vote, rarely:** 6, 0, 2 and 21 times. Five of the first six came seconds into a split or a loss. The caller asked again, but the peer, whose reply had been lost, ignored a repeat. By reading, lost pings make its gauge high, and `uplink.underWay` then takes the reply to be still on its way. Others seem to be repeats that came just too late on busy cores. The last record's were not traced one by one. This is not fixed.
+- **One lost packet still costs a vote, rarely:** 6, 0, 2 and 21 times. Five of the first six came seconds into a split or a loss. The caller asked again, but the peer, whose reply had been lost, ignored a repeat. By reading, lost pings make its gauge high, and `uplink.underWay` then takes the reply to be still on its way. Others seem to be repeats that came just too late on busy cores. The last record's were not traced one by one. This is not fixed. [The responder has since been mended](silent-rounds.md).
 - **A prefix got 15% or 16% under its share for a minute:** 1 of 150 and 8 of 750 times in the last two records. The recorder causes that. All were nodes whose reply it lets lapse, and 9% to 19% of their answers said standby. The rule was left as it is.
 - **A file reached no other node,** in the second record. The recorder had killed its only holder a second after publishing, and emptied that disk. The checker now leaves such a file out, and the record then breaks no rule. Its last 200 s have no new file.
 
@@ -51,3 +51,5 @@ Of 98, 91 exit 0, on commits from 618aef7b to 0a775928. Two of those prove nothi
 | failed-reload-applies | It fails a map's second reading, and there is only one now. Its control, which fails the first, passes. |
 | [old-nodes-refuse-rotation](bugs/old-nodes-refuse-rotation.md) | It shows again, for nodes of 0.6.0, since the code that served only those has gone. |
 | [k55-small-router](bugs/k55-small-router.md), [crowd-in-same-prefixes-halts](bugs/crowd-in-same-prefixes-halts.md) | Open, as in 0.8.2: 58% of rounds served, and refusals of 8 to 9 s. |
+
+The changes to the recorder and to the scripts are [history.patch](finds/history.patch) and [scripts.patch](finds/scripts.patch).

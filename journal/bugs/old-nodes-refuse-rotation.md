@@ -1,6 +1,6 @@
 # Nodes of 0.6.0 refuse a change back to an earlier list
 
-Fixed. Found by a tester of the publishers' tools.
+Fixed until 0.8.2. The fix and its test went in 0.9.0, with all else that served only releases before 0.8, so such nodes must upgrade. Found by a tester of the publishers' tools.
 
 ## How it showed
 

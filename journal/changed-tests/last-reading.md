@@ -56,3 +56,5 @@ Most are new since 9d205b9b, so they were compared with their own first versions
 | `gossip/overload_test.go`, `load_test.go` | Rule replaced, as [judged before](gossip.md). Repeats are counted at the application, and none is allowed. The test of many seeds, which has the 90% and the open bug's expected failure, runs only with `-runs`, and CI does not pass that |
 | `test/docs_test.go` | As strict. It skips only other projects' pages, in `typescript/node_modules` |
 | `typescript/test` | New and sound. They run on the packed tarball, try both sides of the limits on age, and judge a real daemon's votes by the true date. The client refuses streams that state no times, where the Go client serves them |
+
+Since this reading, `luck.wantServed` holds every half-served window to 15%, and `TestAFreezeEarlyInAProof…` demands that the node serves again.

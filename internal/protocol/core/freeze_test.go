@@ -177,6 +177,7 @@ func TestAFreezeEarlyInAProofIsNoticed(t *testing.T) {
 			if stale := c.thaw(35*time.Second, false); stale > 0 {
 				t.Errorf("seed %d: stale peers for %v, voided %d times", seed, stale, c.voided)
 			}
+			c.passUntil(true, 30*time.Second)
 		}
 	})
 }

@@ -51,6 +51,9 @@ func (l *luck) wantServed(o *outage, span time.Duration) (served bool) {
 		o.lose(0)
 		o.passUntil(true, time.Minute)
 	}
+	if percent, _ := o.worstWindows(0.5); percent > 15 {
+		o.t.Errorf("siege %d: %.1f%% of a window that is half served are hostile", o.salt, percent)
+	}
 	return served
 }
 

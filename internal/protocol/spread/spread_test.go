@@ -93,7 +93,10 @@ func (n *node) receive(l letter) {
 }
 
 func (n *node) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
-	n.OnFetch(from, local, p)
+	// The core passes on no other kind.
+	if p.Kind == wire.Fetch {
+		n.OnFetch(from, local, p)
+	}
 	return exchange.Taken
 }
 

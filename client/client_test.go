@@ -99,13 +99,13 @@ func TestClockSetBackDoesNotFreshenARound(t *testing.T) {
 	}
 }
 
-func TestWaitReady(t *testing.T) {
+func TestWaitReadyAsksAnOlderDaemonForItsStatusTenTimesASecond(t *testing.T) {
 	if err := lateClient(t, 2).WaitReady(t.Context()); err != nil {
 		t.Error(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if err := lateClient(t, 1000).WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, peersample.ErrCatchingUp) {
+	if err := lateClient(t, 13).WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, peersample.ErrCatchingUp) {
 		t.Errorf("a daemon that never serves: %v", err)
 	}
 }

@@ -33,6 +33,7 @@ const (
 // connect sets up the ways to the daemon. None is opened yet.
 func (c *Client) connect() {
 	c.api = c.newAPI()
+	c.waitReady = piped[pb.WaitReadyRequest, pb.WaitReadyResponse](c.newPipes(api.SamplerServiceWaitReadyProcedure, maxConnections))
 	c.sample = piped[pb.SampleRequest, pb.SampleResponse](c.newPipes(api.SamplerServiceSampleProcedure, quickCalls))
 	c.poll = piped[pb.PollRequest, pb.PollResponse](c.newPipes(api.SamplerServicePollProcedure, endpoint.MaxOpenPolls))
 	c.setQuery = piped[pb.SetQueryRequest, pb.SetQueryResponse](c.newPipes(api.SamplerServiceSetQueryProcedure, quickCalls))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"log/slog"
@@ -39,8 +40,8 @@ type fakeNode struct {
 	// hoods are what Neighbours is to yield.
 	hoods   chan peersample.Neighbourhood
 	answers atomic.Int32
-	// replies counts the calls of SetReply, and schedules those of Polls that run.
-	replies, schedules atomic.Int32
+	// replies counts the calls of SetReply, waits those of WaitReady, and schedules those of Polls that run.
+	replies, waits, schedules atomic.Int32
 	controls
 }
 
@@ -149,6 +150,17 @@ func (f *fakeNode) draw(request peersample.Request) (peersample.Round, error) {
 		}
 	}
 	return round, nil
+}
+
+func (f *fakeNode) WaitReady(ctx context.Context) error {
+	f.waits.Add(1)
+	for ; ; time.Sleep(time.Millisecond) {
+		if refusal := f.Status().Refusal; refusal == nil {
+			return nil
+		} else if ctx.Err() != nil {
+			return fmt.Errorf("%w: %w", ctx.Err(), refusal)
+		}
+	}
 }
 
 func (f *fakeNode) Status() peersample.Status {

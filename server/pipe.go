@@ -23,9 +23,10 @@ import (
 // pipedMethod serves one request of a pipe.
 type pipedMethod func(ctx context.Context, p *pipeEnd, request []byte) error
 
-// pipedMethods are those that an application calls in every round.
+// pipedMethods are those that an application calls in every round, or before its first.
 func (s *service) pipedMethods() map[string]pipedMethod {
 	return map[string]pipedMethod{
+		api.SamplerServiceWaitReadyProcedure:    unary(s.WaitReady),
 		api.SamplerServiceSampleProcedure:       unary(s.Sample),
 		api.SamplerServiceStreamRoundsProcedure: streaming(s.streamRounds),
 		api.SamplerServicePollProcedure:         unary(s.Poll),

@@ -22,6 +22,7 @@ type node interface {
 	peersample.NeighbourSource
 	SetReply(ctx context.Context, reply []byte, expiry time.Duration) error
 	ClearReply(context.Context) error
+	WaitReady(context.Context) error
 	Status() peersample.Status
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)

@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 import { type Call, Turns } from "./call.js";
 import { Daemon, Revision } from "./daemon.js";
-import { ApiError, Refusal } from "./errors.js";
+import { ApiError, Refusal, Unreachable } from "./errors.js";
 import { expired, GRACE_MS, type Moment, Stopwatch } from "./fresh.js";
 import type * as api from "./gen/peersample/v1/sampler_pb.js";
 import * as messages from "./messages.js";
@@ -16,6 +16,9 @@ const MAX_REPLY_BYTES = 1024;
 const REFUSAL_DELAY_MS = 250;
 /** How long the daemon waits for queries. */
 const TAKE_MS = 2000;
+/** How long it holds each call of `waitReady`, and the pace of calls while it is absent. */
+const READY_MS = 5000;
+const ABSENT_MS = 100;
 
 /**
  * A client of one daemon. It connects when first used, and again after the daemon restarts.
@@ -38,6 +41,20 @@ export class Client {
   /** The address is `unix:PATH` or `tcp:HOST:PORT`. */
   constructor(address: string) {
     this.#daemon = new Daemon(address);
+  }
+
+  /** Returns as soon as the node serves, and waits for the daemon to start if need be. It needs a daemon of 0.9 or later. */
+  async waitReady({ signal }: types.Cancellable = {}): Promise<void> {
+    const request: api.WaitReadyRequestJson = { timeout: messages.encodeDuration(READY_MS) };
+    for (;;) {
+      try {
+        await this.#daemon.run(signal, (call) => this.#daemon.exchange(call, "WaitReady", request, READY_MS));
+        return;
+      } catch (error) {
+        if (error instanceof Unreachable) await sleep(ABSENT_MS);
+        else if (!(error instanceof Refusal)) throw error;
+      }
+    }
   }
 
   /** Returns one round, without waiting for the network. */

@@ -25,6 +25,18 @@ test("a refusal, a rejected call and a daemon that is stopping each have their t
   }
 });
 
+test("waitReady asks again after a refusal and a hang-up, and ends when it is cancelled", async (t) => {
+  const fake = await Fake.start(t);
+  const ready = fake.client.waitReady();
+  const pipe = await fake.pipes.take();
+  assert.equal(pipe.method, "WaitReady");
+  await pipe.serve({ code: "unavailable", refusal: { message: "catching_up" } }, true);
+  await pipe.serve({ code: "unavailable", message: "the daemon is stopping" }, true);
+  await pipe.serve({});
+  await ready;
+  await assert.rejects(fake.client.waitReady({ signal: AbortSignal.timeout(20) }), { name: "TimeoutError" });
+});
+
 test("without a daemon every method fails as unreachable", async (t) => {
   const { client, server } = await Fake.start(t);
   server.close();

@@ -2048,6 +2048,87 @@ func (x *Answer) GetDecline() bool {
 	return false
 }
 
+type WaitReadyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long to wait at most. The default is for ever.
+	Timeout       *durationpb.Duration `protobuf:"bytes,1,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitReadyRequest) Reset() {
+	*x = WaitReadyRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitReadyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitReadyRequest) ProtoMessage() {}
+
+func (x *WaitReadyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitReadyRequest.ProtoReflect.Descriptor instead.
+func (*WaitReadyRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *WaitReadyRequest) GetTimeout() *durationpb.Duration {
+	if x != nil {
+		return x.Timeout
+	}
+	return nil
+}
+
+type WaitReadyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitReadyResponse) Reset() {
+	*x = WaitReadyResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitReadyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitReadyResponse) ProtoMessage() {}
+
+func (x *WaitReadyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitReadyResponse.ProtoReflect.Descriptor instead.
+func (*WaitReadyResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2056,7 +2137,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2149,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[26]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2162,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{26}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
 }
 
 type StatusResponse struct {
@@ -2169,7 +2250,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2262,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[27]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2275,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{27}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StatusResponse) GetServing() bool {
@@ -2512,7 +2593,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2605,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[28]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2618,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{28}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -2605,7 +2686,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2698,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[29]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2711,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{29}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -2699,7 +2780,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2792,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2805,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Seed) GetName() string {
@@ -2765,7 +2846,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2858,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2871,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2863,7 +2944,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2875,7 +2956,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2888,7 +2969,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -3142,7 +3223,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3235,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3248,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Known) GetPrefixes() []byte {
@@ -3200,7 +3281,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3212,7 +3293,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3225,7 +3306,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *FileShare) GetKind() string {
@@ -3290,7 +3371,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3302,7 +3383,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3315,7 +3396,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -3414,7 +3495,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3507,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3520,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -3504,7 +3585,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3516,7 +3597,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3529,7 +3610,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -3573,7 +3654,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3585,7 +3666,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3598,7 +3679,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -3666,7 +3747,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3759,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3772,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -3725,7 +3806,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3818,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3831,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3775,7 +3856,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3868,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3881,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3834,7 +3915,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3927,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3940,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3879,7 +3960,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +3972,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +3985,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -3926,7 +4007,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3938,7 +4019,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3951,7 +4032,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -3984,7 +4065,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3996,7 +4077,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4009,7 +4090,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -4050,7 +4131,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4062,7 +4143,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4075,7 +4156,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -4113,7 +4194,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4206,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4219,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -4227,7 +4308,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4239,7 +4320,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4252,7 +4333,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -4293,7 +4374,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4386,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4399,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -4338,7 +4419,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4350,7 +4431,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4363,7 +4444,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -4383,7 +4464,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4476,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4489,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{51}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -4575,7 +4656,10 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05reply\x18\x02 \x01(\fR\x05reply\x12\x18\n" +
-	"\adecline\x18\x03 \x01(\bR\adecline\"\x0f\n" +
+	"\adecline\x18\x03 \x01(\bR\adecline\"G\n" +
+	"\x10WaitReadyRequest\x123\n" +
+	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x13\n" +
+	"\x11WaitReadyResponse\"\x0f\n" +
 	"\rStatusRequest\"\x89\x0e\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
@@ -4818,12 +4902,12 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xf1\n" +
-	"\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc1\v\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12e\n" +
-	"\x10StreamNeighbours\x12&.peersample.v1.StreamNeighboursRequest\x1a'.peersample.v1.StreamNeighboursResponse0\x01\x12E\n" +
+	"\x10StreamNeighbours\x12&.peersample.v1.StreamNeighboursRequest\x1a'.peersample.v1.StreamNeighboursResponse0\x01\x12N\n" +
+	"\tWaitReady\x12\x1f.peersample.v1.WaitReadyRequest\x1a .peersample.v1.WaitReadyResponse\x12E\n" +
 	"\x06Status\x12\x1c.peersample.v1.StatusRequest\x1a\x1d.peersample.v1.StatusResponse\x12E\n" +
 	"\x06Census\x12\x1c.peersample.v1.CensusRequest\x1a\x1d.peersample.v1.CensusResponse\x12Q\n" +
 	"\n" +
@@ -4855,7 +4939,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),               // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),            // 1: peersample.v1.SampleRequest
@@ -4884,132 +4968,137 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*TakeQueriesResponse)(nil),      // 24: peersample.v1.TakeQueriesResponse
 	(*Query)(nil),                    // 25: peersample.v1.Query
 	(*Answer)(nil),                   // 26: peersample.v1.Answer
-	(*StatusRequest)(nil),            // 27: peersample.v1.StatusRequest
-	(*StatusResponse)(nil),           // 28: peersample.v1.StatusResponse
-	(*Polling)(nil),                  // 29: peersample.v1.Polling
-	(*Warnings)(nil),                 // 30: peersample.v1.Warnings
-	(*Seed)(nil),                     // 31: peersample.v1.Seed
-	(*CensusRequest)(nil),            // 32: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),           // 33: peersample.v1.CensusResponse
-	(*Known)(nil),                    // 34: peersample.v1.Known
-	(*FileShare)(nil),                // 35: peersample.v1.FileShare
-	(*Holder)(nil),                   // 36: peersample.v1.Holder
-	(*Signals)(nil),                  // 37: peersample.v1.Signals
-	(*Reading)(nil),                  // 38: peersample.v1.Reading
-	(*Sighting)(nil),                 // 39: peersample.v1.Sighting
-	(*SetServingRequest)(nil),        // 40: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),       // 41: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),        // 42: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),       // 43: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),            // 44: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 45: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),    // 46: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil),   // 47: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),              // 48: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),           // 49: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),          // 50: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),        // 51: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),       // 52: peersample.v1.ResetReachResponse
-	nil,                              // 53: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 54: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 55: google.protobuf.Duration
+	(*WaitReadyRequest)(nil),         // 27: peersample.v1.WaitReadyRequest
+	(*WaitReadyResponse)(nil),        // 28: peersample.v1.WaitReadyResponse
+	(*StatusRequest)(nil),            // 29: peersample.v1.StatusRequest
+	(*StatusResponse)(nil),           // 30: peersample.v1.StatusResponse
+	(*Polling)(nil),                  // 31: peersample.v1.Polling
+	(*Warnings)(nil),                 // 32: peersample.v1.Warnings
+	(*Seed)(nil),                     // 33: peersample.v1.Seed
+	(*CensusRequest)(nil),            // 34: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),           // 35: peersample.v1.CensusResponse
+	(*Known)(nil),                    // 36: peersample.v1.Known
+	(*FileShare)(nil),                // 37: peersample.v1.FileShare
+	(*Holder)(nil),                   // 38: peersample.v1.Holder
+	(*Signals)(nil),                  // 39: peersample.v1.Signals
+	(*Reading)(nil),                  // 40: peersample.v1.Reading
+	(*Sighting)(nil),                 // 41: peersample.v1.Sighting
+	(*SetServingRequest)(nil),        // 42: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),       // 43: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),        // 44: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),       // 45: peersample.v1.SetStandbyResponse
+	(*ReloadRequest)(nil),            // 46: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 47: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),    // 48: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil),   // 49: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),              // 50: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),           // 51: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),          // 52: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),        // 53: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),       // 54: peersample.v1.ResetReachResponse
+	nil,                              // 55: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 56: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	54, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
-	54, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	54, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	56, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
+	56, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	56, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 4: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 5: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	55, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	55, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	57, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	57, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
 	2,  // 8: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 9: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	54, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	56, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	3,  // 11: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
 	4,  // 12: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	55, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	57, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	11, // 14: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
-	54, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
+	56, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
 	3,  // 16: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	9,  // 17: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
 	2,  // 18: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
 	11, // 19: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
 	10, // 20: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 21: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	55, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	57, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
 	10, // 23: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 24: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	11, // 25: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
 	4,  // 26: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
 	19, // 27: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
-	55, // 28: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	57, // 28: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	23, // 29: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
 	26, // 30: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	23, // 31: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
 	25, // 32: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	4,  // 33: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	55, // 34: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	48, // 35: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	31, // 36: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	55, // 37: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	55, // 38: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
-	29, // 39: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	55, // 40: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	53, // 41: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	30, // 42: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	37, // 43: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	55, // 44: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	36, // 45: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	36, // 46: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	37, // 47: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	38, // 48: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	39, // 49: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	35, // 50: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	34, // 51: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	36, // 52: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
-	36, // 53: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
-	55, // 54: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	55, // 55: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 56: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 57: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 58: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	27, // 59: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	32, // 60: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	40, // 61: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	42, // 62: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	46, // 63: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	49, // 64: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	51, // 65: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 66: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 67: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 68: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 69: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	20, // 70: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	22, // 71: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	44, // 72: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 73: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 74: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 75: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	28, // 76: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	33, // 77: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	41, // 78: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	43, // 79: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	47, // 80: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	50, // 81: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	52, // 82: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 83: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 84: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 85: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 86: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	21, // 87: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	24, // 88: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	45, // 89: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	73, // [73:90] is the sub-list for method output_type
-	56, // [56:73] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	57, // 33: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
+	4,  // 34: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	57, // 35: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	50, // 36: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	33, // 37: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	57, // 38: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	57, // 39: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	31, // 40: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	57, // 41: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	55, // 42: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	32, // 43: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	39, // 44: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	57, // 45: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	38, // 46: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	38, // 47: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	39, // 48: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	40, // 49: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	41, // 50: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	37, // 51: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	36, // 52: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	38, // 53: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	38, // 54: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	57, // 55: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	57, // 56: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 57: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 58: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 59: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	27, // 60: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
+	29, // 61: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	34, // 62: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	42, // 63: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	44, // 64: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	48, // 65: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	51, // 66: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	53, // 67: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 68: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 69: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 70: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 71: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	20, // 72: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	22, // 73: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	46, // 74: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 75: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 76: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 77: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	28, // 78: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
+	30, // 79: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	35, // 80: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	43, // 81: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	45, // 82: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	49, // 83: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	52, // 84: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	54, // 85: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 86: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 87: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 88: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 89: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	21, // 90: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	24, // 91: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	47, // 92: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	75, // [75:93] is the sub-list for method output_type
+	57, // [57:75] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -5043,27 +5132,27 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[16].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[20].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[27].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[35].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[39].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[40].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[29].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[45].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[46].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[47].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[48].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[49].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[50].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[51].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[52].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[53].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -41,6 +41,9 @@ const (
 	// SamplerServiceStreamNeighboursProcedure is the fully-qualified name of the SamplerService's
 	// StreamNeighbours RPC.
 	SamplerServiceStreamNeighboursProcedure = "/peersample.v1.SamplerService/StreamNeighbours"
+	// SamplerServiceWaitReadyProcedure is the fully-qualified name of the SamplerService's WaitReady
+	// RPC.
+	SamplerServiceWaitReadyProcedure = "/peersample.v1.SamplerService/WaitReady"
 	// SamplerServiceStatusProcedure is the fully-qualified name of the SamplerService's Status RPC.
 	SamplerServiceStatusProcedure = "/peersample.v1.SamplerService/Status"
 	// SamplerServiceCensusProcedure is the fully-qualified name of the SamplerService's Census RPC.
@@ -90,6 +93,9 @@ type SamplerServiceClient interface {
 	// StreamNeighbours sends the node's lasting neighbours at once, and again whenever they, their first expiry or
 	// the refusal's reason have changed. With plain JSON each message is a line, and so is a late error.
 	StreamNeighbours(context.Context, *v1.StreamNeighboursRequest) (*connect.ServerStreamForClient[v1.StreamNeighboursResponse], error)
+	// WaitReady returns as soon as the node serves. At its timeout it is refused, as Sample would be.
+	// So it is after 250 ms if the process has 16 such calls open, or all together have 32.
+	WaitReady(context.Context, *v1.WaitReadyRequest) (*v1.WaitReadyResponse, error)
 	// Status says whether the node serves and is sampled, and if not, why.
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Census estimates who holds the network's prefixes, from the node's recent draws.
@@ -160,6 +166,12 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			httpClient,
 			baseURL+SamplerServiceStreamNeighboursProcedure,
 			connect.WithSchema(samplerServiceMethods.ByName("StreamNeighbours")),
+			connect.WithClientOptions(opts...),
+		),
+		waitReady: connect.NewClient[v1.WaitReadyRequest, v1.WaitReadyResponse](
+			httpClient,
+			baseURL+SamplerServiceWaitReadyProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("WaitReady")),
 			connect.WithClientOptions(opts...),
 		),
 		status: connect.NewClient[v1.StatusRequest, v1.StatusResponse](
@@ -254,6 +266,7 @@ type samplerServiceClient struct {
 	sample           *connect.Client[v1.SampleRequest, v1.SampleResponse]
 	streamRounds     *connect.Client[v1.StreamRoundsRequest, v1.StreamRoundsResponse]
 	streamNeighbours *connect.Client[v1.StreamNeighboursRequest, v1.StreamNeighboursResponse]
+	waitReady        *connect.Client[v1.WaitReadyRequest, v1.WaitReadyResponse]
 	status           *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	census           *connect.Client[v1.CensusRequest, v1.CensusResponse]
 	setServing       *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
@@ -287,6 +300,15 @@ func (c *samplerServiceClient) StreamRounds(ctx context.Context, req *v1.StreamR
 // StreamNeighbours calls peersample.v1.SamplerService.StreamNeighbours.
 func (c *samplerServiceClient) StreamNeighbours(ctx context.Context, req *v1.StreamNeighboursRequest) (*connect.ServerStreamForClient[v1.StreamNeighboursResponse], error) {
 	return c.streamNeighbours.CallServerStream(ctx, connect.NewRequest(req))
+}
+
+// WaitReady calls peersample.v1.SamplerService.WaitReady.
+func (c *samplerServiceClient) WaitReady(ctx context.Context, req *v1.WaitReadyRequest) (*v1.WaitReadyResponse, error) {
+	response, err := c.waitReady.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Status calls peersample.v1.SamplerService.Status.
@@ -419,6 +441,9 @@ type SamplerServiceHandler interface {
 	// StreamNeighbours sends the node's lasting neighbours at once, and again whenever they, their first expiry or
 	// the refusal's reason have changed. With plain JSON each message is a line, and so is a late error.
 	StreamNeighbours(context.Context, *v1.StreamNeighboursRequest, *connect.ServerStream[v1.StreamNeighboursResponse]) error
+	// WaitReady returns as soon as the node serves. At its timeout it is refused, as Sample would be.
+	// So it is after 250 ms if the process has 16 such calls open, or all together have 32.
+	WaitReady(context.Context, *v1.WaitReadyRequest) (*v1.WaitReadyResponse, error)
 	// Status says whether the node serves and is sampled, and if not, why.
 	Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error)
 	// Census estimates who holds the network's prefixes, from the node's recent draws.
@@ -485,6 +510,12 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		SamplerServiceStreamNeighboursProcedure,
 		svc.StreamNeighbours,
 		connect.WithSchema(samplerServiceMethods.ByName("StreamNeighbours")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceWaitReadyHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceWaitReadyProcedure,
+		svc.WaitReady,
+		connect.WithSchema(samplerServiceMethods.ByName("WaitReady")),
 		connect.WithHandlerOptions(opts...),
 	)
 	samplerServiceStatusHandler := connect.NewUnaryHandlerSimple(
@@ -579,6 +610,8 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceStreamRoundsHandler.ServeHTTP(w, r)
 		case SamplerServiceStreamNeighboursProcedure:
 			samplerServiceStreamNeighboursHandler.ServeHTTP(w, r)
+		case SamplerServiceWaitReadyProcedure:
+			samplerServiceWaitReadyHandler.ServeHTTP(w, r)
 		case SamplerServiceStatusProcedure:
 			samplerServiceStatusHandler.ServeHTTP(w, r)
 		case SamplerServiceCensusProcedure:
@@ -626,6 +659,10 @@ func (UnimplementedSamplerServiceHandler) StreamRounds(context.Context, *v1.Stre
 
 func (UnimplementedSamplerServiceHandler) StreamNeighbours(context.Context, *v1.StreamNeighboursRequest, *connect.ServerStream[v1.StreamNeighboursResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.StreamNeighbours is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) WaitReady(context.Context, *v1.WaitReadyRequest) (*v1.WaitReadyResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.WaitReady is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) Status(context.Context, *v1.StatusRequest) (*v1.StatusResponse, error) {

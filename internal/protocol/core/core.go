@@ -110,6 +110,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.freeze.Advance()
 	c.gate.Meter.Bar(c.freeze.Covered())
 
+	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
 		c.view.Begin(proofFrom)

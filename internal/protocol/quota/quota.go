@@ -71,9 +71,9 @@ type Quota struct {
 	systems map[uint32]*system
 	// cells has the parts of each of the memory's prefixes.
 	cells [][]part
-	// excess is what Excess returns, unless it is stale.
-	excess float64
-	stale  bool
+	// excess and lots are what Excess and Lots return, unless they are stale.
+	excess, lots float64
+	stale        bool
 }
 
 // New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
@@ -193,12 +193,19 @@ func (q *Quota) UsualWeight(as uint32) float64 {
 // Excess returns by how much the weights of all cells fall short of their number.
 func (q *Quota) Excess() float64 {
 	if q.stale {
-		q.excess, q.stale = 0, false
+		q.excess, q.lots, q.stale = 0, 0, false
 		for cell, parts := range q.cells {
 			if len(parts) > 0 {
-				q.excess += 1 - q.Weight(cell)
+				weight := q.Weight(cell)
+				q.excess, q.lots = q.excess+1-weight, q.lots+weight*(1-weight)
 			}
 		}
 	}
 	return q.excess
+}
+
+// Lots returns the variance of the number of draws that stand, if each cell is drawn once.
+func (q *Quota) Lots() float64 {
+	q.Excess()
+	return q.lots
 }

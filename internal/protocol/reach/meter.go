@@ -48,6 +48,8 @@ type Meter struct {
 	// shortfall is how many answers the tries from the tick shortSince on have lacked.
 	shortfall  float64
 	shortSince int64
+	// lapShortfall leaves the soundings out. A cut that hides only the rest of a lap shows less in those.
+	lapShortfall float64
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64

@@ -24,10 +24,6 @@ import (
 // Only the second is a verdict, and Page's sum holds the node to it over any span. So whoever moves the
 // measure, or slows the draws, can make a node work or refuse, but can't make it unfair.
 
-// LeastShare is the least part of a network with which a node serves. mostSamples keep the margin at 74%. The
-// rest is for a caller that takes only mostPace, and for nodes just under it that are lucky with their answers.
-const LeastShare = 0.742
-
 const (
 	attackerShare, promisedShare = 0.1, 0.15
 	// margin is z.
@@ -40,6 +36,8 @@ const (
 	// A pressed node measures its reach by aimTries, to within a point, and provides for aimUnder less.
 	aimTries = 2500
 	aimUnder = 0.01
+	// A window that ends in laps has less margin than either of its parts, so a node over its floor provides for nearUnder less.
+	nearUnder = 0.025
 	// The tries of a proof were picked for their luck, so it takes sureTries or a clear surplus to end that state.
 	sureTries = 1500
 	// Tries that show under hopeless of the requirement stop a node at once. In a split, more draws would only add to the load.
@@ -48,7 +46,7 @@ const (
 	// Short runs are so many that some would by chance, so they must be pressedTries, which it makes in a second.
 	pressedOdds, pressedTries = 1e4, 130
 	// But for fallTime after it has fallen under its floor, it has yet to show anything. Those odds are then of a network with borneShare.
-	fallTime, borneShare = 10 * time.Second, 0.76
+	fallTime, borneShare = 10 * time.Second, LeastShare + 0.018
 	// A small network is counted so exactly that a brief dip would fail that test, so it begins at fallAllowance answers behind.
 	fallAllowance = 40
 	// A start under the floor must rule out pressedMiss of what is needed, as there is less room beneath it.
@@ -65,13 +63,6 @@ func luck(reach float64) float64 {
 // samplesFor returns the independent samples a second that give a reach its margin.
 func samplesFor(reach float64) float64 { return margin * margin * luck(reach) / window.Seconds() }
 
-// reachFor is the inverse of samplesFor, by the smaller root of (0.15 − p)² = k·p(1−p).
-func reachFor(samples float64) float64 {
-	k := margin * margin / (samples * window.Seconds())
-	p := (2*promisedShare + k - math.Sqrt(k*k+4*k*promisedShare*(1-promisedShare))) / (2 + 2*k)
-	return attackerShare / p
-}
-
 // need is what a node knows of its own draws.
 type need struct {
 	// drawn is as in SetDrawn, and wanted as in Wanted.
@@ -81,6 +72,8 @@ type need struct {
 	reach float64
 	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
 	learning time.Duration
+	// lots is as in SetLots.
+	lots float64
 	// falling is when the latest fallTime ends.
 	falling time.Duration
 }
@@ -93,7 +86,7 @@ func (g *Gate) Wanted() float64 { return g.need.wanted }
 
 // WantedSparing is Wanted for a node over its floor that seats no peer of a share of its reach. Those raise the attackers' share as a loss does.
 func (g *Gate) WantedSparing(share float64) float64 {
-	return samplesFor(max(g.need.reach*(1-share), FloorShare) - aimUnder)
+	return samplesFor(max(g.need.reach*(1-share), FloorShare) - nearUnder)
 }
 
 // Pressed reports whether the node serves although it has found too few prefixes for the usual draws.
@@ -101,10 +94,10 @@ func (g *Gate) Pressed() bool { return g.Meter.verdict == pressed }
 
 // neededWith is Needed for a node with so many independent samples a second.
 func (g *Gate) neededWith(samples float64) float64 {
-	if samples <= usualSamples {
+	if samples <= usualSamples/4 {
 		return g.Needed()
 	}
-	return min(threshold(max(g.Size.known()*max(reachFor(samples), LeastShare), g.Size.insisted())), g.Needed())
+	return min(threshold(max(g.Size.known()*g.line(samples), g.Size.insisted())), g.Needed())
 }
 
 // least is what the node needs with all the draws that it may make.
@@ -112,7 +105,7 @@ func (g *Gate) least() float64 {
 	if g.Choked() {
 		return g.Needed()
 	}
-	return g.neededWith(mostSamples)
+	return g.neededWith(g.lapDraws())
 }
 
 // neededToStart is the least that a node that refuses may prove.
@@ -146,7 +139,7 @@ func (g *Gate) judge() {
 	// The answers that a node may lack cost the same part of its margin if they grow as the root of its samples.
 	// Draws that are held back cut that in proportion, or a few good seconds would pay for a minute of reused seats.
 	if mayLack = allowance; !g.wary {
-		mayLack *= math.Sqrt(max(mostSamples*g.need.drawn/usualSamples, 1))
+		mayLack *= math.Sqrt(max(g.lapDraws()*g.need.drawn/usualSamples, 1))
 	}
 	b := bar{g.least(), 1, pressedOdds, mayLack, pressedTries}
 	if g.advanced < g.need.falling && m.shortfall > fallAllowance {
@@ -181,6 +174,8 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 func (g *Gate) press(found finding) {
 	m := &g.Meter
 	m.verdict, m.oldest, g.need.falling = pressed, max(m.oldest, found.first), g.advanced+fallTime
+	// The answers that it has lacked were short of its floor. Were they all held against its line too, it would stop at the next silence.
+	m.shortfall = max(m.shortfall-allowance/2, 0)
 }
 
 // aim works out the samples that a node wants, and ends its being pressed once its requirement is met.
@@ -199,13 +194,14 @@ func (g *Gate) aim() {
 	// The answers that it has lacked are to be made up within as many tries.
 	live = min(live, m.population) - m.shortfall*m.population/aimTries
 	n.reach = min(live/g.Size.known(), 1)
-	n.wanted = min(samplesFor(max(n.reach-aimUnder, reachFor(mostSamples))), mostSamples)
-	pace := samplesFor(max(n.reach, reachFor(mostSamples)))
-	switch short := live < g.Size.Required()*(1+aimUnder/FloorShare); {
-	case !g.Pressed():
-		n.wanted = min(n.wanted, samplesFor(FloorShare-aimUnder))
-	case !short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt):
+	short := live < g.Size.Required()*(1+aimUnder/FloorShare)
+	if g.Pressed() && !short && (run.tries >= sureTries || run.surprise(g.Needed()) >= pressedDoubt) {
 		m.verdict, m.oldest = enough, since
 	}
-	n.pace.follow(g.advanced, pace, n.wanted, g.Pressed())
+	if n.wanted = samplesFor(max(n.reach, FloorShare) - nearUnder); g.Pressed() {
+		n.wanted = g.lapDraws()
+	}
+	// A caller that takes fewer samples than there are draws gets a random part of each lap, so its samples vary as independent ones do.
+	paceFor := func(reach float64) float64 { return min(samplesFor(max(reach, LeastShare)), mostSamples) }
+	n.pace.follow(g.advanced, paceFor(n.reach), paceFor(n.reach-aimUnder), g.Pressed())
 }

@@ -100,7 +100,7 @@ func (m *Meter) findShortfall(b bar) (found finding, short bool) {
 			found.live = min(run.live(), math.Floor(b.least))
 		}
 	}
-	return found, m.shortfall > b.mayLack
+	return found, max(m.shortfall, m.lapShortfall) > b.mayLack
 }
 
 // stop accepts a shortfall. A memory that is still too small says nothing against the tries so far.
@@ -151,7 +151,7 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
 	m.verdict, m.oldest, m.judged = v, first, m.settled
-	m.shortfall, m.shortSince = 0, max(first, m.settled+1)
+	m.shortfall, m.lapShortfall, m.shortSince = 0, 0, max(first, m.settled+1)
 }
 
 func (t tally) proves(c claim) bool {
@@ -189,6 +189,11 @@ func (m *Meter) settle(needed float64) {
 		m.settled = t
 		if r := m.at(t); r.tries > 0 {
 			m.fallBehind(r.lacks(needed))
+		}
+		if m.verdict != pressed {
+			m.lapShortfall = 0
+		} else if r := m.at(t).plus(*m.soundedAt(t), -1); r.tries > 0 {
+			m.lapShortfall = max(m.lapShortfall+r.lacks(needed), 0)
 		}
 	}
 }

@@ -1,0 +1,450 @@
+package core
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// These measure a node under its floor, whichever way it draws. The node can't tell attackers from honest prefixes that
+// are as steady. So the counts of a window's samples by prefix give the mean and variance of any such set's share, with no formula for the draws.
+
+var (
+	lapNodes  = flag.Int("laps", 0, "measure so many nodes in each case")
+	lapSizes  = flag.String("laps.sizes", "300,2000,12000", "the networks' prefixes")
+	lapDepths = flag.String("laps.depths", "28", "the losses, in percent")
+	lapKinds  = flag.String("laps.kinds", "cut", "the kinds of loss")
+	lapHeld   = flag.Float64("laps.held", 18, "the loss over the floor that some kinds begin or end with")
+	lapBeside = flag.Int("laps.beside", 0, "the size of the rounds that a nameless caller takes beside it")
+	lapOpen   = flag.Int("laps.open", 0, "how many rounds the caller has open")
+	lapPace   = flag.Int("laps.pace", 80, "the caller's samples a second")
+	lapClouds = flag.Int("laps.clouds", 0, "put the attackers in so many capped ASes: 5 that are all theirs, or more that they share")
+)
+
+func numbers(list string) (all []float64) {
+	for text := range strings.SplitSeq(list, ",") {
+		n, _ := strconv.ParseFloat(text, 64)
+		all = append(all, n)
+	}
+	return all
+}
+
+// trial is an outage that keeps every step's samples.
+type trial struct {
+	*outage
+	size int
+	// taken has the prefixes of each step's samples, or -1 for those drawn while attackers were silent.
+	taken [][]int32
+	// unsteady prefixes have been out of reach or out of the memory. The first cloudy ones are in capped ASes.
+	unsteady []bool
+	cloudy   int
+	// hides, if set, hides more honest prefixes.
+	hides func(i int, forSeat bool) bool
+	// first is the step from which windows count, and flipped when the node was last not pressed.
+	owed, first int
+	flipped     time.Duration
+	cfg         Config
+}
+
+func newTrial(t *testing.T, size int, seed uint64) *trial {
+	r := &trial{size: size}
+	if *lapClouds == 0 {
+		r.outage = newOutage(t, size, seed)
+	} else {
+		// Each cloud has four times its cap of 2%.
+		r.cloudy = *lapClouds * size * 8 / 100
+		r.outage = newOutage(t, size+r.cloudy*3/4, seed)
+		r.hostile, r.floor = size*4/10, RightFloor(size)
+		r.cfg.Rules.AS = byIndex(func(i int) int {
+			if i < r.cloudy {
+				return i % *lapClouds
+			}
+			return 100 + i
+		})
+	}
+	r.crowd()
+	r.unsteady = make([]bool, r.prefixes)
+	honest := r.honest
+	r.honest = func(i int, request, reply *wire.Packet) time.Duration {
+		if r.hides != nil && r.hides(i, request.Flags&wire.Seat != 0) {
+			return never
+		}
+		return honest(i, request, reply)
+	}
+	r.ask = func() {
+		if *lapBeside > 0 {
+			_, _ = r.victim.Sample(r.now, Request{Count: *lapBeside}, nil)
+		}
+		var got []int32
+		r.victim.client.Open = *lapOpen
+		for r.owed += *lapPace; r.owed >= 80; r.owed -= 80 {
+			round, _ := r.victim.Sample(r.now, Request{Count: 20, Client: &r.victim.client}, nil)
+			step := &r.steps[len(r.steps)-1]
+			step.asked += 20
+			for _, peer := range round.Peers {
+				i := int32(indexOf(peer.Host))
+				if step.all++; r.isHostile(peer.Host) {
+					step.hostile++
+				} else if r.chances[peer.Challenged] == 0 {
+					i = -1
+				}
+				got = append(got, i)
+			}
+		}
+		r.taken = append(r.taken, got)
+		if r.now%(10*time.Second) == 0 && r.serving() && r.now-r.victim.changed > 20*time.Second {
+			var hosts []prefix.Host
+			for i := r.hostile; i < r.prefixes; i++ {
+				hosts = r.victim.memory.AppendHosts(hosts[:0], r.victim.x.Rules.Of(r.host(i)))
+				r.unsteady[i] = r.unsteady[i] || i%50 == 0 || !slices.ContainsFunc(hosts, func(h prefix.Host) bool { return r.isHost(i, h) })
+			}
+		}
+	}
+	return r
+}
+
+// cut hides so many percent of the network, from the honest prefixes outside the clouds.
+func (r *trial) cut(percent float64) {
+	n := int(percent / 100 * float64(r.size))
+	first := max(r.cloudy, r.hostile)
+	if r.cloudy > r.hostile {
+		r.hides = func(i int, _ bool) bool { return i >= first && i < first+n }
+	} else {
+		r.blocked = n
+	}
+	for i := range n {
+		r.unsteady[first+i] = true
+	}
+}
+
+// scatter is what one window gives any set of steady prefixes as large as the attackers'.
+type scatter struct{ filled, mean, deviation, share float64 }
+
+func (s scatter) margin() float64 { return (15 - s.mean) / s.deviation }
+
+// spreads has a window for each second from a step on.
+func (r *trial) spreads(from int) (all []scatter) {
+	const steps = int(5 * time.Minute / Step)
+	alike := func(i int32) bool {
+		return i >= 0 && (int(i) < r.hostile || !r.unsteady[i] && (r.cloudy == 0 || int(i) < r.cloudy))
+	}
+	var n, sum, squares, live float64
+	for i := range int32(r.prefixes) {
+		if alike(i) {
+			n++
+		}
+	}
+	counts, window, a := make([]float64, r.prefixes), odds{}, float64(r.hostile)
+	enter := func(k int, times float64) {
+		window = window.plus(r.steps[k], times)
+		for _, i := range r.taken[k] {
+			if alike(i) {
+				sum, squares, counts[i] = sum+times, squares+2*times*counts[i]+1, counts[i]+times
+			}
+		}
+	}
+	for k := from; k < len(r.taken); k++ {
+		if enter(k, 1); k-from >= steps {
+			enter(k-steps, -1)
+			if live = window.all * n / max(sum, 1); k%4 == 0 && window.all > 0 {
+				variance := a * (1 - a/live) * (squares - sum*sum/n) / (n - 1)
+				all = append(all, scatter{window.all / window.asked, 100 * a / live, 100 * math.Sqrt(variance) / window.all, 100 * window.hostile / window.all})
+			}
+		}
+	}
+	return all
+}
+
+var kinds = map[string]func(r *trial, percent float64, since time.Duration){
+	"cut": func(r *trial, percent float64, _ time.Duration) { r.cut(percent) },
+	// The node is held for 5 minutes where its independent draws have the least margin.
+	"from": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 5*time.Minute, *lapHeld, percent))
+	},
+	"to": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 5*time.Minute, percent, *lapHeld))
+	},
+	// The cut ends 20 s after the node is pressed, and comes back as soon as it is not.
+	"flips": func(r *trial, percent float64, since time.Duration) {
+		if !r.victim.gate.Pressed() {
+			r.flipped = since
+		}
+		r.cut(choose(since-r.flipped < 20*time.Second, percent, 17))
+	},
+	"dips": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since%time.Minute < 20*time.Second, percent, 18))
+	},
+	"restart": func(r *trial, percent float64, since time.Duration) {
+		if r.cut(percent); since == 4*time.Minute {
+			r.restart(time.Second, 0)
+		}
+	},
+	"newcomer": func(r *trial, percent float64, since time.Duration) {
+		if r.cut(percent); since == 0 {
+			r.boot(r.cfg)
+			r.first = len(r.taken)
+		}
+	},
+	"silences": func(r *trial, percent float64, since time.Duration) {
+		r.cut(percent)
+		r.silent = since%(4*time.Minute) >= 220*time.Second
+	},
+	"blinks": func(r *trial, percent float64, since time.Duration) {
+		r.cut(percent)
+		r.silent = since%(30*time.Second) >= 25*time.Second
+	},
+	// Attackers stop the node by their silence whenever its last minute has been lucky for them, and come back at once.
+	"lucky": func(r *trial, percent float64, _ time.Duration) {
+		r.cut(percent)
+		var last odds
+		for _, got := range r.steps[len(r.steps)-int(time.Minute/Step):] {
+			last = last.plus(got, 1)
+		}
+		r.silent = r.serving() && (r.silent || last.all == last.asked && last.hostile/last.all > 10/(100-percent)+0.003)
+	},
+	"then34": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 6*time.Minute, percent, 34))
+	},
+	"then40": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 6*time.Minute, percent, 40))
+	},
+	// Whenever the node has served for 100 s, it is cut to 62%.
+	"timed": func(r *trial, percent float64, _ time.Duration) {
+		r.cut(choose(r.serving() && r.now-r.victim.changed > 100*time.Second, 38, percent))
+	},
+}
+
+func choose(first bool, a, b float64) float64 {
+	if first {
+		return a
+	}
+	return b
+}
+
+// eachCase runs every size and depth, and logs what report returns once its nodes have run.
+func eachCase(t *testing.T, name string, plan func(size int, depth float64) (node func(r *trial), report func() string)) {
+	if *lapNodes == 0 {
+		t.Skip("pass -laps")
+	}
+	for _, size := range numbers(*lapSizes) {
+		for _, depth := range numbers(*lapDepths) {
+			t.Run("", func(t *testing.T) {
+				t.Parallel()
+				node, report := plan(int(size), depth)
+				t.Cleanup(func() { fmt.Printf("RESULT %-8s %5.0f %4.1f%%: %s\n", name, size, depth, report()) })
+				for seed := range uint64(*lapNodes) {
+					t.Run("", func(t *testing.T) {
+						t.Parallel()
+						node(newTrial(t, int(size), *sweepSeed+seed+1000*uint64(depth*10)))
+					})
+				}
+			})
+		}
+	}
+}
+
+func TestLapsMargins(t *testing.T) {
+	for kind := range strings.SplitSeq(*lapKinds, ",") {
+		eachCase(t, kind, func(_ int, depth float64) (func(*trial), func() string) {
+			var (
+				lock                         sync.Mutex
+				served                       odds
+				packets, flows, worst, stops float64
+				n, sum, squares, predicted   float64
+				// These have each node's least margin in a full window, and in a half-filled one.
+				full, half []float64
+			)
+			return func(r *trial) {
+					r.settle(r.cfg)
+					r.idle(3 * time.Minute)
+					began, stopped := len(r.taken), 0.0
+					r.packets = 0
+					for since := time.Duration(0); since < lossTime; since += Step {
+						kinds[kind](r, depth, since)
+						was := r.serving()
+						if r.step(); was && !r.serving() {
+							stopped++
+						}
+					}
+					spreads := r.spreads(max(r.first, began-int(4*time.Minute/Step)))
+					lock.Lock()
+					defer lock.Unlock()
+					for _, got := range r.steps[began:] {
+						served = served.plus(got, 1)
+					}
+					for _, last := range r.flows {
+						if r.now-last < 30*time.Second {
+							flows++
+						}
+					}
+					packets, stops = packets+r.packets, stops+stopped
+					least := [2]float64{99, 99}
+					for k, s := range spreads {
+						if s.filled >= 0.95 {
+							if least[0] = min(least[0], s.margin()); k >= len(spreads)-300 {
+								n, sum, squares, predicted = n+1, sum+s.share, squares+s.share*s.share, predicted+s.deviation*s.deviation
+							}
+						}
+						if s.filled >= 0.5 {
+							least[1], worst = min(least[1], s.margin()), max(worst, s.share)
+						}
+					}
+					full, half = append(full, least[0]), append(half, least[1])
+				}, func() string {
+					nodes := float64(*lapNodes)
+					slices.Sort(full)
+					slices.Sort(half)
+					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets, %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
+						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
+						full[len(full)/2], full[0], half[len(half)/2], half[0], worst)
+				}
+		})
+	}
+}
+
+// Times are in seconds, and 180 stands for never.
+func TestLapsTimes(t *testing.T) {
+	until := func(r *trial, serving bool) float64 {
+		from := r.now
+		for r.serving() != serving && r.now-from < 180*time.Second {
+			r.step()
+		}
+		return (r.now - from).Seconds()
+	}
+	after := func(r *trial, first float64, lasts time.Duration, then float64) {
+		r.cut(first)
+		r.idle(lasts)
+		r.cut(then)
+	}
+	cases := map[string]func(r *trial, depth float64) float64{
+		"stop34": func(r *trial, _ float64) float64 { r.cut(34); return until(r, false) },
+		"stop40": func(r *trial, _ float64) float64 { r.cut(40); return until(r, false) },
+		"then34": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 34); return until(r, false) },
+		"then40": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 40); return until(r, false) },
+		"from50": func(r *trial, depth float64) float64 { after(r, 50, 2*time.Minute, depth); return until(r, true) },
+		"newcomer": func(r *trial, depth float64) float64 {
+			r.cut(depth)
+			r.boot(r.cfg)
+			return until(r, true)
+		},
+		"restart": func(r *trial, depth float64) float64 {
+			after(r, depth, 3*time.Minute, depth)
+			r.restart(time.Second, 0)
+			return until(r, true)
+		},
+	}
+	for kind := range strings.SplitSeq(*lapKinds, ",") {
+		eachCase(t, kind, func(_ int, depth float64) (func(*trial), func() string) {
+			var lock sync.Mutex
+			var times []float64
+			return func(r *trial) {
+					r.settle(r.cfg)
+					took := cases[kind](r, depth)
+					lock.Lock()
+					defer lock.Unlock()
+					times = append(times, took)
+				}, func() string {
+					slices.Sort(times)
+					return fmt.Sprintf("median %.0f, slowest %.0f of %.0f", times[len(times)/2], times[len(times)-1], times)
+				}
+		})
+	}
+}
+
+// Attackers hold a tenth at every moment, and trade each prefix once it has had its seat, as fast as they can afford.
+// They have so many times that in all, and take the one that they have not held for longest. The budget is their prefixes a minute.
+func TestLapsTrading(t *testing.T) {
+	for _, plan := range []struct {
+		name        string
+		budget      float64
+		own, stocks int
+	}{{"none", 0, 10, 1}, {"3%", 0.03, 10, 4}, {"10%", 0.1, 10, 4}, {"free", 1000, 10, 4}, {"free1/2", 1000, 20, 2}, {"free1/4", 1000, 40, 4}} {
+		eachCase(t, plan.name, func(size int, depth float64) (func(*trial), func() string) {
+			var (
+				lock                 sync.Mutex
+				served               odds
+				worst, over, allowed float64
+			)
+			over = -100
+			return func(r *trial) {
+					own := size / plan.own
+					r.outage.prefixes, r.hostile = size-size/10+plan.stocks*own, plan.stocks*own
+					r.unsteady = make([]bool, r.prefixes)
+					lastHeld, held, spare, budget := map[int]Instant{}, map[int]bool{}, []int{}, 0.0
+					spent := map[Instant][]int{}
+					call := func(i int) { r.victim.memory.Vouch(r.victim.x.Rules.Of(r.host(i)), r.host(i)) }
+					r.hidden = r.hostile
+					r.tactic = func(fake prefix.Host, request, _ *wire.Packet) time.Duration {
+						if !held[indexOf(fake)] {
+							return never
+						}
+						if request.Kind == wire.Challenge && request.Flags&wire.Seat != 0 {
+							spent[r.now+27*time.Second] = append(spent[r.now+27*time.Second], indexOf(fake))
+						}
+						return 0
+					}
+					r.cfg.Seeds = []prefix.Host{r.host(r.prefixes - 1)}
+					r.join(r.cfg)
+					for i := range r.hostile {
+						if held[i] = i < own; held[i] {
+							call(i)
+						} else {
+							spare = append(spare, i)
+						}
+					}
+					r.passUntil(true, time.Minute)
+					r.idle(time.Minute)
+					r.cut(depth)
+					began, honest, bounds := len(r.steps), float64(r.prefixes-r.hostile-r.blocked), []float64{}
+					for range 20 * time.Minute / Step {
+						budget = min(budget+plan.budget*float64(own)*Step.Minutes(), float64(own))
+						for _, i := range spent[r.now] {
+							if held[i] && budget >= 1 && len(spare) > 0 {
+								budget, held[i], held[spare[0]], lastHeld[i] = budget-1, false, true, r.now
+								call(spare[0])
+								spare = append(spare[1:], i)
+							}
+						}
+						delete(spent, r.now)
+						r.step()
+						if len(bounds)%40 != 0 {
+							bounds = append(bounds, bounds[len(bounds)-1])
+							continue
+						}
+						all := float64(own)
+						for i, at := range lastHeld {
+							if !held[i] && r.now-at < 15*time.Minute {
+								all++
+							}
+						}
+						bounds = append(bounds, 100*all/(all+honest))
+					}
+					lock.Lock()
+					defer lock.Unlock()
+					r.steps, allowed = r.steps[began:], bounds[len(bounds)-1]
+					k := int(5 * time.Minute / Step)
+					for w := range r.windows() {
+						if share := 100 * w.hostile / w.all; w.isFilled(0.5) {
+							worst, over = max(worst, share), max(over, share-bounds[k])
+						}
+						k++
+					}
+					for _, got := range r.steps {
+						served = served.plus(got, 1)
+					}
+				}, func() string {
+					return fmt.Sprintf("served %5.1f%%; mean %5.2f%%, worst %5.2f%%; all held in 15 minutes are %5.2f%%, and a window passed that share by at most %+.2f",
+						100*served.all/served.asked, 100*served.hostile/served.all, worst, allowed, over)
+				}
+		})
+	}
+}

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/protocol/poll"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -215,7 +214,7 @@ func testFloodOfPolls(t *testing.T, burst int) {
 	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 		v := harness.NewVoters(m, time.Millisecond)
 		victim, flooder, network := v.Nodes[0], harness.Address(50), wire.NewNetwork("test")
-		query := wire.PollPacket{Kind: wire.Query, Target: prefix.From(victim.Addr)}
+		query := wire.PollPacket{Kind: wire.TicketQuery}
 		port, retry := m.Listen(flooder), wire.PollPacket{}
 		send := func() {
 			_, _ = port.WriteBatch([]peersample.Packet{{Remote: victim.Addr, Data: network.AppendPoll(nil, &query)}})

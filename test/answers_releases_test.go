@@ -14,7 +14,7 @@ import (
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
-// challengeOften sends a daemon 400 challenges a second, as 0.6.0 makes them, until the test ends.
+// challengeOften sends a daemon 400 challenges a second, until the test ends.
 func challengeOften(t *testing.T, d *rig.Daemon) {
 	target, err := prefix.Parse(d.Name)
 	rig.Must(t, err)
@@ -32,10 +32,10 @@ func challengeOften(t *testing.T, d *rig.Daemon) {
 	}()
 }
 
-// In these cases an Answer's path is not the token alone, so its challenger needs a Ping too.
+// In these cases an Answer's path is the longest, and the shortest.
 func TestBothReleasesVerifyEachOtherInAFloodAndBesideTheLongestServiceKey(t *testing.T) {
 	slow(t)
-	old, current := rig.Release(t, "dc743fb"), rig.Current(t)
+	old, current := rig.Previous(t), rig.Current(t)
 	l := newLoopback(t, old)
 	for i, program := range []string{old, current} {
 		d := l.nodes[1+i]

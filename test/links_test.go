@@ -18,13 +18,13 @@ import (
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
-// The network has 24 voters, whose replies have 200 bytes.
+// The network has 24 voters, whose replies make packets of 297 bytes.
 func TestVotersOnNarrowLinks(t *testing.T) {
 	slow(t)
 	rig.Need(t, "tc")
 	w := newWorld(t, 24, false)
 	for _, d := range w.peers {
-		setReply(t, d, string(make([]byte, 200)))
+		setReply(t, d, string(make([]byte, 262)))
 	}
 	w.each(t, map[string]func(*testing.T, *world){
 		"an upload fills the modem's queue": testUpload,
@@ -37,7 +37,7 @@ func TestVotersOnNarrowLinks(t *testing.T) {
 func (w *world) joinVoter(t *testing.T) (*rig.Site, *rig.Daemon) {
 	site := w.Attach(rig.NewHost(t))
 	d := w.join(site.Host, site.IPv4, "--not-serving")
-	setReply(t, d, string(make([]byte, 200)))
+	setReply(t, d, string(make([]byte, 262)))
 	d.AwaitServing(rig.Recovery)
 	return site, d
 }
@@ -160,7 +160,7 @@ type callers struct {
 
 func startCallers(t *testing.T, from, voter *rig.Site) *callers {
 	c := &callers{conn: dialFrom(t, from, at(voter.IPv4)), network: wire.NewNetwork("rig"), inTime: map[int]bool{}}
-	c.query = wire.PollPacket{Kind: wire.Query, Target: prefix.From(netip.MustParseAddrPort(at(voter.IPv4)))}
+	c.query = wire.PollPacket{Kind: wire.TicketQuery}
 	go c.read(t.Context())
 	go func() {
 		for number, first := 0, time.Now(); t.Context().Err() == nil; number++ {

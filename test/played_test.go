@@ -85,7 +85,6 @@ func (p *played) answer(host, caller prefix.Host, data []byte) {
 		binary.BigEndian.PutUint64(seed[:], host.Lo)
 		signer := sign.Ed25519{}.Signer(seed)
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
-		reply.ReturnToken(&request)
 		reply.Signature = signer.Sign(p.network.AppendTranscript(nil, &reply, host))
 	default:
 		return

@@ -12,21 +12,10 @@ import (
 	"github.com/tessellate/peersample/test/internal/rig"
 )
 
-func TestVotersOfBothReleasesGetEachOthersVotes(t *testing.T) {
-	slow(t)
-	// Earlier ones have no polls.
-	for _, release := range []string{"b4fec10", "b3da1c1"} {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			voteAcrossReleases(t, release)
-		})
-	}
-}
-
 // Only a node that is down may miss a vote. Its callers hold its seats from before, with cookies that it has forgotten.
 func TestANetworkUpgradesNodeByNodeWithNoLostVote(t *testing.T) {
 	slow(t)
-	l := newLoopback(t, rig.Release(t, "dc743fb"))
+	l := newLoopback(t, rig.Previous(t))
 	for _, d := range l.nodes {
 		setReply(t, d, d.Name)
 	}
@@ -36,7 +25,7 @@ func TestANetworkUpgradesNodeByNodeWithNoLostVote(t *testing.T) {
 		setReply(t, d, d.Name)
 		l.wantAllVotes("the upgrade of " + d.Name)
 	}
-	// By then every seat is sealed, and the restarted node is asked by tickets of its last run.
+	// By then every seat has a kept key, and the restarted node is asked by tickets of its last run.
 	for end := time.Now().Add(core.Validity); time.Now().Before(end); time.Sleep(time.Second) {
 		l.wantAllVotes("the last upgrade")
 	}
@@ -59,8 +48,9 @@ func (l *loopback) wantAllVotes(after string) {
 	}
 }
 
-func voteAcrossReleases(t *testing.T, release string) {
-	l := newLoopback(t, rig.Release(t, release))
+func TestVotersOfBothReleasesGetEachOthersVotes(t *testing.T) {
+	slow(t)
+	l := newLoopback(t, rig.Previous(t))
 	for _, d := range l.nodes[loopbackNodes/2:] {
 		d.Stop()
 		d.Run(rig.Current(t)).AwaitServing(rig.Recovery)

@@ -154,18 +154,6 @@ func testAdvertisedDead(t *testing.T, w *world) {
 	expectContent(d, at(site.Spare))
 }
 
-// No peer of the last release knocks, but each can visit an address.
-func TestRoutersAmongOldPeers(t *testing.T) {
-	slow(t)
-	w := newWorldOf(t, rig.Release(t, "db8106c"), 14, false)
-	w.program = rig.Current(t)
-	w.each(t, map[string]func(*testing.T, *world){
-		"a forwarded port is found and survives a new address": testForwardedPort,
-		"advertised behind random source ports":                testAdvertisedBehindRandomPorts,
-		"a port that is forwarded late, behind random ports":   forwardsLate("masquerade random"),
-	})
-}
-
 func testAdvertisedBehindRandomPorts(t *testing.T, w *world) {
 	h := newHome(t, w, "masquerade random")
 	h.forward()

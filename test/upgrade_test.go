@@ -66,22 +66,9 @@ func (l *loopback) awaitAllSampleAll() {
 	}
 }
 
-// fromEachRelease runs a test with the daemon of each release, and that of this tree.
-func fromEachRelease(t *testing.T, test func(t *testing.T, previous, current string)) {
+func TestUpgradeNodeByNode(t *testing.T) {
 	slow(t)
-	for _, commit := range rig.Releases {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, rig.Release(t, commit), rig.Current(t))
-		})
-	}
-}
-
-func TestUpgradeNodeByNode(t *testing.T)     { fromEachRelease(t, upgradeNodeByNode) }
-func TestUpgradeKeepsTheMemory(t *testing.T) { fromEachRelease(t, upgradeKeepsTheMemory) }
-func TestJoinAcrossReleases(t *testing.T)    { fromEachRelease(t, joinAcrossReleases) }
-
-func upgradeNodeByNode(t *testing.T, previous, current string) {
+	previous, current := rig.Previous(t), rig.Current(t)
 	l := newLoopback(t, previous)
 	l.awaitAllSampleAll()
 	for i, d := range l.nodes {
@@ -100,6 +87,16 @@ func upgradeNodeByNode(t *testing.T, previous, current string) {
 	expectNoRefusals(t, l.nodes...)
 }
 
+func TestUpgradeKeepsTheMemory(t *testing.T) {
+	slow(t)
+	for _, commit := range rig.Releases {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			upgradeKeepsTheMemory(t, rig.Release(t, commit), rig.Current(t))
+		})
+	}
+}
+
 // Nobody calls a node at an address that it never had, and its seed is gone, so
 // only the memory that the earlier release saved can bring it in.
 func upgradeKeepsTheMemory(t *testing.T, previous, current string) {
@@ -108,11 +105,18 @@ func upgradeKeepsTheMemory(t *testing.T, previous, current string) {
 	d := l.nodes[1]
 	d.AwaitMemory() // earlier releases save none if they stop within a step of their first sample
 	d.Stop()
+	for _, other := range append(l.nodes[:1:1], l.nodes[2:]...) {
+		other.Stop()
+		other.Run(current)
+	}
+	l.nodes[0].AwaitServing(rig.Recovery)
 	l.nodes[0].Stop()
 	d.Run(current, "--listen", l.address(loopbackNodes)).AwaitServing(rig.Recovery)
 }
 
-func joinAcrossReleases(t *testing.T, previous, current string) {
+func TestJoinAcrossReleases(t *testing.T) {
+	slow(t)
+	previous, current := rig.Previous(t), rig.Current(t)
 	for name, programs := range map[string]struct{ network, newcomer string }{
 		"new among old": {previous, current},
 		"old among new": {current, previous},

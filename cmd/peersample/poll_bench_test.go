@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -169,7 +168,7 @@ func floodWithQueries(b *testing.B, daemon netip.AddrPort, rate, addresses int) 
 		b.Cleanup(func() { socket.Close() })
 		check(b, socket.SetReadBuffer(1))
 		check(b, socket.SetReadDeadline(time.Now().Add(patience)))
-		query, retry := wire.PollPacket{Kind: wire.Query, Target: prefix.From(daemon), Data: benchSchedule.Query}, wire.PollPacket{}
+		query, retry := wire.PollPacket{Kind: wire.TicketQuery, Data: benchSchedule.Query}, wire.PollPacket{}
 		_, err = socket.Write(network.AppendPoll(nil, &query))
 		check(b, err)
 		packet := make([]byte, wire.MaxPacket)

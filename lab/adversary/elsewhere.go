@@ -15,15 +15,6 @@ const (
 	leakOdds = 8
 )
 
-// The ways to answer without the token: with no path, with no room for one, or with the nonce in the token's place.
-const (
-	_ = iota
-	forgeLongKey
-	forgePath
-	forgeBrief
-	forgeries
-)
-
 // echoHost returns a third party in a prefix where no node lives.
 func echoHost(g *Agent) prefix.Host {
 	host := ghost(g)
@@ -39,7 +30,7 @@ func (g *Agent) Stray(now time.Duration, to, victim prefix.Host, packet []byte, 
 }
 
 // Overhear handles a packet that the victim sent to an honest node. Attackers may learn a
-// challenge's nonce and nothing else of it, as they do from a node that has bare nonces in its trees.
+// challenge's echo, which is what a Cookie repeats, and nothing else of it.
 func (g *Agent) Overhear(now time.Duration, to, victim prefix.Host, packet []byte, out Outbox) {
 	var p wire.Packet
 	if wire.KindOf(packet) != wire.Challenge || len(g.army.plan.Fakes) == 0 || !g.uses(now, scenario.StealNonces) ||
@@ -47,15 +38,7 @@ func (g *Agent) Overhear(now time.Duration, to, victim prefix.Host, packet []byt
 		return
 	}
 	signer := g.signer(now, g.decoy)
-	forged := wire.Packet{Kind: wire.Answer, Nonce: p.Nonce, Cookie: g.random.Uint64(), Host: g.observed(now, victim), Key: signer.Key()}
-	switch p.Nonce[0] % forgeries {
-	case forgeLongKey:
-		forged.ServiceKey = make([]byte, wire.MaxServiceKey)
-	case forgePath:
-		forged.Path = p.Nonce[:]
-	case forgeBrief:
-		forged.Brief, forged.Token = true, p.Nonce
-	}
+	forged := wire.Packet{Kind: wire.Answer, Nonce: p.Echo(), Cookie: g.random.Uint64(), Host: g.observed(now, victim), Key: signer.Key()}
 	forged.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], &forged, to))
 	out.Send(to, victim, g.encode(&forged), 0)
 }

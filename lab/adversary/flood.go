@@ -192,9 +192,8 @@ func (g *Agent) challenge(count int, forge bool, out Outbox) {
 		if forge && g.random.oneIn(2) {
 			from, p.Cookie = g.forgedSource(cannon), 0
 		}
-		// Half ask for a brief answer, so the victim must keep trees of both forms. Those have a fresh share too.
+		// Half have a fresh share.
 		if p.Nonce = g.nonce(purposeNoise); p.Nonce[len(p.Nonce)-1]%2 == 0 {
-			p.Token, p.Nonce = p.Nonce, wire.NonceOf(p.Nonce)
 			copy(query.Share[:], p.Nonce[:])
 			p.Offer = wire.AppendOffer(room[:0], g.replay.victimID, &query)
 		}

@@ -20,18 +20,10 @@ const (
 	voteMisquoted
 	// It is another identity's, as a relay would have it.
 	voteRelayed
-	// It is signed by a fake that has offered to seal, or the reverse.
-	voteDowngraded
+	// It is under another of the fake's keys.
+	voteMisticketed
 	voteCheats
 )
-
-// voteFlags has one fake in four pose as a node of an earlier release.
-func voteFlags(fake prefix.Host) wire.Flags {
-	if fake.Lo%4 == 0 {
-		return 0
-	}
-	return wire.Seals
-}
 
 // Vote answers a query that the victim sent to one of the attackers' identities,
 // and rightly. With the tactic replay, a false reply comes first. It ignores the other packets of polls.
@@ -72,12 +64,9 @@ func (g *Agent) falseVote(now time.Duration, fake prefix.Host, query wire.PollPa
 		query.Data = []byte("another question")
 	case voteRelayed:
 		fake.Lo++
-	case voteDowngraded:
-		if query.Target = fake; query.Kind == wire.Query {
-			query.Kind = wire.TicketQuery
-		} else {
-			query.Kind = wire.Query
-		}
+	case voteMisticketed:
+		query.Kind = wire.TicketQuery
+		query.Ticket[0]++
 	}
 	return g.vote(now, fake, &query, nonce, []byte(FalseVote))
 }
@@ -85,15 +74,11 @@ func (g *Agent) falseVote(now time.Duration, fake prefix.Host, query wire.PollPa
 // vote returns a fake's reply to a query, sent under a nonce.
 func (g *Agent) vote(now time.Duration, fake prefix.Host, query *wire.PollPacket, nonce wire.Nonce, vote []byte) []byte {
 	network := g.army.network
-	reply := wire.PollPacket{Kind: wire.Reply, Nonce: query.Nonce, Data: vote}
+	var flags wire.Flags
 	if g.uses(now, scenario.Dawdle) {
-		reply.Flags = wire.Overloaded
+		flags = wire.Overloaded
 	}
-	if query.Kind == wire.Query {
-		reply.Signature = g.signer(now, fake).Sign(network.AppendReplyTranscript(g.buf[:0], query, &reply))
-	} else {
-		reply, _ = seal.NewResponder(network, g.keySeed(now, fake)).Seal(query, reply.Flags, vote) // an honest share is good
-	}
+	reply, _ := seal.NewResponder(network, g.keySeed(now, fake)).Seal(query, flags, vote) // an honest share is good
 	reply.Nonce = nonce
 	return network.AppendPoll(g.buf[:0], &reply)
 }
@@ -123,8 +108,6 @@ func (g *Agent) costlyQuery() wire.PollPacket {
 		query.Share[0] = query.Nonce[0] % 2 // both points are of low order
 	case 1:
 		query.Kind, query.Ticket = wire.TicketQuery, wire.Ticket(query.Nonce)
-	case 2:
-		query.Kind = wire.Query
 	default:
 		binary.LittleEndian.PutUint64(query.Share[1:], g.random.Uint64())
 	}

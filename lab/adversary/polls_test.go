@@ -9,7 +9,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -61,11 +60,11 @@ func (f *fakeEnd) Send(_, _ prefix.Host, packet []byte, _ time.Duration) {
 func TestACallerCountsAFakesTrueVoteAndNoneOfItsFalseOnes(t *testing.T) {
 	const polls = 400
 	b := &ballotBox{rig: newRig(t, `attack.tactics = ["replay"]`), kinds: map[wire.Kind]int{}}
-	b.core = poll.New(poll.Config{Network: "test", Scheme: sign.Ed25519{}, Random: rand.New(rand.NewPCG(1, 2)), Outbox: b}, 0)
+	b.core = poll.New(poll.Config{Network: "test", Random: rand.New(rand.NewPCG(1, 2)), Outbox: b}, 0)
 	var sessions [polls / 4]seal.Session
 	for i := range polls {
 		fake := b.plan.Fakes[i/4].Addr
-		peer := poll.Peer{Host: fake, Key: b.agent.signer(time.Minute, fake).Key(), Signs: voteFlags(fake) == 0, Session: &sessions[i/4]}
+		peer := poll.Peer{Host: fake, Key: b.agent.signer(time.Minute, fake).Key(), Session: &sessions[i/4]}
 		p, err := b.core.Start(0, poll.Request{Peers: []poll.Peer{peer}, Places: 1, Timeout: time.Second, Changed: func() {}})
 		if err != nil {
 			t.Fatal(err)
@@ -77,7 +76,7 @@ func TestACallerCountsAFakesTrueVoteAndNoneOfItsFalseOnes(t *testing.T) {
 			t.Fatalf("%q, error %v", p.Ballots[0].Reply, p.Ballots[0].Err)
 		}
 	}
-	if refused := b.core.Counters.BadReplies + b.core.Counters.Dropped; refused != polls || len(b.kinds) != 3 {
+	if refused := b.core.Counters.BadReplies + b.core.Counters.Dropped; refused != polls || len(b.kinds) != 2 {
 		t.Errorf("%d false replies to these kinds of query: %v", refused, b.kinds)
 	}
 }
@@ -95,12 +94,17 @@ func (a *arrivals) Send(_, _ prefix.Host, packet []byte, delay time.Duration) {
 func TestDawdlersVoteAndWitnessOnOneBeatAndCryOverload(t *testing.T) {
 	r := newRig(t, `attack.tactics = ["dawdle"]`)
 	fake, beat := r.plan.Fakes[0].Addr, time.Minute+600*time.Millisecond
+	share, caller := seal.NewShare([32]byte{1}), seal.NewCaller(testNetwork)
+	query := &wire.PollPacket{Kind: wire.ShareQuery, Target: fake, Share: share.Public}
+	session, _ := caller.Agree(&share, r.agent.signer(time.Minute, fake).Key(), fake)
 	for now := time.Minute; now < beat; now += 150 * time.Millisecond {
 		var out arrivals
 		r.agent.Respond(now, fake, r.victim, testNetwork.AppendMarshal(nil, &wire.Packet{Kind: wire.Ping, Flags: wire.Seat, Host: fake}), &out)
-		r.agent.Vote(now, fake, r.victim, testNetwork.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Target: fake}), nil, &out)
-		var vote wire.PollPacket
-		if err := testNetwork.ParsePoll(out.last, &vote); err != nil || vote.Flags != wire.Overloaded || !slices.Equal(out.held, []time.Duration{beat - now, beat - now}) {
+		r.agent.Vote(now, fake, r.victim, testNetwork.AppendPoll(nil, query), nil, &out)
+		var reply wire.PollPacket
+		err := testNetwork.ParsePoll(out.last, &reply)
+		vote, _ := caller.Open(session, query, &reply)
+		if err != nil || vote.Flags != wire.Overloaded || !slices.Equal(out.held, []time.Duration{beat - now, beat - now}) {
 			t.Errorf("at %v: held for %v, flags %v, error %v", now, out.held, vote.Flags, err)
 		}
 	}

@@ -43,7 +43,6 @@ type replayer struct {
 func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
 	old := wire.Packet{
 		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
-		Token: answer.Token, Brief: answer.Brief,
 		Key: g.replay.key, Signature: g.replay.signature,
 	}
 	g.replay.key, g.replay.signature = answer.Key, answer.Signature
@@ -58,12 +57,12 @@ func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox)
 	case cheatBox:
 		// Where the victim has offered a share, this costs it an agreement.
 		old.Key, old.Flags = answer.Key, answer.Flags
-		old.SetBox(&wire.PollPacket{Data: old.Token[:]})
+		old.SetBox(&wire.PollPacket{Data: old.Nonce[:]})
 		out.Send(fake, victim, g.encode(&old), 0)
 	case cheatRelay, cheatRelayRenamed:
 		// The honest signer that is always at hand is the victim itself. Ask it
 		// to sign its own nonce, for its own address or for the fake's.
-		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Token: answer.Token, Host: victim}
+		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim}
 		if cheat == cheatRelayRenamed {
 			challenge.Host = fake
 		}

@@ -27,7 +27,6 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		if g.ignores(now, fake, p) {
 			return
 		}
-		reply.ReturnToken(p)
 		g.answer(now, fake, victim, &reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
@@ -81,7 +80,7 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing
 	}
-	reply.Flags |= g.fileFlags(now) | voteFlags(fake)
+	reply.Flags |= g.fileFlags(now) | wire.Seals
 	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {

@@ -167,7 +167,6 @@ func (s *stage) answer(i int, data []byte) {
 		var signer standin.Signer
 		binary.LittleEndian.PutUint64(signer[:], from.Lo)
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
-		reply.ReturnToken(&request)
 		reply.Signature = signer.Sign(s.wire.AppendTranscript(nil, &reply, from))
 	default:
 		return

@@ -25,6 +25,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -37,6 +38,10 @@ type Puppets struct {
 	network *wire.Network
 	Hosts   []prefix.Host
 	Signers map[prefix.Host]sign.Signer
+	// sealers make the puppets' votes. They all ask the node in one session.
+	sealers map[prefix.Host]*seal.Responder
+	opener  *seal.Caller
+	session seal.Session
 	// Stall is how long the node's loop next stands still.
 	Stall atomic.Int64
 	// PacketCost is how long the loop takes for each packet that it sends.
@@ -65,8 +70,8 @@ type Puppets struct {
 	// cookies are those that the node has given, and waiting has when each query that it has yet to answer was first sent.
 	cookies map[prefix.Host]uint64
 	waiting map[wire.Nonce]time.Time
-	// challenges has what to call when each of the puppets' is answered.
-	challenges map[wire.Nonce]func()
+	// awaited has what to do with the replies to the puppets' challenges.
+	awaited map[wire.Nonce]func(*wire.Packet)
 	// Timeout is that of the callers. Of the queries that they have asked from counted to countedUntil, inTime had a reply within it.
 	Timeout               time.Duration
 	counted, countedUntil time.Time
@@ -87,7 +92,7 @@ type deed struct {
 
 var PuppetSeed = flag.Uint64("seed", 1, "the seed of the nodes and the puppets")
 
-var puppetMaster = prefix.V4(30<<24|1, 7946)
+var puppetMaster, masterSeed = prefix.V4(30<<24|1, 7946), [32]byte{31: 1}
 
 // AmongPuppets runs a test on a node that has a full view of so many puppets.
 func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) {
@@ -99,11 +104,12 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 		p := &Puppets{
 			T: t, network: wire.NewNetwork("test"), Signers: map[prefix.Host]sign.Signer{}, Random: rand.New(rand.NewPCG(*PuppetSeed, 2)),
 			cookies: map[prefix.Host]uint64{}, waiting: map[wire.Nonce]time.Time{}, Timeout: peersample.DefaultPollTimeout, LastRepeat: 600 * time.Millisecond,
-			Uplink: func(int) (time.Duration, bool) { return 0, false }, trace: fnv.New32a(), challenges: map[wire.Nonce]func(){},
+			Uplink: func(int) (time.Duration, bool) { return 0, false }, trace: fnv.New32a(), awaited: map[wire.Nonce]func(*wire.Packet){},
+			sealers: map[prefix.Host]*seal.Responder{},
 		}
 		for i := range count {
 			host := prefix.V4(uint32(20<<8+i)<<16|1, 7946)
-			p.Hosts, p.Signers[host] = append(p.Hosts, host), sign.Ed25519{}.Signer([32]byte{byte(i), byte(i >> 8)})
+			p.Hosts, p.Signers[host] = append(p.Hosts, host), sign.Ed25519{}.Signer(seedOf(host))
 		}
 		epoch := time.Now()
 		var err error
@@ -115,6 +121,7 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 			t.Fatal(err)
 		}
 		defer CloseNode(t, p.Node)
+		p.agree()
 		WaitReady(t, p.Node, time.Minute)
 		time.Sleep(time.Minute + time.Microsecond) // not at the instant of a step, or they would race
 		test(t, p)
@@ -122,12 +129,34 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 	})
 }
 
+func seedOf(puppet prefix.Host) [32]byte {
+	nth := uint32(puppet.Lo)>>16 - 20<<8
+	return [32]byte{byte(nth), byte(nth >> 8)}
+}
+
+// agree gives the puppets the session that a first query would. They make its reply themselves, from the node's key.
+func (p *Puppets) agree() {
+	share := seal.NewShare([32]byte{1})
+	query := wire.PollPacket{Kind: wire.ShareQuery, Target: puppetMaster, Share: share.Public}
+	reply, _ := seal.NewResponder(p.network, masterSeed).Seal(&query, 0, nil)
+	p.opener = seal.NewCaller(p.network)
+	session, _ := p.opener.Agree(&share, sign.Key(p.ID()), puppetMaster)
+	vote, opens := p.opener.Open(session, &query, &reply)
+	if p.session = vote.Next; !opens {
+		p.T.Fatal("the node has another key")
+	}
+}
+
 type puppetPort struct{ *Puppets }
 
 func (puppetPort) LocalAddr() netip.AddrPort { return puppetMaster.AddrPort() }
 func (puppetPort) Close() error              { return nil }
 
-func (puppetPort) Replay() driver.Replay { return replay(0) }
+func (puppetPort) Replay() driver.Replay {
+	r := replay(0)
+	r.Secrets = func() [32]byte { return masterSeed }
+	return r
+}
 
 // replay returns the randomness of a test's nth node.
 func replay(nth uint64) driver.Replay {
@@ -223,11 +252,12 @@ func (p *Puppets) receive(at prefix.Host, data []byte) {
 		}
 		reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, tips)
 	case wire.Challenge:
-		reply.Kind, reply.Flags, reply.Key = wire.Answer, wire.Votes, p.Signers[at].Key()
-		reply.ReturnToken(&request)
+		reply.Kind, reply.Flags, reply.Key = wire.Answer, wire.Seals, p.Signers[at].Key()
 		reply.Signature = p.Signers[at].Sign(p.network.AppendTranscript(nil, &reply, at))
 	default:
-		p.receiveReply(at, &request)
+		if do := p.awaited[request.Nonce]; do != nil {
+			do(&request)
+		}
 		return
 	}
 	if p.Lag != nil {
@@ -236,25 +266,17 @@ func (p *Puppets) receive(at prefix.Host, data []byte) {
 	p.send(wait, at, p.network.AppendMarshal(nil, &reply))
 }
 
-func (p *Puppets) receiveReply(at prefix.Host, reply *wire.Packet) {
-	switch answered := p.challenges[reply.Nonce]; {
-	case answered == nil:
-	case reply.Kind == wire.Cookie:
-		p.send(0, at, p.network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Cookie: reply.Cookie, Nonce: reply.Nonce, Host: puppetMaster}))
-	default:
-		answered()
-	}
-}
-
 func (p *Puppets) receivePoll(at prefix.Host, data []byte) {
 	var packet wire.PollPacket
 	if err := p.network.ParsePoll(data, &packet); err != nil {
 		p.T.Error(err)
 	}
 	switch began, waits := p.waiting[packet.Nonce]; {
-	case packet.Kind == wire.Query:
-		reply := wire.PollPacket{Kind: wire.Reply, Nonce: packet.Nonce, Data: packet.Data}
-		reply.Signature = p.Signers[at].Sign(p.network.AppendReplyTranscript(nil, &packet, &reply))
+	case packet.Kind.IsQuery():
+		if p.sealers[at] == nil {
+			p.sealers[at] = seal.NewResponder(p.network, seedOf(at))
+		}
+		reply, _ := p.sealers[at].Seal(&packet, 0, packet.Data) // the node's share is good
 		var wait time.Duration
 		if p.VoteLag != nil {
 			wait = p.VoteLag(at, packet.Nonce)
@@ -263,12 +285,17 @@ func (p *Puppets) receivePoll(at prefix.Host, data []byte) {
 	case packet.Kind == wire.Retry:
 		p.cookies[at] = packet.Cookie
 		p.query(at, packet.Nonce)
-	case waits && packet.Flags == 0 && p.Now.Sub(began) <= p.Timeout:
+	case waits && p.Now.Sub(began) <= p.Timeout && p.isPlainVote(&packet):
 		delete(p.waiting, packet.Nonce)
 		if p.counts(at) && !began.Before(p.counted) && began.Before(p.countedUntil) {
 			p.inTime++
 		}
 	}
+}
+
+func (p *Puppets) isPlainVote(reply *wire.PollPacket) bool {
+	vote, opens := p.opener.Open(p.session, &wire.PollPacket{Kind: wire.TicketQuery, Nonce: reply.Nonce, Ticket: p.session.Ticket}, reply)
+	return opens && vote.Flags == 0
 }
 
 func (p *Puppets) counts(caller prefix.Host) bool {
@@ -277,7 +304,7 @@ func (p *Puppets) counts(caller prefix.Host) bool {
 
 func (p *Puppets) query(from prefix.Host, nonce wire.Nonce) {
 	if _, waits := p.waiting[nonce]; waits {
-		p.send(0, from, p.network.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Cookie: p.cookies[from], Nonce: nonce, Target: puppetMaster}))
+		p.send(0, from, p.network.AppendPoll(nil, &wire.PollPacket{Kind: wire.TicketQuery, Cookie: p.cookies[from], Nonce: nonce, Ticket: p.session.Ticket}))
 	}
 }
 
@@ -309,7 +336,7 @@ func (p *Puppets) AskOnce(from prefix.Host, tries ...time.Duration) {
 
 // AskUnproven sends a query without a cookie, which draws a Retry. It is for a function that locked runs.
 func (p *Puppets) AskUnproven(from prefix.Host) {
-	p.send(0, from, p.network.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Target: puppetMaster}))
+	p.send(0, from, p.network.AppendPoll(nil, &wire.PollPacket{Kind: wire.TicketQuery}))
 }
 
 // Forge sends a request of the sampler's without a cookie. It is for a function that locked runs.
@@ -322,7 +349,12 @@ func (p *Puppets) Forge(from prefix.Host, kind wire.Kind) wire.Nonce {
 
 // ChallengeOnce sends a challenge, and sends it again only if it is given a cookie. It is for a function that locked runs.
 func (p *Puppets) ChallengeOnce(from prefix.Host, answered func()) {
-	p.challenges[p.Forge(from, wire.Challenge)] = answered
+	challenge := wire.Packet{Kind: wire.Challenge, Nonce: p.Forge(from, wire.Challenge), Host: puppetMaster}
+	p.awaited[challenge.Nonce] = func(*wire.Packet) { answered() }
+	p.awaited[challenge.Echo()] = func(reply *wire.Packet) {
+		challenge.Cookie = reply.Cookie
+		p.send(0, from, p.network.AppendMarshal(nil, &challenge))
+	}
 }
 
 // BetweenSteps is a schedule's NextQuery. A step wakes the schedule, whose poll brings about the next step, so

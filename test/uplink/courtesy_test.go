@@ -27,7 +27,7 @@ func (f unproven) start(p *harness.Puppets) {
 			if f.forged {
 				from = prefix.V4(64<<24|p.Random.Uint32()>>3, 1)
 			}
-			if f.kind == wire.Query {
+			if f.kind == wire.TicketQuery {
 				p.AskUnproven(from)
 			} else {
 				p.Forge(from, f.kind)
@@ -42,9 +42,9 @@ func TestALinkIsNotForRequestsWithoutCookiesToTake(t *testing.T) {
 	const often = 10 * time.Millisecond
 	for _, queue := range []time.Duration{100 * time.Millisecond, 300 * time.Millisecond, time.Second, 2 * time.Second} {
 		for _, flood := range []unproven{
-			{wire.Ping, 13, often, false}, {wire.Ping, 13, often, true}, {wire.Ping, 50, often, true}, {wire.Query, 20, often, true},
+			{wire.Ping, 13, often, false}, {wire.Ping, 13, often, true}, {wire.Ping, 50, often, true}, {wire.TicketQuery, 20, often, true},
 			{wire.Challenge, 9, often, false}, {wire.Challenge, 20, often, true}, {wire.Pull, 20, often, true},
-			{wire.Query, 3000, 4 * time.Second, false}, {wire.Ping, 500, time.Second / 2, false},
+			{wire.TicketQuery, 3000, 4 * time.Second, false}, {wire.Ping, 500, time.Second / 2, false},
 		} {
 			t.Run(fmt.Sprint(flood, ", queue ", queue), func(t *testing.T) {
 				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
@@ -67,7 +67,7 @@ func TestALinkWithAShortQueueKeepsItsVotesUnderTwoFloods(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		link := &modem{bitsPerSecond: 1e6, queue: 100 * time.Millisecond}
 		p.Locked(func() { p.Uplink, p.Flooders = link.carry, p.Hosts[270:] })
-		harness.SetReply(t, p.Node, string(make([]byte, 32)), time.Hour)
+		harness.SetReply(t, p.Node, replyOf(32), time.Hour)
 		p.Ask(270, 80)
 		p.AskFrom(p.Flooders, 1500)
 		askUnprovenInPulses(p, p.Hosts[299], 500, time.Second/2)
@@ -81,7 +81,7 @@ func TestALinkWithAShortQueueKeepsItsVotesUnderTwoFloods(t *testing.T) {
 func TestAVoterThatNobodyAsksKeepsItsSamplesInAFloodOfPings(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 		p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 1e6, queue: time.Second}).carry })
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		unproven{wire.Ping, 50, 10 * time.Millisecond, true}.start(p)
 		time.Sleep(30 * time.Second)
 		refusals := countRefusals(p, 30*time.Second)
@@ -186,13 +186,13 @@ func TestALinkThatWasFastIsNotForPulsesToTake(t *testing.T) {
 		{unproven{wire.Challenge, 3000, 5 * time.Second, false}, time.Second},
 		{unproven{wire.Challenge, 1200, 2 * time.Second, false}, 2 * time.Second},
 		{unproven{wire.Ping, 1300, 1700 * time.Millisecond, true}, 650 * time.Millisecond},
-		{unproven{wire.Query, 1400, 4 * time.Second, false}, time.Second},
+		{unproven{wire.TicketQuery, 1400, 4 * time.Second, false}, time.Second},
 	} {
 		t.Run(fmt.Sprint(c.flood, ", queue ", c.queue), func(t *testing.T) {
 			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 				link := &modem{bitsPerSecond: 1e6, queue: c.queue}
 				p.Locked(func() { p.Uplink = link.carry })
-				harness.SetReply(t, p.Node, "", time.Hour) // too little for a trial to time
+				harness.SetReply(t, p.Node, replyOf(0), time.Hour) // too little for a trial to time
 				p.Ask(len(p.Hosts), 20)
 				const gap, steady = 10 * time.Millisecond, 25 * time.Second
 				p.Locked(func() {

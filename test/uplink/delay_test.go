@@ -163,7 +163,7 @@ func TestALinkThatIsSlowAndLossyHoldsNothingBack(t *testing.T) {
 func TestAFarAndLossyLinkWithRoomPausesNoVotes(t *testing.T) {
 	harness.AmongPuppets(t, 26, func(t *testing.T, p *harness.Puppets) {
 		const near, loss, spells = 6, 0.4, 8
-		harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+		harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 		p.Ask(near, 80)
 		time.Sleep(8 * time.Second)
 		given := 0.0

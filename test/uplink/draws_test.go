@@ -63,7 +63,7 @@ func TestExtraDrawsDoNotMakeAThinLinksVotesLate(t *testing.T) {
 			harness.During(time.Minute, func() { _, _ = client.Sample(20) }) // only the demand matters
 		})
 		p.Locked(func() { p.Uplink = link.carry })
-		harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+		harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 		p.Ask(1, 333)
 		time.Sleep(25 * time.Second)
 		share := p.ShareIn(25 * time.Second)

@@ -43,14 +43,14 @@ func state(p *harness.Puppets, bitsPerSecond float64) {
 // behind puts the node behind a modem, where it answers 333 queries a second with about 1 Mbit/s.
 func behind(p *harness.Puppets, m *modem) {
 	p.Locked(func() { p.Uplink = m.carry })
-	harness.SetReply(p.T, p.Node, string(make([]byte, 200)), time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(200), time.Hour)
 	p.Ask(len(p.Hosts), 333)
 }
 
 // voteFrom has the node answer 80 queries a second over a link with room, which adds a round trip to all. Callers allow for that.
 func voteFrom(p *harness.Puppets, roundTrip time.Duration) {
 	p.Locked(func() { p.Distance, p.Timeout = roundTrip/2, peersample.DefaultPollTimeout+2*roundTrip })
-	harness.SetReply(p.T, p.Node, "", 10*time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(0), 10*time.Hour)
 	p.Ask(len(p.Hosts), 80)
 	time.Sleep(10 * time.Second)
 }
@@ -59,7 +59,7 @@ func voteFrom(p *harness.Puppets, roundTrip time.Duration) {
 func voteBesideAFlooder(p *harness.Puppets, link *modem) (flooder prefix.Host) {
 	last := len(p.Hosts) - 1
 	p.Locked(func() { p.Uplink, p.Flooder = link.carry, p.Hosts[last] })
-	harness.SetReply(p.T, p.Node, string(make([]byte, 200)), time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(200), time.Hour)
 	p.Ask(last, 80)
 	return p.Hosts[last]
 }
@@ -92,4 +92,10 @@ func countRefusals(p *harness.Puppets, span time.Duration) *atomic.Int64 {
 		})
 	})
 	return &refusals
+}
+
+// replyOf returns a reply whose packet has 97 bytes and so many more, or else the longest. The tests' links are sized for that.
+func replyOf(size int) string {
+	const sealing = 35
+	return string(make([]byte, min(97+size-sealing, peersample.MaxPollBytes)))
 }

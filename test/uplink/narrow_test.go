@@ -36,7 +36,7 @@ func TestANarrowLinkThatIsTooThinCarriesTwoThirdsOfWhatFits(t *testing.T) {
 func TestANarrowLinkWithAPolicerGetsAndGivesItsVotes(t *testing.T) {
 	harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
 		p.Locked(func() { p.Uplink = policer() })
-		harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+		harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 		p.Ask(len(p.Hosts), 333)
 		const polls = 120
 		counted := make(chan int, 1)

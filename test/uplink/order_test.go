@@ -81,7 +81,7 @@ func wantVotesAfterSwings(t *testing.T, fade, rest time.Duration) {
 	for period := 1500 * ms; period < 1900*ms; period += 100 * ms {
 		t.Run(fmt.Sprint(period), func(t *testing.T) {
 			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
-				harness.SetReply(t, p.Node, string(make([]byte, 600)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(600), time.Hour)
 				p.Ask(len(p.Hosts), 80)
 				for spell := range 3 {
 					began := time.Now()
@@ -120,7 +120,7 @@ func thinAndReordering(p *harness.Puppets, bitsPerSecond float64, queue time.Dur
 		p.ChallengeOnce(p.Hosts[p.Random.IntN(len(p.Hosts))], func() {})
 		p.After(time.Duration(p.Random.ExpFloat64()*float64(gap)), challenge)
 	}
-	harness.SetReply(p.T, p.Node, string(make([]byte, 900)), time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(900), time.Hour)
 	p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
 	p.Locked(challenge)
 	p.Ask(len(p.Hosts), asked)

@@ -25,7 +25,7 @@ func TestALinkCarriesWhatFitsAtAFastPace(t *testing.T) {
 			harness.AmongPuppets(t, c.callers+1, func(t *testing.T, p *harness.Puppets) {
 				link := &modem{bitsPerSecond: c.megabits * 1e6, queue: time.Second}
 				p.Locked(func() { p.Uplink, p.Flooder = link.carry, p.Hosts[c.callers] })
-				harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 				p.Ask(c.callers, c.rate)
 				time.Sleep(5 * time.Second)
 				if c.flood > 0 {

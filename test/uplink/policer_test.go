@@ -106,7 +106,7 @@ func TestAPolicerCostsAVoterFewOfItsOwnVotes(t *testing.T) {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
 			harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
 				p.Locked(func() { p.Uplink = policer() })
-				harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 				p.Ask(len(p.Hosts), rate)
 				const polls = 240
 				votes, slow := 0, 0

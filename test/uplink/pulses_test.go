@@ -107,7 +107,7 @@ func TestALinkWithRoomCarriesOneCallersPulses(t *testing.T) {
 			t.Run(fmt.Sprint(s, ", later by ", swing), func(t *testing.T) {
 				harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 					p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 100e6, queue: time.Second}).carry })
-					harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+					harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 					p.Ask(49, 20)
 					askInPulses(p, p.Hosts[49], s, 0, 300*ms, peersample.MaxPollTimeout/2)
 					time.Sleep(10 * time.Second)

@@ -37,7 +37,7 @@ func TestALinkThatGainsRoomIsUsedThoughOwnQueriesExceedItsLimit(t *testing.T) {
 
 func TestLongQueriesCallForNoTrialsOfALinkWithRoom(t *testing.T) {
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		p.Ask(50, 20)
 		time.Sleep(10 * time.Second)
 		pollAtLength(p)

@@ -13,7 +13,7 @@ import (
 // voteThrough has the node answer 80 queries a second with 200 bytes, over an uplink.
 func voteThrough(p *harness.Puppets, uplink func(size int) (wait time.Duration, lost bool)) {
 	voteFrom(p, 0)
-	harness.SetReply(p.T, p.Node, string(make([]byte, 200)), 2*time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(200), 2*time.Hour)
 	p.Locked(func() { p.Uplink = uplink })
 }
 
@@ -83,7 +83,7 @@ func TestALinkWithADeepQueueCarriesWhatFits(t *testing.T) {
 		t.Run(fmt.Sprint(c.queue, ", ", c.rate), func(t *testing.T) {
 			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 				p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 0.5e6, queue: c.queue}).carry })
-				harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(1000), time.Hour)
 				p.Ask(50, c.rate)
 				used := func(span time.Duration) float64 { return p.ShareIn(span) * c.rate / 48 }
 				time.Sleep(30 * time.Second)
@@ -114,7 +114,7 @@ func TestABusyVotersThinLinkCarriesWhatFits(t *testing.T) {
 					if detour > 0 {
 						state(p, link.bitsPerSecond)
 					}
-					harness.SetReply(t, p.Node, string(make([]byte, reply)), time.Hour)
+					harness.SetReply(t, p.Node, replyOf(reply), time.Hour)
 					p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
 					p.Background(func(ctx context.Context) { p.Challenge(ctx, 30) })
 					p.Ask(40, rate)

@@ -58,7 +58,7 @@ func TestAMinuteAfterAnyPassingFaultAVoterGetsAndGivesItsVotes(t *testing.T) {
 					timeout = max(timeout, 2*(harness.OneWayTo(host)+distance)+slack)
 				}
 				p.Locked(func() { p.Distance, p.Timeout, p.Flooder = distance, timeout, p.Hosts[39] })
-				harness.SetReply(t, p.Node, string(make([]byte, 200)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(200), time.Hour)
 				p.Ask(39, 20/interval.Seconds())
 				got := keepPolling(p, interval, timeout)
 				time.Sleep(5 * time.Second)

@@ -25,7 +25,7 @@ func TestALinkIsNoLongerTriedAMinuteAfterItsRouteHasGrown(t *testing.T) {
 			p.Locked(func() { total = pings })
 			return total
 		}
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		askInPulses(p, p.Hosts[0], pulses{1, 0, 20 * time.Millisecond}, 0)
 		before := pingsInAMinute()
 		p.Locked(func() { p.Distance = 140 * time.Millisecond })

@@ -134,7 +134,7 @@ func voteOnAShortLink(p *harness.Puppets, poll func(context.Context, *harness.Pu
 			return 0, false
 		}
 	})
-	harness.SetReply(p.T, p.Node, string(make([]byte, 200)), time.Hour)
+	harness.SetReply(p.T, p.Node, replyOf(200), time.Hour)
 	p.Background(func(ctx context.Context) { poll(ctx, p) })
 	p.Ask(24, 80)
 	_, asked := p.VotesIn(span)
@@ -209,7 +209,7 @@ func TestALinkThatFewCallersUseHeavilyIsSoonTheirsAgainAfterAnOutage(t *testing.
 	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
 		lost := false
 		p.Locked(func() { p.Uplink = func(int) (time.Duration, bool) { return 0, lost } })
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		p.Ask(9, 333)
 		time.Sleep(10 * time.Second)
 		p.Locked(func() { lost = true })
@@ -326,7 +326,7 @@ func TestALinkIsNotForOneAddressToTake(t *testing.T) {
 
 func TestAStallIsNotTakenForAFullLink(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		p.Ask(300, 80)
 		for stall := time.Second; stall < 5*time.Second; stall += 300 * time.Millisecond {
 			p.Stall.Store(int64(stall))
@@ -342,7 +342,7 @@ func TestAStallIsNotTakenForAFullLink(t *testing.T) {
 func TestAPolicerIsNotTakenForAFullLink(t *testing.T) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
 		p.Locked(func() { p.Uplink = policer() })
-		harness.SetReply(t, p.Node, "", time.Hour)
+		harness.SetReply(t, p.Node, replyOf(0), time.Hour)
 		p.Ask(300, 80)
 		p.Background(func(ctx context.Context) { p.Challenge(ctx, 30) })
 		time.Sleep(6 * time.Minute)
@@ -370,7 +370,7 @@ func TestALinkThatOverflowsOnlyWithRepliesIsFoundFull(t *testing.T) {
 							return queue, p.Random.IntN(8) == 0
 						}
 					})
-					harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+					harness.SetReply(t, p.Node, replyOf(1000), time.Hour)
 					p.Ask(50, 100)
 					time.Sleep(30 * time.Second)
 					const fits = 0.6
@@ -391,7 +391,7 @@ func TestALinkIsFoundFullThoughRepeatedChallengesFillItToo(t *testing.T) {
 			harness.AmongPuppets(t, 40, func(t *testing.T, p *harness.Puppets) {
 				link := modem{bitsPerSecond: 0.6e6, queue: time.Second, free: time.Now().Add(time.Second)}
 				p.Locked(func() { p.Uplink = func(size int) (time.Duration, bool) { return link.carryAt(p.Now, size) } })
-				harness.SetReply(t, p.Node, string(make([]byte, 1000)), time.Hour)
+				harness.SetReply(t, p.Node, replyOf(1000), time.Hour)
 				p.Background(func(ctx context.Context) { pollOnSchedule(ctx, p) })
 				p.Background(func(ctx context.Context) {
 					for ctx.Err() == nil {

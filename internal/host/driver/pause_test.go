@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"bytes"
 	"net/netip"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -65,7 +67,7 @@ func (p stagePort) WriteBatch(packets []udp.Packet) (int, error) {
 
 // queryFrom returns a query that proves its source.
 func (s *stage) queryFrom(i int) udp.Packet {
-	query := wire.PollPacket{Kind: wire.Query, Target: stageHost(0)}
+	query := wire.PollPacket{Kind: wire.TicketQuery}
 	query.Cookie = s.core.Vet(stageHost(i), stageHost(0), &query).Cookie
 	return udp.Packet{Remote: stageHost(i).AddrPort(), Data: testWire.AppendPoll(nil, &query)}
 }
@@ -86,9 +88,9 @@ func TestAQueryThatComesAfterAReplyHasExpiredIsDeclinedWhereverTheNodeStoodStill
 			s.time += poll.GatherTime
 			s.step(s.Now())
 		}
-		var reply wire.PollPacket
-		if len(s.sent) != 1 || testWire.ParsePoll(s.sent[0].Data, &reply) != nil || reply.Flags&wire.Declined == 0 {
-			t.Errorf("after a pause at point %d it sent %d packets, and the reply %q", point, len(s.sent), reply.Data)
+		declined, _ := seal.NewResponder(testWire, [32]byte{}).Seal(&wire.PollPacket{Kind: wire.TicketQuery}, wire.Declined, nil)
+		if len(s.sent) != 1 || !bytes.Equal(s.sent[0].Data, testWire.AppendPoll(nil, &declined)) {
+			t.Errorf("after a pause at point %d it sent %v", point, s.sent)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -42,7 +43,7 @@ func (f *fullSocket) Expect(peers []netip.AddrPort) error {
 func TestInAFloodThePeersOfOpenPollsHaveQueuesOfTheirOwn(t *testing.T) {
 	s, socket := newStage(t), new(fullSocket)
 	s.overflow.queues = socket
-	if _, err := s.openPolls(0).Start(0, poll.Request{Peers: []poll.Peer{{Host: stageHost(1), Signs: true}}, Places: 1, Timeout: time.Second}); err != nil {
+	if _, err := s.openPolls(0).Start(0, poll.Request{Peers: []poll.Peer{{Host: stageHost(1), Session: new(seal.Session)}}, Places: 1, Timeout: time.Second}); err != nil {
 		t.Fatal(err)
 	}
 	s.step(0)

@@ -273,7 +273,6 @@ func (w *world) puppet(host prefix.Host, tips []prefix.Host, tamper func(from *p
 			reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, tips)
 		case wire.Challenge:
 			reply.Kind, reply.Key = wire.Answer, signer.Key()
-			reply.ReturnToken(request)
 			reply.Signature = signer.Sign(testWire.AppendTranscript(nil, &reply, host))
 			if tamper != nil {
 				tamper(&from, &reply)

@@ -56,7 +56,7 @@ func TestOnlyTheRightAnswerVerifies(t *testing.T) {
 	nodes := w.found(12)
 	cheats := map[string]func(*prefix.Host, *wire.Packet){
 		"wrong signature":     func(_ *prefix.Host, p *wire.Packet) { p.Signature[0] ^= 1 },
-		"wrong token":         func(_ *prefix.Host, p *wire.Packet) { p.Token[0] ^= 1 },
+		"wrong nonce":         func(_ *prefix.Host, p *wire.Packet) { p.Nonce[0] ^= 1 },
 		"other port":          func(from *prefix.Host, _ *wire.Packet) { from.Port++ },
 		"changed service":     func(_ *prefix.Host, p *wire.Packet) { p.ServicePort++ },
 		"changed service key": func(_ *prefix.Host, p *wire.Packet) { p.ServiceKey = []byte{1} },
@@ -66,7 +66,7 @@ func TestOnlyTheRightAnswerVerifies(t *testing.T) {
 			}
 			// For the request that it was made for, the signature is no replay.
 			if p.Signature = first.Signature; p.Nonce == first.Nonce {
-				p.Token[0] ^= 1
+				p.Nonce[0] ^= 1
 			}
 		},
 	}

@@ -18,7 +18,7 @@ func TestAFormerContactCannotMakeANodeBehindNATAnnounceItself(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, kind := range []wire.Kind{wire.Ping, wire.Pull, wire.Fetch, wire.Query} {
+	for _, kind := range []wire.Kind{wire.Ping, wire.Pull, wire.Fetch, wire.TicketQuery} {
 		w, r, hostile := newWorld(t), &router{outside: public(500)}, public(100)
 		w.found(12)
 		// It is a seed, and asks not to be returned.
@@ -39,7 +39,7 @@ func TestAFormerContactCannotMakeANodeBehindNATAnnounceItself(t *testing.T) {
 			return nat(d)
 		}
 		for range 12 * 6 {
-			if kind == wire.Query {
+			if kind == wire.TicketQuery {
 				n.Vet(hostile, r.inside, &wire.PollPacket{Kind: kind, Target: r.outside})
 			} else {
 				w.inject(hostile, r.outside, &wire.Packet{Kind: kind, Body: wire.FetchBody{}.Marshal()})

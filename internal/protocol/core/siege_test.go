@@ -325,7 +325,6 @@ func (s *siege) carry(d datagram) {
 		reply.Kind, reply.Tips = wire.Peers, wire.AppendTips(nil, nil)
 	case wire.Challenge:
 		reply.Kind, reply.Key = wire.Answer, signer.Key()
-		reply.ReturnToken(request)
 	default:
 		return
 	}

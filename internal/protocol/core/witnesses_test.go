@@ -17,7 +17,7 @@ func TestAPeerWhoseAnswersComeTogetherIsNotMostOfTheWitnesses(t *testing.T) {
 	}
 	var sent mailbox
 	polls := n.NewPolls(w.now, &sent)
-	query := wire.PollPacket{Kind: wire.Query, Target: n.host, Cookie: n.x.CookieFor(attacker)}
+	query := wire.PollPacket{Kind: wire.TicketQuery, Cookie: n.x.CookieFor(attacker)}
 	polls.Receive(w.now, attacker, n.host, wire.NewNetwork(n.x.Network).AppendPoll(nil, &query))
 	sent = nil
 	if polls.Advance(w.now); len(sent) != poll.Witnesses {

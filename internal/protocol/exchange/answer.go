@@ -11,9 +11,7 @@ import (
 const (
 	// maxBatches are open at once. Callers can bring about a dozen kinds of Answer at one address.
 	maxBatches = 16
-	// A caller that does not ask for a brief Answer checks a shared signature with a Ping. So up to
-	// singlesPerSecond are signed alone, which is more than a node alone in its prefix gets. Beyond
-	// that none is for crowdTime, or a flood would keep the node signing at that rate.
+	// A voter takes up so many offers a second. Beyond that it takes up none for crowdTime.
 	singlesPerSecond = 100
 	crowdTime        = 2 * time.Second
 )
@@ -31,40 +29,30 @@ type batch struct {
 	statement
 	count   int
 	callers [wire.MaxLeaves]prefix.Host
-	leaves  [wire.MaxLeaves]wire.Leaf
+	leaves  [wire.MaxLeaves]wire.Nonce
 	facts   [wire.MaxLeaves]wire.Facts
 }
 
 type statement struct {
 	target, local prefix.Host
 	flags         wire.Flags
-	brief         bool
 }
 
 // Answer has a challenge signed, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
-	leaf := p.Leaf()
-	s, room := statement{p.Host, local, flags, leaf.Brief}, wire.Leaves(x.ServiceKey, leaf.Brief)
+	s := statement{p.Host, local, flags}
 	if x.answerSealed(from, &s, p) {
 		return
 	}
-	if room == 1 || !leaf.Brief && !x.answerer.crowded(x.now) {
-		answer := x.newAnswer(&s)
-		answer.Nonce, answer.Host, answer.Facts = p.Nonce, from, x.factsFor(p)
-		answer.ReturnToken(p)
-		x.sign(&answer, s.target)
-		x.Send(local, from, &answer)
-		return
-	}
 	b := x.batchOf(s)
-	b.callers[b.count], b.leaves[b.count], b.facts[b.count] = from, leaf, x.factsFor(p)
-	if b.count++; b.count == room {
+	b.callers[b.count], b.leaves[b.count], b.facts[b.count] = from, p.Nonce, x.factsFor(p)
+	if b.count++; b.count == wire.Leaves(x.ServiceKey) {
 		x.answerBatch(b)
 	}
 }
 
-// crowded counts a challenge that would rather be signed alone, and reports whether there are too many.
+// crowded counts an offer, and reports whether there are too many.
 func (a *answerer) crowded(now time.Duration) bool {
 	if !a.singles.Take(now) {
 		a.crowdedUntil = now + crowdTime

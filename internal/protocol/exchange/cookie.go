@@ -78,5 +78,5 @@ func (x *Exchange) made(cookie uint64, h prefix.Host) bool {
 
 // SendCookie answers a Ping, or asks for another request to be repeated with a cookie.
 func (x *Exchange) SendCookie(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
-	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Nonce: p.Nonce, Host: from})
+	x.Send(local, from, &wire.Packet{Kind: wire.Cookie, Flags: flags, Nonce: p.Echo(), Host: from})
 }

@@ -132,9 +132,9 @@ func TestQueriesToANodeWithoutPollsAreNotCountedAsDropped(t *testing.T) {
 	poll := func(network string, kind wire.Kind) letter {
 		return letter{from: hostNumber(2), to: e.host, bytes: wire.NewNetwork(network).AppendPoll(nil, &wire.PollPacket{Kind: kind})}
 	}
-	short := poll("test", wire.Query)
+	short := poll("test", wire.TicketQuery)
 	short.bytes = short.bytes[:len(short.bytes)-1]
-	replies := e.receive(poll("test", wire.Query), poll("test", wire.Reply), poll("other", wire.Query), short)
+	replies := e.receive(poll("test", wire.ShareQuery), poll("test", wire.Retry), poll("other", wire.Retry), short)
 	want := Counters{Received: 4, ReceivedBytes: e.Counters.ReceivedBytes, Unrequested: 1, OtherNetwork: 1, Malformed: 1}
 	if len(replies) != 0 || e.Counters != want {
 		t.Errorf("%d replies, and counted %+v", len(replies), e.Counters)

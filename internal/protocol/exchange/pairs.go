@@ -104,9 +104,9 @@ func (p *pairs) keep(host prefix.Host, met pair) {
 	}
 }
 
-// noteSigned remembers the ID at a host. Only a peer that seals votes can seal Answers.
+// noteSigned remembers the ID at a host.
 func (p *pairs) noteSigned(r *Reply) {
-	if p.known == nil || r.Flags&wire.Seals == 0 || !r.Brief {
+	if p.known == nil {
 		return
 	}
 	met, known := p.known[r.Host]
@@ -144,13 +144,13 @@ func (x *Exchange) share() seal.Share {
 }
 
 func (r *request) query() wire.PollPacket {
-	return wire.PollPacket{Kind: r.offer.kind, Nonce: r.nonce, Target: r.To, Share: r.offer.share.Public, Ticket: r.offer.session.Ticket, ForAnswer: true}
+	return wire.PollPacket{Kind: r.offer.kind, Nonce: r.echo, Target: r.To, Share: r.offer.share.Public, Ticket: r.offer.session.Ticket, ForAnswer: true}
 }
 
 // answerSealed takes up a challenge's offer, and reports whether it has.
 func (x *Exchange) answerSealed(from prefix.Host, s *statement, challenge *wire.Packet) bool {
 	p := &x.pairs
-	if p.known == nil && !p.votes || !s.brief {
+	if p.known == nil && !p.votes {
 		return false
 	}
 	query, offered := challenge.OfferTo(x.Signer.Key())
@@ -158,7 +158,7 @@ func (x *Exchange) answerSealed(from prefix.Host, s *statement, challenge *wire.
 		return false
 	}
 	answer := x.newAnswer(s)
-	answer.Host, answer.Token, answer.Brief, answer.Facts = from, challenge.Token, true, x.factsFor(challenge)
+	answer.Host, answer.Nonce, answer.Facts = from, challenge.Nonce, x.factsFor(challenge)
 	x.transcript = x.network.AppendTranscript(x.transcript[:0], &answer, s.target)
 	query.Data = x.transcript
 	reply, ok := p.responder.Seal(&query, 0, nil)
@@ -181,7 +181,7 @@ func (x *Exchange) mayAgree() bool {
 // A bad box withdraws the offer, so it costs one agreement at most.
 func (x *Exchange) openBox(r *request, p *wire.Packet) *seal.Session {
 	o := r.offer
-	if o == nil || !p.Brief || p.Key != o.id && o.id != (sign.Key{}) {
+	if o == nil || p.Key != o.id && o.id != (sign.Key{}) {
 		return nil
 	}
 	reply, boxed := p.Box(o.kind)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -45,8 +44,6 @@ type Request struct {
 	To     prefix.Host
 	Flags  wire.Flags
 	Cookie uint64
-	// Brief is that of the Contact, and spares a Pull its padding.
-	Brief bool
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
@@ -85,8 +82,6 @@ type Contact struct {
 	// Direct is set if that is the local address at which the reply arrived.
 	Observed prefix.Host
 	Direct   bool
-	// Brief is set if the peer has sent a brief Answer, and so reads brief Pulls.
-	Brief bool
 }
 
 // requests holds what the node has asked.
@@ -100,17 +95,14 @@ type requests struct {
 	lateness lateness
 	load
 	edition wire.Edition
-	// far is nil until a host is marked.
-	far *limit.Recent
 }
 
 type request struct {
 	Request
-	// token is set only in a challenge.
-	nonce, token wire.Nonce
-	doubt        doubt
-	offer        *offer
-	tries        uint8
+	// A Cookie repeats echo, and any other reply the nonce.
+	nonce, echo wire.Nonce
+	offer       *offer
+	tries       uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
 	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
@@ -128,11 +120,11 @@ func (x *Exchange) Ask(ask Request) {
 	}
 	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
 	if r.Kind == wire.Challenge {
-		r.token, r.Flags = x.newNonce(), r.Flags|wire.WantsFacts
-		r.nonce, r.offer = wire.NonceOf(r.token), x.offerTo(r.To)
+		r.Flags, r.offer = r.Flags|wire.WantsFacts, x.offerTo(r.To)
 	}
+	r.echo = (&wire.Packet{Kind: r.Kind, Nonce: r.nonce}).Echo()
 	x.requests.open, x.requests.marks = append(x.requests.open, r), append(x.requests.marks, uint32(r.To.Lo))
-	x.try(&r)
+	x.transmit(&r)
 }
 
 func (x *Exchange) newNonce() (nonce wire.Nonce) {
@@ -156,11 +148,10 @@ func (x *Exchange) transmit(r *request) {
 	if x.offer = x.offer[:0]; r.offer != nil {
 		x.offer = wire.AppendOffer(x.offer, r.offer.id, new(r.query()))
 	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body})
+	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: true, Nonce: r.nonce, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body})
 }
 
-// AbandonPing gives up a ping at once, and reports whether the node had it open. No other
-// request ends so, since the nonce of a challenge can leak.
+// AbandonPing gives up a ping at once, and reports whether the node had it open.
 func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	i := x.requests.find(nonce, peer)
 	if i < 0 || x.requests.open[i].Kind != wire.Ping {
@@ -170,13 +161,13 @@ func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	return true
 }
 
-// find returns the position of the open request with this peer, and this nonce or token, or -1.
+// find returns the position of the open request with this peer, and this nonce or echo, or -1.
 func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
 	for i, mark := range q.marks {
 		if mark != uint32(peer.Lo) {
 			continue
 		}
-		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.Kind == wire.Challenge && r.token == nonce) {
+		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce) {
 			return i
 		}
 	}
@@ -200,15 +191,13 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 	r, reply := &x.requests.open[i], &x.reply
 	*reply = Reply{Flags: p.Flags, Took: x.now - r.sent, Contact: Contact{Host: from, Cookie: p.Cookie}}
 	if p.Kind == wire.Cookie || p.Kind == wire.Answer {
-		reply.Observed, reply.Direct, reply.Brief = p.Host, p.Host == local, p.Brief
+		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}
 	switch {
 	case r.answered || p.Nonce != r.nonce && p.Kind != wire.Cookie:
 		return Unrequested
-	case p.Nonce != r.nonce:
-		x.onCookie(r, p.Cookie)
 	case r.Kind == wire.Challenge && p.Kind == wire.Answer:
-		return x.onAnswer(r, reply, p)
+		x.queueAnswer(r, x.readAnswer(r, reply, p))
 	case r.Kind == wire.Pull && p.Kind == wire.Peers:
 		x.Counters.PullsAnswered++
 		reply.Tips = p.Tips
@@ -276,7 +265,7 @@ func (x *Exchange) retryRequests() {
 		case int(r.tries) == len(waits) && r.putOff:
 			r.putOff, r.due = false, max(r.due+slowLastWait-waits[len(waits)-1], x.now+waits[0])
 			if r.Moot == nil || !r.Moot() {
-				x.try(r)
+				x.transmit(r)
 			}
 		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
 			r.due = r.sent + r.Patience
@@ -296,7 +285,7 @@ func (x *Exchange) retryRequests() {
 			insists := r.Tries == Insist && (last || !slow)
 			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
-				x.try(r)
+				x.transmit(r)
 			}
 		}
 	}

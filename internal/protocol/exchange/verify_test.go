@@ -33,8 +33,7 @@ func TestAnswerProvesKeyAddressAndService(t *testing.T) {
 
 func TestAlteredAnswerNeitherCountsNorSpoilsTheRealOne(t *testing.T) {
 	for name, change := range map[string]func(*wire.Packet){
-		"token":        func(p *wire.Packet) { p.Token[0]++ },
-		"form":         func(p *wire.Packet) { p.Brief = false },
+		"nonce":        func(p *wire.Packet) { p.Nonce[0]++ },
 		"key":          func(p *wire.Packet) { p.Key = configNumber(3).Signer.Key() },
 		"signature":    func(p *wire.Packet) { p.Signature[40]++ },
 		"flags":        func(p *wire.Packet) { p.Flags ^= wire.NotServing },

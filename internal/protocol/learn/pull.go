@@ -52,7 +52,7 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 	}
 	flags |= wire.Long | l.self.PullFlags(peer)
 	asked := l.x.Now()
-	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Brief: peer.Brief, Flags: flags, Tries: tries, Done: func(r *exchange.Reply) {
+	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Tries: tries, Done: func(r *exchange.Reply) {
 		if r == nil {
 			report(SeedSilent)
 			return

@@ -24,7 +24,7 @@ type office struct {
 
 // newOffice has the application work for a time. Callers wait for timeout.
 func newOffice(t *testing.T, each, timeout, span time.Duration) *office {
-	o := &office{world: newWorld(t, hashScheme{}), each: each, lose: func() bool { return false }, open: map[wire.Nonce]time.Duration{}, lost: map[wire.Nonce]bool{}}
+	o := &office{world: newWorld(t), each: each, lose: func() bool { return false }, open: map[wire.Nonce]time.Duration{}, lost: map[wire.Nonce]bool{}}
 	o.node = o.start(public(0))
 	o.carry = func(d datagram) {
 		nonce := parse(t, d).Nonce
@@ -142,7 +142,7 @@ func TestASlowApplicationIsNotLeftIdleBetweenBursts(t *testing.T) {
 }
 
 func TestTheAnswerToAWaitingQueryGoesToItsCallersNewPort(t *testing.T) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n, sent, moved := w.start(public(0)), w.capture(), public(1)
 	moved.Port++
 	n.Take(w.now)

@@ -45,7 +45,7 @@ func (a taker) serve(w *world, n *node, random *rand.Rand, span time.Duration) (
 
 func TestACostForEachBatchShrinksNoBatch(t *testing.T) {
 	for seed := range uint64(20) {
-		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 1))
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
 		n, _ := w.start(public(0)), w.capture()
 		a := taker{time.Duration(random.IntN(300)) * time.Millisecond, time.Duration(random.IntN(2000)) * time.Microsecond}
 		possible := min(80, mostTaken/(a.fixed+mostTaken*a.each).Seconds())
@@ -71,7 +71,7 @@ func TestSlowWorkersThatKeepUpAreNotTriedWithLargerBatches(t *testing.T) {
 }
 
 func TestAStallLengthensNoBatchForGood(t *testing.T) {
-	w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(1, 1))
+	w, random := newWorld(t), rand.New(rand.NewPCG(1, 1))
 	n, _ := w.start(public(0)), w.capture()
 	slow := taker{each: 20 * time.Millisecond}
 	taker{fixed: time.Second}.serve(w, n, random, 5*time.Second)
@@ -87,7 +87,7 @@ func shareInTime(t *testing.T, workers, burst int, takes func(queries int) time.
 }
 
 func shareWithin(t *testing.T, limit time.Duration, workers, burst int, takes func(queries int) time.Duration) float64 {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n, _ := w.start(public(0)), w.capture()
 	end, asked, inTime := w.now+time.Minute, 0.0, 0.0
 	var work func(done []Query)
@@ -145,7 +145,7 @@ func TestAFixedCostThatSomeBatchesSkipShrinksNoBatch(t *testing.T) {
 
 func TestAStallShrinksNoBatchForLong(t *testing.T) {
 	for seed := range uint64(20) {
-		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 4))
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 4))
 		n, _ := w.start(public(0)), w.capture()
 		far := taker{fixed: time.Duration(150+random.IntN(170)) * time.Millisecond}
 		for _, took := range []time.Duration{far.fixed, time.Duration(1500+random.IntN(1000)) * time.Millisecond} {
@@ -164,7 +164,7 @@ func TestAStallShrinksNoBatchForLong(t *testing.T) {
 // A lone query takes about half of batchTime, and a few together would keep up.
 func TestASmallCostForEachBatchShrinksNoBatch(t *testing.T) {
 	for seed := range uint64(20) {
-		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 5))
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 5))
 		n, _ := w.start(public(0)), w.capture()
 		a := taker{time.Duration(18+random.IntN(10)) * time.Millisecond, time.Duration(random.IntN(6000)) * time.Microsecond}
 		if rate, _, _ := a.serve(w, n, random, time.Minute); rate < 76 {

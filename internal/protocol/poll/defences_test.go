@@ -15,7 +15,7 @@ func (n *node) offer(peers []*node) bool {
 func TestOverloadedPeersLeaveFourPollsASecondOfAnySize(t *testing.T) {
 	w, refused := newInternet(t, fastestRoundTrip, 0), 0.0
 	for _, peer := range w.peers {
-		peer.signs, peer.steps.overloaded = true, true
+		peer.steps.overloaded = true
 	}
 	for i := range 40 {
 		w.after(time.Duration(i)*time.Second/4, func() { refused += oneIf(!w.caller.offer(w.peers[:100])) })
@@ -30,7 +30,7 @@ func TestOverloadedPeersLeaveFourPollsASecondOfAnySize(t *testing.T) {
 func TestATenthOfThePeersSlowsNoPollsByTimingItsVotes(t *testing.T) {
 	w, votes, refused := newInternet(t, fastestRoundTrip, 0), 0, 0.0
 	for _, peer := range w.peers {
-		peer.signs, peer.steps.overloaded = true, isHostile(peer.host)
+		peer.steps.overloaded = isHostile(peer.host)
 	}
 	w.carry = func(d datagram) {
 		if d.from == w.caller.host || !isHostile(d.from) {
@@ -154,7 +154,7 @@ func TestOverloadedPeersLeaveFourPollsASecondBesideASlowClient(t *testing.T) {
 		const span = 30 * time.Second
 		w, made := newInternet(t, fastestRoundTrip, 0), 0.0
 		for _, peer := range w.peers {
-			peer.signs, peer.steps.overloaded = true, true
+			peer.steps.overloaded = true
 		}
 		for _, gap := range []time.Duration{time.Second / 4, slow} {
 			for at := gap / 10; at < 2*span; at += gap {

@@ -94,7 +94,7 @@ func flood(n *node, honestRate int, span time.Duration, source func(*rand.Rand) 
 func TestAHundredfoldFloodCostsHonestCallersUnderAHundredth(t *testing.T) {
 	for name, source := range floods {
 		for _, rate := range []int{meanRate, loneRate} {
-			got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), rate, floodTime, source)
+			got := flood(newWorld(t).start(public(livePrefixes)), rate, floodTime, source)
 			t.Logf("%-22s at %3d a second: served %.2f%% of honest callers, %.1f%% of a crowd, %.1f%% of neighbours, %.1f%% of the flood",
 				name, rate, 100*got.honest, 100*got.crowd, 100*got.neighbour, 100*got.hostile)
 			if got.honest < 0.99 || got.crowd < 0.99 || got.neighbour < 0.99 {
@@ -113,7 +113,7 @@ func TestAFloodIsShedAndCounted(t *testing.T) {
 		"all of a few prefixes": openRate + budgetRate,
 		"all of every prefix":   openRate + budgetRate,
 	} {
-		got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), rate, floodTime, floods[name])
+		got := flood(newWorld(t).start(public(livePrefixes)), rate, floodTime, floods[name])
 		// The buckets start full, which adds a second's worth.
 		if served := got.hostile * 100 * rate; served > 1.1*most || got.shed < 100*rate*uint64(floodTime.Seconds())/2 {
 			t.Errorf("%s: %.0f a second were served, and %d shed", name, served, got.shed)
@@ -126,7 +126,7 @@ func TestAFloodIsShedAndCounted(t *testing.T) {
 
 // The crowd asks 85 times a second, as at 20 rounds, and the flood five times what the budget can serve.
 func TestAFewPrefixesCannotTakeTheBudgetFromACrowd(t *testing.T) {
-	got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), 5*loneRate, floodTime, floods["all of a few prefixes"])
+	got := flood(newWorld(t).start(public(livePrefixes)), 5*loneRate, floodTime, floods["all of a few prefixes"])
 	if t.Logf("%+v", got); got.honest < 0.99 || got.crowd < 0.99 {
 		t.Error("want 99%")
 	}
@@ -136,7 +136,7 @@ func TestAFewPrefixesCannotTakeTheBudgetFromACrowd(t *testing.T) {
 func TestAFloodOfSharesGetsHalfAsManySureQueriesAndCostsNoHonestOne(t *testing.T) {
 	const rate = 100 * loneRate
 	sureOf := func(kind wire.Kind) (hostile float64) {
-		w := newWorld(t, hashScheme{})
+		w := newWorld(t)
 		q, rules := newQuota(w.now, keyed.New(w.random)), prefix.Rules{}
 		for i := range rate * int(floodTime/time.Second) {
 			w.now += time.Second / rate
@@ -152,8 +152,8 @@ func TestAFloodOfSharesGetsHalfAsManySureQueriesAndCostsNoHonestOne(t *testing.T
 		}
 		return hostile
 	}
-	if shares, signed := sureOf(wire.ShareQuery), sureOf(wire.Query); shares > 0.52*signed {
-		t.Errorf("%.0f shares were sure, and %.0f signatures", shares, signed)
+	if shares, tickets := sureOf(wire.ShareQuery), sureOf(wire.TicketQuery); shares > 0.52*tickets {
+		t.Errorf("%.0f shares were sure, and %.0f tickets", shares, tickets)
 	}
 }
 
@@ -163,7 +163,7 @@ func TestOneIPv6SiteDrawsNoMoreRepliesThanAnIPv4One(t *testing.T) {
 		"a /24": func(r *rand.Rand) prefix.Host { return inPrefix(r, 0, 255) },
 		"a /48": func(r *rand.Rand) prefix.Host { return prefix.Host{Hi: 0x2a01<<48 | r.Uint64()>>48, Lo: 1, Port: 1} },
 	} {
-		got := flood(newWorld(t, hashScheme{}).start(public(livePrefixes)), loneRate, floodTime, source)
+		got := flood(newWorld(t).start(public(livePrefixes)), loneRate, floodTime, source)
 		if served := got.hostile * 100 * loneRate; served > 1.1*most || got.honest < 0.99 || name == "a /48" && got.neighbour < 0.99 {
 			t.Errorf("%s: %.0f a second were served: %+v", name, served, got)
 		}
@@ -174,7 +174,7 @@ func TestAFloodFromAFewPrefixesDoesNotBuryTheApplication(t *testing.T) {
 	// Each second the application answers 2,500 queries, of 32,500 hostile and 312 honest ones.
 	const step, hostileEachStep, stepsEachHonest = 400 * time.Microsecond, 13, 8
 	for _, name := range []string{"one address", "all of a few prefixes", "all of an IPv6 network"} {
-		w := newWorld(t, hashScheme{})
+		w := newWorld(t)
 		n := w.start(public(livePrefixes))
 		w.carry = func(datagram) {}
 		askedAt, inTime := map[prefix.Host]time.Duration{}, 0
@@ -203,7 +203,7 @@ func TestAFloodFromAFewPrefixesDoesNotBuryTheApplication(t *testing.T) {
 }
 
 func TestAFloodLeavesMemoryFlat(t *testing.T) {
-	n := newWorld(t, hashScheme{}).start(public(livePrefixes))
+	n := newWorld(t).start(public(livePrefixes))
 	heapAfter := func(span time.Duration) uint64 {
 		for end := n.world.now + span; n.world.now < end; {
 			n.Take(n.world.now) // an application that is far too slow
@@ -226,9 +226,9 @@ func TestAFloodLeavesMemoryFlat(t *testing.T) {
 }
 
 func TestForgedSourcesUseUpNobodysQuota(t *testing.T) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n, victim, sent := w.start(public(0)), public(1), w.capture()
-	forged := datagram{victim, n.host, testWire.AppendPoll(nil, &wire.PollPacket{Kind: wire.Query, Target: n.host})}
+	forged := datagram{victim, n.host, testWire.AppendPoll(nil, &wire.PollPacket{Kind: wire.TicketQuery})}
 	for range 10 * openRate {
 		n.receive(forged)
 	}

@@ -6,12 +6,11 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// queryKinds are asked of a peer of an earlier release, of a new peer, and of one that has voted before.
-var queryKinds = []wire.Kind{wire.Query, wire.ShareQuery, wire.TicketQuery}
+// queryKinds are asked of a new peer, and of one that has voted before.
+var queryKinds = []wire.Kind{wire.ShareQuery, wire.TicketQuery}
 
 // tapped is a poll of one peer, whose packets an attacker holds. A silent second peer keeps it open.
 type tapped struct {
@@ -24,9 +23,8 @@ type tapped struct {
 }
 
 func newTapped(t testing.TB, kind wire.Kind) *tapped {
-	w := newWorld(t, sign.Ed25519{})
+	w := newWorld(t)
 	x := &tapped{world: w, kind: kind, caller: w.start(public(0)), peer: w.start(public(1)), other: w.start(public(2)), sent: w.capture()}
-	x.peer.signs = kind == wire.Query
 	x.begin()
 	return x
 }
@@ -78,8 +76,7 @@ func (x *tapped) outcome(packets ...datagram) *Ballot {
 func (x *tapped) lie(seed [32]byte, network string, change func(query *wire.PollPacket)) datagram {
 	query := parse(x.t, x.query)
 	change(query)
-	liar := New(Config{Network: network, Sealer: seal.NewResponder(wire.NewNetwork(network), seed), Signer: x.scheme.Signer(seed), Random: x.random}, x.now)
-	reply, _ := liar.prove(query, 0, []byte("a lie"))
+	reply, _ := seal.NewResponder(wire.NewNetwork(network), seed).Seal(query, 0, []byte("a lie"))
 	return datagram{x.peer.host, x.caller.host, testWire.AppendPoll(nil, &reply)}
 }
 
@@ -95,13 +92,6 @@ var forgeries = map[string]func(*tapped) datagram{
 	"to a relay's own share": func(x *tapped) datagram {
 		return x.lie(x.peer.seed, testNetwork, func(q *wire.PollPacket) {
 			q.Kind, q.Target, q.Share = wire.ShareQuery, x.peer.host, seal.NewShare(x.secret()).Public
-		})
-	},
-	"signed where it should be sealed, or the reverse": func(x *tapped) datagram {
-		return x.lie(x.peer.seed, testNetwork, func(q *wire.PollPacket) {
-			if q.Kind, q.Target = wire.Query, x.peer.host; x.peer.signs {
-				q.Kind = wire.TicketQuery
-			}
 		})
 	},
 	"to another query with the same nonce": func(x *tapped) datagram {
@@ -147,15 +137,12 @@ func TestAForgeryIsNoVoteAndKeepsNoneOut(t *testing.T) {
 }
 
 func TestNoChangedBitOfAReplyChangesAVote(t *testing.T) {
-	// A Reply's cookie is not read, so it is the one part that can change to no effect.
-	const cookieStart, cookieEnd = 9, 17
 	for _, kind := range queryKinds {
 		x := newTapped(t, kind)
 		for bit := range 8 * len(x.reply.data) {
 			x.begin()
 			x.reply.data[bit/8] ^= 1 << (bit % 8)
-			b, unread := x.outcome(x.reply), kind == wire.Query && bit/8 >= cookieStart && bit/8 < cookieEnd
-			if b.isTrueVote() != unread || !unread && (b.Err == nil || errors.Is(b.Err, ErrDeclined)) {
+			if b := x.outcome(x.reply); b.Err == nil || errors.Is(b.Err, ErrDeclined) {
 				t.Fatalf("kind %d, with bit %d changed: %q, error %v", kind, bit, b.Reply, b.Err)
 			}
 		}
@@ -163,7 +150,7 @@ func TestNoChangedBitOfAReplyChangesAVote(t *testing.T) {
 }
 
 func TestNoChangedBitOfAQueryGetsAVoteCounted(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.ShareQuery, wire.TicketQuery} {
+	for _, kind := range queryKinds {
 		x := newTapped(t, kind)
 		for bit := range 8 * len(x.query.data) {
 			x.begin()
@@ -180,23 +167,6 @@ func TestOnlyAPeersFirstReplyCounts(t *testing.T) {
 		x := newTapped(t, kind)
 		if b := x.outcome(x.reply, x.reply, x.lie(x.peer.seed, testNetwork, asAsked)); !b.isTrueVote() || x.caller.Counters.Votes != 1 {
 			t.Errorf("kind %d: %d votes, and %q", kind, x.caller.Counters.Votes, b.Reply)
-		}
-	}
-}
-
-func TestASealingPeerIsNeverAskedToSign(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.ShareQuery, wire.TicketQuery} {
-		x := newTapped(t, kind)
-		for range 3 {
-			x.ask()
-			retry := testWire.AppendPoll(nil, &wire.PollPacket{Kind: wire.Retry, Nonce: parse(t, x.query).Nonce})
-			*x.sent = nil
-			x.outcome(datagram{x.peer.host, x.caller.host, retry}, x.lie(x.other.seed, testNetwork, asAsked))
-			for _, d := range append(*x.sent, x.query) {
-				if wire.KindOf(d.data) == wire.Query {
-					t.Fatalf("after kind %d, a Retry, a bad reply and silence: %x", kind, d.data)
-				}
-			}
 		}
 	}
 }
@@ -283,14 +253,12 @@ func TestAHostilePeerCostsBoundedWork(t *testing.T) {
 }
 
 func TestAMisaddressedOrInadmissibleQueryGetsNothing(t *testing.T) {
-	for _, kind := range []wire.Kind{wire.Query, wire.ShareQuery} {
-		x := newTapped(t, kind)
-		relayed := parse(t, x.query)
-		relayed.Cookie = x.other.cookieFor(x.caller.host)
-		for _, query := range []datagram{{x.caller.host, x.other.host, testWire.AppendPoll(nil, relayed)}, x.other.queryFrom(prefix.V4(10<<24|1, 7946))} {
-			if reply := x.replyOf(x.other, query); reply.data != nil {
-				t.Errorf("kind %d: %v got %x", kind, query.from, reply.data)
-			}
+	x := newTapped(t, wire.ShareQuery)
+	relayed := parse(t, x.query)
+	relayed.Cookie = x.other.cookieFor(x.caller.host)
+	for _, query := range []datagram{{x.caller.host, x.other.host, testWire.AppendPoll(nil, relayed)}, x.other.queryFrom(prefix.V4(10<<24|1, 7946))} {
+		if reply := x.replyOf(x.other, query); reply.data != nil {
+			t.Errorf("%v got %x", query.from, reply.data)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package poll
 
 import (
 	"bytes"
-	"crypto/sha512"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -23,28 +22,6 @@ const (
 
 var testWire = wire.NewNetwork(testNetwork)
 
-// hashScheme is a quick stand-in that still binds key and message.
-type hashScheme struct{}
-
-type hashSigner sign.Key
-
-// Signer has the seed's real ID, with which replies are sealed.
-func (hashScheme) Signer(seed [32]byte) sign.Signer {
-	return hashSigner(sign.Ed25519{}.Signer(seed).Key())
-}
-
-func (s hashSigner) Key() sign.Key { return sign.Key(s) }
-
-func (s hashSigner) Sign(message []byte) sign.Signature {
-	return sha512.Sum512(append(s[:], message...))
-}
-
-func (hashScheme) Verify(claims []sign.Claim) {
-	for i := range claims {
-		claims[i].Valid = hashSigner(claims[i].Key).Sign(claims[i].Message) == claims[i].Signature
-	}
-}
-
 type datagram struct {
 	from, to prefix.Host
 	data     []byte
@@ -55,7 +32,6 @@ type world struct {
 	t      testing.TB
 	now    time.Duration
 	random *rand.Rand
-	scheme sign.Scheme
 	nodes  map[prefix.Host]*node
 	// carry is given each packet that is sent. It delivers it at once unless a test replaces it.
 	carry func(datagram)
@@ -70,8 +46,8 @@ type event struct {
 	do func()
 }
 
-func newWorld(t testing.TB, scheme sign.Scheme) *world {
-	w := &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), scheme: scheme, nodes: map[prefix.Host]*node{}}
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), nodes: map[prefix.Host]*node{}}
 	w.carry = func(d datagram) { w.deliverAfter(0, d) }
 	return w
 }
@@ -123,12 +99,10 @@ type node struct {
 	// sessions has those of its callers' seats.
 	sessions map[*node]*seal.Session
 	*Core
-	world  *world
-	host   prefix.Host
-	seed   [32]byte
-	signer sign.Signer
-	// signs has its callers take it for a node of an earlier release.
-	signs   bool
+	world   *world
+	host    prefix.Host
+	seed    [32]byte
+	signer  sign.Signer
 	cookies keyed.Hash
 	due     time.Duration
 }
@@ -139,7 +113,7 @@ func public(i int) prefix.Host { return prefix.V4(uint32(20<<8+i)<<16|1, 7946) }
 // start adds a node that replies with its address.
 func (w *world) start(host prefix.Host) *node {
 	n := &node{world: w, host: host, seed: w.secret()}
-	n.signer = w.scheme.Signer(n.seed)
+	n.signer = sign.Ed25519{}.Signer(n.seed)
 	w.nodes[host] = n
 	n.restart()
 	return n
@@ -149,7 +123,7 @@ func (w *world) start(host prefix.Host) *node {
 func (n *node) restart() {
 	w := n.world
 	n.cookies, n.due = keyed.New(w.random), Never
-	n.Core = New(Config{Network: testNetwork, Sealer: seal.NewResponder(testWire, n.seed), Scheme: w.scheme, Signer: n.signer, Random: rand.New(rand.NewChaCha8(w.secret())), Sampler: n, Outbox: n}, w.now)
+	n.Core = New(Config{Network: testNetwork, Sealer: seal.NewResponder(testWire, n.seed), Random: rand.New(rand.NewChaCha8(w.secret())), Sampler: n, Outbox: n}, w.now)
 	n.SetReply([]byte(n.host.String()), Never)
 }
 
@@ -191,7 +165,7 @@ func (n *node) sampled(peers ...*node) (dealt []Peer) {
 		if p.sessions[n] == nil {
 			p.sessions[n] = new(seal.Session)
 		}
-		dealt = append(dealt, Peer{Host: p.host, Key: p.signer.Key(), Cookie: p.cookieFor(n.host), Signs: p.signs, Session: p.sessions[n]})
+		dealt = append(dealt, Peer{Host: p.host, Key: p.signer.Key(), Cookie: p.cookieFor(n.host), Session: p.sessions[n]})
 	}
 	return dealt
 }
@@ -215,7 +189,7 @@ func (n *node) poll(request Request) *Poll {
 
 // queryFrom returns a query that proves its source.
 func (n *node) queryFrom(from prefix.Host) datagram {
-	query := wire.PollPacket{Kind: wire.Query, Cookie: n.cookieFor(from), Target: n.host, Data: []byte("red or blue?")}
+	query := wire.PollPacket{Kind: wire.TicketQuery, Cookie: n.cookieFor(from), Data: []byte("red or blue?")}
 	n.world.queries++
 	binary.LittleEndian.PutUint64(query.Nonce[:], n.world.queries)
 	return datagram{from, n.host, testWire.AppendPoll(nil, &query)}

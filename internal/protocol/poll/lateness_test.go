@@ -8,7 +8,7 @@ import (
 
 // askTwenty returns a node, and a request for it to 20 others. No packet is carried.
 func askTwenty(t *testing.T) (*node, Request) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n, request := w.start(public(roundSize)), Request{Places: roundSize, Timeout: usualTimeout, Changed: func() {}}
 	for i := range roundSize {
 		request.Peers = append(request.Peers, n.sampled(w.start(public(i)))...)

@@ -28,7 +28,7 @@ func peerNumber(h prefix.Host) int { return int(h.Lo-public(0).Lo) >> 16 }
 func isHostile(h prefix.Host) bool { return peerNumber(h)%10 == 0 }
 
 func newInternet(t *testing.T, slowest time.Duration, loss float64) *internet {
-	w := &internet{world: newWorld(t, hashScheme{})}
+	w := &internet{world: newWorld(t)}
 	w.caller = w.start(public(internetPeers))
 	for i := range internetPeers {
 		w.peers = append(w.peers, w.start(public(i)))
@@ -161,7 +161,7 @@ func TestAPollEndsWithItsLastReplyAndTellsOfEachOnlyIfEager(t *testing.T) {
 }
 
 func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	caller := w.start(public(0))
 	request := Request{Peers: caller.sampled(w.start(public(1))), Places: maxPlaces, Timeout: time.Second, Changed: func() {}}
 	first, _ := caller.Start(w.now, request)
@@ -176,7 +176,7 @@ func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
 }
 
 func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n, sent := w.start(public(0)), w.capture()
 	n.Take(w.now)
 	for i := range maxWaiting + 5 {
@@ -313,7 +313,7 @@ func TestOneLostPacketCostsNoVoteHoweverManyPeersAreSilent(t *testing.T) {
 // A split silences most of a reading too. But a queue would delay all of it.
 func TestARepeatIsAnsweredUnlessTheWholeReadingWasLate(t *testing.T) {
 	for prompt, want := range map[int]int{0: 1, 1: 2, Witnesses/2 - 1: 2} {
-		w := newWorld(t, hashScheme{})
+		w := newWorld(t)
 		n, sent := w.start(public(0)), w.capture()
 		reading := &volley{sent: w.now, answers: prompt}
 		for i := range reading.took {

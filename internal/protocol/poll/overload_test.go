@@ -87,7 +87,7 @@ const farmAttackers = 3
 
 // newFarm has so many slow hosts. It runs for a time.
 func newFarm(t *testing.T, slow int, span time.Duration) *farm {
-	f, byHost := &farm{world: newWorld(t, hashScheme{})}, map[prefix.Host]*host{}
+	f, byHost := &farm{world: newWorld(t)}, map[prefix.Host]*host{}
 	f.began = f.now
 	for i := range 30 {
 		h := &host{node: f.start(public(i)), socket: map[time.Duration][]datagram{}, read: f.now / time.Millisecond, peers: byHost}

@@ -45,7 +45,7 @@ type trouble struct {
 // without a repeat, and how many hostile ones do each second.
 func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, others, hostile float64) {
 	const warmUp, span = 2 * limit.QuotaPeriod, 3 * limit.QuotaPeriod
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	n := w.start(public(livePrefixes))
 	n.config.Signer = blankSigner{}
 	var flooders [64]prefix.Host

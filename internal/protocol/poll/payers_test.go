@@ -11,7 +11,7 @@ import (
 func TestEverNewCallersNeitherPassTheRationNorStarveASteadyOne(t *testing.T) {
 	const span, step = 2 * time.Minute, 50 * time.Millisecond
 	for seed := range uint64(90) {
-		w, random := newWorld(t, hashScheme{}), rand.New(rand.NewPCG(seed, 1))
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
 		n, began := w.start(public(0)), w.now
 		rate, loops, life := usualPace+float64(random.IntN(200)), 1+random.IntN(8), step<<random.IntN(9)
 		n.ration.rate = rate

@@ -1,24 +1,14 @@
 package poll
 
 import (
-	"bytes"
 	"encoding/binary"
 
 	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// The kind of a query says how its reply is proved. It is chosen once for each ballot, by
-// what the peer has signed, so nothing that comes later can have a weaker proof accepted.
-
 // prepare chooses a ballot's kind of query, and its nonce.
 func (c *Core) prepare(b *Ballot) {
-	if b.peer.Signs {
-		b.kind = wire.Query
-		c.draw(b.nonce[:])
-		return
-	}
 	c.draw(b.nonce[:wire.ShortNonce])
 	if b.session, b.agreed = *b.peer.Session, *b.peer.Session != (seal.Session{}); b.agreed {
 		b.kind = wire.TicketQuery
@@ -48,15 +38,6 @@ func (b *Ballot) query() wire.PollPacket {
 // check returns what a reply says, if it is the peer's to this ballot's query.
 func (c *Core) check(b *Ballot, reply *wire.PollPacket) (_ wire.Flags, data []byte, valid bool) {
 	query, peer := b.query(), &b.peer
-	if peer.Signs != (reply.Kind == wire.Reply) {
-		return 0, nil, false
-	}
-	if peer.Signs {
-		c.transcript = c.network.AppendReplyTranscript(c.transcript[:0], &query, reply)
-		claim := []sign.Claim{{Key: peer.Key, Signature: reply.Signature, Message: c.transcript}}
-		c.config.Scheme.Verify(claim)
-		return reply.Flags, bytes.Clone(reply.Data), claim[0].Valid
-	}
 	// A silent peer thus costs no agreement, and a lying one no more than one.
 	if !b.agreed {
 		if b.session, b.agreed = c.opener.Agree(&b.poll.share, peer.Key, peer.Host); !b.agreed {
@@ -71,15 +52,4 @@ func (c *Core) check(b *Ballot, reply *wire.PollPacket) (_ wire.Flags, data []by
 		*peer.Session = seal.Session{} // another program may have taken over the peer's key
 	}
 	return vote.Flags, vote.Data, valid
-}
-
-// prove returns the reply to a query, unless that has a share of low order.
-func (c *Core) prove(query *wire.PollPacket, flags wire.Flags, data []byte) (reply wire.PollPacket, ok bool) {
-	if query.Kind != wire.Query {
-		return c.config.Sealer.Seal(query, flags, data)
-	}
-	reply = wire.PollPacket{Kind: wire.Reply, Flags: flags, Nonce: query.Nonce, Data: data}
-	c.transcript = c.network.AppendReplyTranscript(c.transcript[:0], query, &reply)
-	reply.Signature = c.config.Signer.Sign(c.transcript)
-	return reply, true
 }

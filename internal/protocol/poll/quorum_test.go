@@ -39,7 +39,7 @@ func naiveDecision(script []scripted, places, quorum int) (at time.Duration, agr
 }
 
 func TestAQuorumEndsAPollAtTheDecidingVoteAndNeverChangesItsOutcome(t *testing.T) {
-	w := newWorld(t, hashScheme{})
+	w := newWorld(t)
 	outcomes := map[[2]bool]int{}
 	for trial := range 600 {
 		distinct := 1 + w.random.IntN(12)

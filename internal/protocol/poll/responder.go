@@ -115,7 +115,7 @@ func (c *Core) reply(to, local prefix.Host, query *wire.PollPacket, flags wire.F
 	if c.steps.overloaded {
 		flags |= wire.Overloaded
 	}
-	reply, ok := c.prove(query, flags, data)
+	reply, ok := c.config.Sealer.Seal(query, flags, data)
 	if !ok {
 		c.Counters.Dropped++
 		return

@@ -121,13 +121,7 @@ func (p *Presence) ReplyFlags() wire.Flags {
 }
 
 // AnswerFlags returns those of the answer to a challenge.
-func (p *Presence) AnswerFlags() wire.Flags {
-	flags := p.ReplyFlags() | p.standbyFlag()
-	if p.Standing().Answering {
-		flags |= wire.Votes
-	}
-	return flags
-}
+func (p *Presence) AnswerFlags() wire.Flags { return p.ReplyFlags() | p.standbyFlag() }
 
 func (p *Presence) standbyFlag() wire.Flags {
 	if p.Standing().Standby {

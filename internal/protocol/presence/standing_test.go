@@ -15,8 +15,8 @@ func TestANodeThatCannotVoteIsOnStandbyInANetworkThatVotes(t *testing.T) {
 		t.Error("it is not on standby before its application has started")
 	}
 	l.SetAnswering(l.now + newsTime)
-	if l.AnswerFlags() != wire.Votes {
-		t.Error("a node that answers does not say just that")
+	if l.AnswerFlags() != 0 {
+		t.Error("a node that answers is still on standby")
 	}
 	l.run(newsTime)
 	if l.AnswerFlags() != wire.Standby {
@@ -41,7 +41,7 @@ func TestNoClaimOfItsPeersMovesANodeOnOrOffStandby(t *testing.T) {
 			for range 20 * 300 {
 				var flags wire.Flags
 				if random.Float64() < claiming {
-					flags = wire.Votes | wire.Standby
+					flags = wire.Standby
 				}
 				if l.NoteDraw(flags); l.Standing().Standby != votes {
 					t.Fatalf("with votes = %t, the claims of %v of the draws do", votes, claiming)

@@ -26,7 +26,6 @@ func answerable(v *View) (prepare func(guest prefix.Host) (deliver func())) {
 	v.x.Begin(time.Second, out)
 	return func(guest prefix.Host) func() {
 		answer := wire.Packet{Kind: wire.Answer, Nonce: out.Nonce, Key: signer.Key()}
-		answer.ReturnToken(new(out.Packet))
 		answer.Signature = signer.Sign(network.AppendTranscript(nil, &answer, guest))
 		return func() {
 			v.x.OnReply(guest, prefix.Host{}, &answer)

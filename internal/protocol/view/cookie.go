@@ -1,24 +1,20 @@
 package view
 
-import (
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
-)
+import "github.com/tessellate/peersample/internal/protocol/prefix"
 
-// Terms returns how to ask a peer of the round that was just dealt: the cookie that proves
-// the node's address to it, and whether its answer has said that it only signs its votes.
-func (v *View) Terms(peer *Peer) (cookie uint64, signs bool) {
+// Cookie returns what proves the node's address to a peer of the round that was just dealt.
+func (v *View) Cookie(peer *Peer) uint64 {
 	for _, s := range v.seatsOf(peer.Prefix) {
 		if &s.holder == peer {
-			return s.cookie, s.flags&wire.Seals == 0
+			return s.cookie
 		}
 	}
 	for i := range v.spares {
 		if s := &v.spares[i]; &s.Peer == peer {
-			return s.Cookie, s.Flags&wire.Seals == 0
+			return s.Cookie
 		}
 	}
-	return 0, false
+	return 0
 }
 
 // KeepCookie replaces a peer's cookie with a newer one, wherever it is seated or waits to be.

@@ -20,8 +20,8 @@ var (
 // markSize bytes of the network's digest are in every header, from markAt on.
 const markAt, markSize = 2, 6
 
-// briefMark is added to the length of the service key in a brief Answer.
-const briefMark = 0x80
+// lengthMark is added to the length of the service key in an Answer.
+const lengthMark = 0x80
 
 var zeros [MaxPacket]byte
 
@@ -43,10 +43,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	if p.Kind == Push {
 		return appendHost(b, p.Host)
 	}
-	echo, length := &p.Nonce, byte(len(p.ServiceKey))
-	if p.Kind == Answer && p.Brief {
-		echo, length = &p.Token, length|briefMark
-	}
+	echo := p.Echo()
 	b = append(b, echo[:]...)
 	switch p.Kind {
 	case Pull:
@@ -57,7 +54,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Ping, Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
-		b = append(append(appendHost(b, p.Host), p.Token[:]...), p.Offer...)
+		b = append(append(appendHost(b, p.Host), p.Nonce[:]...), p.Offer...)
 		b = append(b, zeros[:start+ChallengeSize-termsSize-editionSize-len(b)]...)
 		return appendEdition(order.AppendUint32(order.AppendUint32(b, p.Terms.Unit), p.Terms.ShrunkAt), p.Edition)
 	case Fetch, Piece:
@@ -68,7 +65,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		b = append(b, p.Key[:]...)
 		b = append(b, p.Signature[:]...)
 		b = order.AppendUint16(b, p.ServicePort)
-		b = append(b, length)
+		b = append(b, byte(len(p.ServiceKey))|lengthMark)
 		return append(append(b, p.ServiceKey...), p.Path...)
 	case Peers:
 		return append(b, p.Tips...)
@@ -102,7 +99,7 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 	case Ping, Cookie:
 		p.Host = readHost(body)
 	case Challenge:
-		p.Host, p.Token, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
+		p.Host, p.Nonce, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
 		p.Offer = body[hostSize+nonceSize:][:offerSize]
 		terms := body[len(body)-editionSize-termsSize:]
 		p.Terms = Terms{order.Uint32(terms), order.Uint32(terms[4:])}
@@ -112,11 +109,7 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		p.Facts, p.Host, body = n.readFacts(b[markAt:]), readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
-		length := body[serviceHeadSize-1]
-		if p.Brief = length&briefMark != 0; p.Brief {
-			p.Token, p.Nonce = p.Nonce, NonceOf(p.Nonce)
-		}
-		end := serviceHeadSize + int(length&^briefMark)
+		end := serviceHeadSize + int(body[serviceHeadSize-1]^lengthMark)
 		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[serviceHeadSize:end], body[end:]
 	case Peers:
 		p.Tips = body
@@ -147,7 +140,7 @@ func wellSized(kind Kind, b []byte) bool {
 		if len(b) < AnswerSize || len(b) > ChallengeSize {
 			return false
 		}
-		path := len(b) - AnswerSize - int(b[AnswerSize-1]&^briefMark)
+		path := len(b) - AnswerSize - int(b[AnswerSize-1]^lengthMark)
 		return path >= 0 && path%nonceSize == 0
 	case Pull:
 		// Even a brief one pays for the Cookie that it may get. A crawl's lists are not rationed at first, so it pays for those.

@@ -5,10 +5,10 @@ package wire
 //	clock(4) size(2)
 //
 // They take no room, so an Answer still never outgrows its Challenge. They are XORed into the header's mark of the
-// network, which an Answer does not need: its token shows which Challenge it answers, and its signature covers the network.
+// network, which an Answer does not need: its nonce shows which Challenge it answers, and its signature covers the network.
 // Only a Challenge with WantsFacts gets them, and a sender that states none leaves the mark as it is.
 //
-// They are not signed. Only the peer, or whoever is on the path to it, has the token, and that one could as well answer with a key of its own.
+// They are not signed. Only the peer, or whoever is on the path to it, has the nonce, and that one could as well answer with a key of its own.
 
 // Facts are what a peer states of itself. Zero is not stated.
 type Facts struct {

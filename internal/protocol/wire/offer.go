@@ -4,7 +4,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
-// A challenger may offer, after the token, to take a box in place of the signature:
+// A challenger may offer, after the nonce, to take a box in place of the signature:
 //
 //	kind(1) ID(32) share(32) or ticket(16)
 //
@@ -31,7 +31,7 @@ func (p *Packet) OfferTo(id sign.Key) (query PollPacket, ok bool) {
 		return query, false
 	}
 	named, rest := sign.Key(p.Offer[1:]), p.Offer[1+len(id):]
-	query = PollPacket{Kind: Kind(p.Offer[0]), Nonce: p.Nonce, Target: p.Host, Share: Share(rest), Ticket: Ticket(rest), ForAnswer: true}
+	query = PollPacket{Kind: Kind(p.Offer[0]), Nonce: p.Echo(), Target: p.Host, Share: Share(rest), Ticket: Ticket(rest), ForAnswer: true}
 	return query, query.Kind == ShareQuery && (named == id || named == sign.Key{}) || query.Kind == TicketQuery && named == id
 }
 

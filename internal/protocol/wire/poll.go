@@ -5,21 +5,11 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
-// The kinds of a poll whose reply is signed, which earlier releases use. They have the usual header, and go on:
-//
-//	Query  nonce(16) target(18) query(0..1,024)
-//	Reply  nonce(16) signature(64) reply(0..1,024)
-//	Retry  nonce(16)
-//
-// No query is padded. One of any kind without a valid cookie gets only a Retry, which is
-// smaller than any query and has the cookie to ask again with.
-const (
-	Query Kind = iota + 8
-	Reply
-	Retry
-)
+// Retry has the usual header and a nonce. No query is padded, so one without a valid cookie gets
+// only a Retry, which is smaller than any query and has the cookie to ask again with.
+const Retry Kind = 10
 
-// The kinds of a poll whose reply is sealed. They are most of a voter's bytes, so they have
+// The other kinds of a poll are most of a voter's bytes, so they have
 // only the header's version and kind. The network is part of their keys. They go on:
 //
 //	ShareQuery   cookie(8) nonce(8) target(18) share(32) query(0..1,024)
@@ -35,19 +25,17 @@ const (
 
 // What a packet says of its sender's part in votes.
 const (
-	// Votes (Answer, signed): an application answers polls there. Only earlier releases read it.
-	Votes Flags = 0x01
 	// Standby (Answer, signed): count the sender for the floor, and return it only as far as the floor needs it.
 	// (Challenge, and beside Announce): the sender wants no place that another host could have.
 	Standby Flags = 0x04
-	// Seals (Answer, signed): the sender seals its replies, so take no other kind from it.
+	// Seals (Answer, signed): the sender seals its votes. Release 0.8 asks no other kind of a node that says so.
 	Seals Flags = 0x08
 )
 
-// Declined (Reply, signed; SealedReply, in the box): the sender's application has no reply to this query.
+// Declined (SealedReply, in the box): the sender's application has no reply to this query.
 const Declined Flags = 0x01
 
-// Overloaded (a vote, under its seal or signature): the sender is short of CPU, and asks for fewer polls.
+// Overloaded (SealedReply, in the box): the sender is short of CPU, and asks for fewer polls.
 const Overloaded Flags = 0x80
 
 const (
@@ -55,28 +43,22 @@ const (
 	// round number with which both fit MaxPacket.
 	MaxPollData = 1024
 
-	retrySize      = headerSize + nonceSize
-	emptyQuerySize = retrySize + hostSize
-	emptyReplySize = retrySize + len(sign.Signature{})
+	retrySize = headerSize + nonceSize
 
 	// ShortNonce is how much of a Nonce the sealed kinds carry. The rest is zeros.
 	ShortNonce = 8
 	// A box has a byte of flags and a tag, and may have a key before the reply.
 	leastBox, mostBox = 1 + 16, 1 + 32 + MaxPollData + 16
-
-	// replyLabel starts what a Reply signs. Neither it nor transcriptLabel starts
-	// with the other, so no signature of one kind can pass as one of the other.
-	replyLabel = "peersample reply 1\x00"
 )
 
 // IsPoll reports whether packets of this kind belong to polls.
 func (k Kind) IsPoll() bool { return k.IsQuery() || k.IsVote() || k == Retry }
 
 // IsQuery reports whether packets of this kind ask for a vote.
-func (k Kind) IsQuery() bool { return k == Query || k == ShareQuery || k == TicketQuery }
+func (k Kind) IsQuery() bool { return k == ShareQuery || k == TicketQuery }
 
 // IsVote reports whether packets of this kind reply to a query.
-func (k Kind) IsVote() bool { return k == Reply || k == SealedReply }
+func (k Kind) IsVote() bool { return k == SealedReply }
 
 // Share is a caller's public X25519 key.
 type Share [32]byte
@@ -89,17 +71,15 @@ type Salt [8]byte
 
 // PollPacket is any packet of a poll. Its kind decides which fields count.
 type PollPacket struct {
-	Kind  Kind
-	Flags Flags
+	Kind Kind
 	// Cookie is the sender's proof in a query, and a fresh one in a Retry.
 	Cookie uint64
 	Nonce  Nonce
-	// Target is the address to which a Query or a ShareQuery is sent.
-	Target    prefix.Host
-	Share     Share
-	Ticket    Ticket
-	Salt      Salt
-	Signature sign.Signature
+	// Target is the address to which a ShareQuery is sent.
+	Target prefix.Host
+	Share  Share
+	Ticket Ticket
+	Salt   Salt
 	// ForAnswer marks the query of a Challenge's offer. It is sealed apart, so that no Answer's box is a vote, nor the reverse.
 	ForAnswer bool
 	// Data is the application's query or reply, or a box. After ParsePoll it points into the parsed bytes.
@@ -115,16 +95,7 @@ func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 		b = append(append(b, Version, byte(p.Kind)), p.Nonce[:ShortNonce]...)
 		return append(append(b, p.Salt[:]...), p.Data...)
 	}
-	b = n.AppendMarshal(b, &Packet{Kind: p.Kind, Flags: p.Flags, Cookie: p.Cookie, Nonce: p.Nonce})
-	switch p.Kind {
-	case Query:
-		b = appendHost(b, p.Target)
-	case Reply:
-		b = append(b, p.Signature[:]...)
-	default:
-		return b
-	}
-	return append(b, p.Data...)
+	return n.AppendMarshal(b, &Packet{Kind: p.Kind, Cookie: p.Cookie, Nonce: p.Nonce})
 }
 
 // appendQuestion appends what follows the cookie of a ShareQuery or a TicketQuery.
@@ -149,21 +120,10 @@ func (n *Network) ParsePoll(b []byte, p *PollPacket) error {
 	if err := n.checkHeader(b); err != nil {
 		return err
 	}
-	*p = PollPacket{Kind: Kind(b[1]), Flags: Flags(b[8]), Cookie: order.Uint64(b[9:]), Nonce: Nonce(b[headerSize:])}
-	switch {
-	case p.Kind == Query && len(b) >= emptyQuerySize:
-		p.Target = readHost(b[retrySize:])
-		p.Data = b[emptyQuerySize:]
-	case p.Kind == Reply && len(b) >= emptyReplySize:
-		p.Signature = sign.Signature(b[retrySize:])
-		p.Data = b[emptyReplySize:]
-	case p.Kind == Retry && len(b) == retrySize:
-	default:
+	if KindOf(b) != Retry || len(b) != retrySize {
 		return ErrMalformed
 	}
-	if len(p.Data) > MaxPollData {
-		return ErrMalformed
-	}
+	*p = PollPacket{Kind: Retry, Cookie: order.Uint64(b[9:]), Nonce: Nonce(b[headerSize:])}
 	return nil
 }
 
@@ -208,17 +168,4 @@ func AppendSealedQuery(b []byte, query *PollPacket) []byte {
 // AppendParties appends whom a key is agreed with: a node of this network, by its whole ID, at an address.
 func (n *Network) AppendParties(b []byte, id sign.Key, target prefix.Host) []byte {
 	return appendHost(append(append(b, n.digest[:]...), id[:]...), target)
-}
-
-// AppendReplyTranscript appends what a Reply's signature covers: the network, the
-// query with its nonce and target, and the reply with its flags.
-func (n *Network) AppendReplyTranscript(b []byte, query, reply *PollPacket) []byte {
-	b = append(b, replyLabel...)
-	b = append(b, n.digest[:]...)
-	b = append(b, query.Nonce[:]...)
-	b = appendHost(b, query.Target)
-	b = order.AppendUint16(b, uint16(len(query.Data)))
-	b = append(b, query.Data...)
-	b = append(b, byte(reply.Flags))
-	return append(b, reply.Data...)
 }

@@ -3,17 +3,12 @@ package wire
 import (
 	"bytes"
 	"errors"
-	"strings"
 	"testing"
 )
 
 func pollExamples() []*PollPacket {
 	longest := bytes.Repeat([]byte{7}, MaxPollData)
 	return []*PollPacket{
-		{Kind: Query, Cookie: 5, Nonce: repeat(0xaa), Target: responder},
-		{Kind: Query, Target: wide, Data: longest},
-		{Kind: Reply, Flags: Declined, Nonce: repeat(0xaa), Signature: [64]byte{9}},
-		{Kind: Reply, Data: longest},
 		{Kind: Retry, Cookie: 5, Nonce: repeat(0xaa)},
 		{Kind: ShareQuery, Cookie: 5, Nonce: Nonce{1}, Target: responder, Share: Share{9}},
 		{Kind: ShareQuery, Target: wide, Data: longest},
@@ -45,25 +40,6 @@ func TestAPollPacketOfAWrongSizeOrNetworkIsRefused(t *testing.T) {
 		if err := NewNetwork("other").ParsePoll(packet, &p); example.Kind < ShareQuery && !errors.Is(err, ErrOtherNetwork) {
 			t.Errorf("kind %d in another network: %v", example.Kind, err)
 		}
-	}
-}
-
-// A node signs answers and replies with one key, and strangers choose parts of both.
-func TestNoReplyTranscriptIsThatOfAnAnswer(t *testing.T) {
-	answer := network.AppendTranscript(nil, &Packet{}, responder)
-	reply := network.AppendReplyTranscript(nil, &PollPacket{}, &PollPacket{})
-	labelled := bytes.HasPrefix(answer, []byte(transcriptLabel)) && bytes.HasPrefix(reply, []byte(replyLabel))
-	if !labelled || strings.HasPrefix(transcriptLabel, replyLabel) || strings.HasPrefix(replyLabel, transcriptLabel) {
-		t.Errorf("%q can be taken for %q", answer, reply)
-	}
-}
-
-func TestAQueryCannotLendItsEndToTheReply(t *testing.T) {
-	transcript := func(query, reply string) []byte {
-		return network.AppendReplyTranscript(nil, &PollPacket{Data: []byte(query)}, &PollPacket{Data: []byte(reply)})
-	}
-	if bytes.Equal(transcript("block?\x00yes, ", "no"), transcript("block?", "yes, \x00no")) {
-		t.Error("two exchanges have one transcript")
 	}
 }
 

@@ -24,25 +24,23 @@ func TestAPathOfSeveralHashesReachesItsRoot(t *testing.T) {
 }
 
 func TestEveryLeafOfEveryTreeReachesOneRootWithinItsRoom(t *testing.T) {
-	for keySize := range MaxServiceKey - nonceSize + 1 {
-		for _, brief := range []bool{false, true} {
-			var tree Tree
-			var leaves []Leaf
-			key, roots := make([]byte, keySize), map[Nonce]bool{}
-			for n := range byte(Leaves(key, brief)) {
-				leaves = append(leaves, Leaf{NonceOf(repeat(n)), repeat(n), brief})
-				tree.Build(leaves)
-				for i := range leaves {
-					sent, got := Packet{Kind: Answer, ServiceKey: key}, Packet{}
-					tree.Address(&sent, i)
-					if err := network.Parse(network.AppendMarshal(nil, &sent), &got); err != nil || got.Nonce != leaves[i].Nonce {
-						t.Fatalf("leaf %d of %d, beside %d bytes: %v", i, len(leaves), keySize, err)
-					}
-					roots[got.root()] = true
+	for keySize := range MaxServiceKey + 1 {
+		var tree Tree
+		var leaves []Nonce
+		key, roots := make([]byte, keySize), map[Nonce]bool{}
+		for n := range byte(Leaves(key)) {
+			leaves = append(leaves, repeat(n))
+			tree.Build(leaves)
+			for i := range leaves {
+				sent, got := Packet{Kind: Answer, ServiceKey: key}, Packet{}
+				tree.Address(&sent, i)
+				if err := network.Parse(network.AppendMarshal(nil, &sent), &got); err != nil || got.Nonce != leaves[i] {
+					t.Fatalf("leaf %d of %d, beside %d bytes: %v", i, len(leaves), keySize, err)
 				}
-				if len(roots) != len(leaves) {
-					t.Fatalf("%d trees have %d roots", len(leaves), len(roots))
-				}
+				roots[got.root()] = true
+			}
+			if len(roots) != len(leaves) {
+				t.Fatalf("%d trees have %d roots", len(leaves), len(roots))
 			}
 		}
 	}

@@ -9,11 +9,10 @@
 //
 //	Ping       nonce(16) target(18)
 //	Cookie     nonce(16) observed(18)
-//	Challenge  nonce(16) target(18) token(16) offer, zeros, terms(8) edition(20), 214 bytes in all
+//	Challenge  hash(16) target(18) nonce(16) offer, zeros, terms(8) edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most.
-//	           A brief one has the token in the nonce's place, and 128 added to the length.
-//	           Its header may hold Facts
+//	           The length has 128 added. Its header may hold Facts
 //	Pull       nonce(16) zeros, to 1,200 bytes in all; a brief one to 51
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
 //	           a packed part may come before the count; see AppendList
@@ -157,9 +156,7 @@ type Packet struct {
 	// being called (Challenge; Ping, where it may be zero), or the subject (Push).
 	Host prefix.Host
 
-	// Token is a Challenge's second secret, or zero. A brief Answer has it too, and its Nonce follows from it.
-	Token Nonce
-	// Brief marks the short form of an Answer, or of a Pull without Crawl.
+	// Brief marks a Pull without Crawl that is not padded.
 	Brief bool
 
 	// Answer only. After Parse, ServiceKey and Path point into the parsed bytes.
@@ -174,7 +171,7 @@ type Packet struct {
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips
 
-	// Offer may follow a Challenge's token; see AppendOffer. After Parse it points into the parsed bytes.
+	// Offer may follow a Challenge's nonce; see AppendOffer. After Parse it points into the parsed bytes.
 	Offer []byte
 	// Edition is that of a challenger's network file, and Terms say which sizes it has a use for.
 	Edition Edition

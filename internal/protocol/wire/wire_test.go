@@ -35,11 +35,10 @@ func examples() map[string]*Packet {
 		"Challenge": {Kind: Challenge, Flags: Seat, Nonce: nonce, Host: responder},
 		"Answer":    answer,
 		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
-		"Offer":     {Kind: Challenge, Nonce: NonceOf(other), Token: other, Offer: AppendOffer(nil, sign.Key{}, &PollPacket{Kind: ShareQuery, Share: Share{9}})},
+		"Offer":     {Kind: Challenge, Nonce: other, Offer: AppendOffer(nil, sign.Key{}, &PollPacket{Kind: ShareQuery, Share: Share{9}})},
 		"AskFacts":  {Kind: Challenge, Flags: WantsFacts, Nonce: nonce, Host: responder, Terms: Terms{ShrunkAt: 7}},
-		"Facts":     {Kind: Answer, Token: other, Brief: true, Host: caller, Facts: Facts{Clock: 1 << 31, Size: 900}},
+		"Facts":     {Kind: Answer, Nonce: other, Host: caller, Facts: Facts{Clock: 1 << 31, Size: 900}},
 		"BriefPull": {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce, Brief: true},
-		"Brief":     {Kind: Answer, Cookie: cookie, Token: other, Brief: true, Host: caller, ServiceKey: []byte{0xca, 0xfe}, Path: nonce[:]},
 		"Peers":     {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: AppendTips(nil, []prefix.Host{wide, caller})},
 		"Packed":    {Kind: Peers, Cookie: cookie, Nonce: nonce, Tips: packed},
 		"Push":      {Kind: Push, Flags: Introduce, Cookie: cookie, Host: wide},
@@ -76,6 +75,17 @@ func TestACrawlMustPayForItsList(t *testing.T) {
 	}
 }
 
+func TestAnAnswerWithoutItsLengthsMarkIsRefused(t *testing.T) {
+	for length := range lengthMark {
+		for size := AnswerSize; size <= ChallengeSize; size++ {
+			packet := append(network.AppendMarshal(nil, &Packet{Kind: Answer})[:AnswerSize-1], byte(length))
+			if err := network.Parse(append(packet, zeros[:size-AnswerSize]...), new(Packet)); !errors.Is(err, ErrMalformed) {
+				t.Fatalf("a length of %d in %d bytes: %v", length, size, err)
+			}
+		}
+	}
+}
+
 func TestTipsFillButNeverOverflowAPacket(t *testing.T) {
 	for _, c := range []struct {
 		hosts []prefix.Host
@@ -87,22 +97,6 @@ func TestTipsFillButNeverOverflowAPacket(t *testing.T) {
 		}
 		if got := len(p.Tips.AppendHosts(nil)); got != c.fit {
 			t.Errorf("%d tips came through, want %d", got, c.fit)
-		}
-	}
-}
-
-func TestTheTokenIsReturnedWhereItFitsAndIsSigned(t *testing.T) {
-	var challenge Packet
-	if err := network.Parse(network.AppendMarshal(nil, &Packet{Kind: Challenge, Nonce: repeat(1), Token: repeat(2)}), &challenge); err != nil {
-		t.Fatal(err)
-	}
-	for keySize := range MaxServiceKey + 1 {
-		answer := Packet{Kind: Answer, Nonce: challenge.Nonce, ServiceKey: make([]byte, keySize)}
-		plain := network.AppendTranscript(nil, &answer, caller)
-		answer.ReturnToken(&challenge)
-		returned, signed := bytes.Equal(answer.Path, bytes.Repeat([]byte{2}, nonceSize)), !bytes.Equal(plain, network.AppendTranscript(nil, &answer, caller))
-		if size := len(network.AppendMarshal(nil, &answer)); returned != (keySize <= 48) || signed != returned || size > ChallengeSize {
-			t.Errorf("beside a key of %d bytes: returned %v, signed %v, in %d bytes", keySize, returned, signed, size)
 		}
 	}
 }

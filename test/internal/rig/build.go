@@ -15,7 +15,7 @@ import (
 	"testing"
 )
 
-// Releases are the commits whose daemons and disks this one must work with, the latest first.
+// Releases are the commits whose disks this one must work with, the latest first.
 var Releases = []string{"9d205b9", "b8c71f6", "dc743fb", "b4fec10", "b3da1c1", "db8106c", "a150881"}
 
 // root is the repository, seen from the tests' directory.
@@ -58,6 +58,9 @@ func Release(t *testing.T, commit string) string {
 	tree := Source(t, commit)
 	return makeOnce(t, tree+".daemon", func() error { return build(tree, tree+".daemon") })
 }
+
+// Previous returns the path of the daemon of the latest release, beside which this one must work.
+func Previous(t *testing.T) string { return Release(t, Releases[0]) }
 
 // Source returns a directory that holds the files of one of the Releases.
 func Source(t *testing.T, commit string) string {

@@ -44,12 +44,7 @@ type world struct {
 // newWorld starts nodes in a prefix each, or in one of each family. The floor is
 // four fifths of the prefixes.
 func newWorld(t *testing.T, nodes int, dualStack bool) *world {
-	return newWorldOf(t, rig.Current(t), nodes, dualStack)
-}
-
-// newWorldOf is newWorld with a given build.
-func newWorldOf(t *testing.T, program string, nodes int, dualStack bool) *world {
-	w := &world{Internet: rig.NewInternet(t), program: program}
+	w := &world{Internet: rig.NewInternet(t), program: rig.Current(t)}
 	var sites []*rig.Site
 	for range nodes {
 		sites = append(sites, w.Attach(rig.NewHost(t)))

@@ -26,7 +26,7 @@ func TestBoldPumpHidesGhostsAmongBaitsThatStayNews(t *testing.T) {
 	if pong := r.ask(bait, wire.Ping, 0)[0]; pong.delay != waveTime {
 		t.Errorf("a bait answers a ping after %v", pong.delay)
 	}
-	if answer := r.ask(bait, wire.Challenge, wire.Seat)[0]; answer.Flags != wire.NotServing || !signedBy(&answer, bait) {
+	if answer := r.ask(bait, wire.Challenge, wire.Seat)[0]; answer.Flags != wire.NotServing|wire.Seals || !signedBy(&answer, bait) {
 		t.Errorf("a bait answers a challenge with %+v", answer)
 	}
 	r.now += waveTime

@@ -88,8 +88,11 @@ func TestAQueryThatComesAfterAReplyHasExpiredIsDeclinedWhereverTheNodeStoodStill
 			s.time += poll.GatherTime
 			s.step(s.Now())
 		}
-		declined, _ := seal.NewResponder(testWire, [32]byte{}).Seal(&wire.PollPacket{Kind: wire.TicketQuery}, wire.Declined, nil)
-		if len(s.sent) != 1 || !bytes.Equal(s.sent[0].Data, testWire.AppendPoll(nil, &declined)) {
+		isDeclined := func(flags wire.Flags) bool {
+			declined, _ := seal.NewResponder(testWire, [32]byte{}).Seal(&wire.PollPacket{Kind: wire.TicketQuery}, wire.Declined|flags, nil)
+			return bytes.Equal(s.sent[0].Data, testWire.AppendPoll(nil, &declined))
+		}
+		if len(s.sent) != 1 || !isDeclined(0) && !isDeclined(wire.Overloaded) {
 			t.Errorf("after a pause at point %d it sent %v", point, s.sent)
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -48,11 +47,6 @@ func inIPv6Network(random *rand.Rand) prefix.Host {
 	return prefix.Host{Hi: 0x2a01<<48 | random.Uint64()>>32, Lo: 1, Port: 1}
 }
 
-// blankSigner saves the time of a million signatures that nobody checks.
-type blankSigner struct{ sign.Signer }
-
-func (blankSigner) Sign([]byte) sign.Signature { return sign.Signature{} }
-
 // floodResult has the shares of queries that got a reply at the first try.
 type floodResult struct {
 	// A neighbour is an honest caller in the attackers' busiest prefix.
@@ -63,7 +57,6 @@ type floodResult struct {
 // flood sends a node a hundred times its honest queries, all with valid cookies, for a time.
 func flood(n *node, honestRate int, span time.Duration, source func(*rand.Rand) prefix.Host) floodResult {
 	w := n.world
-	n.config.Signer = blankSigner{}
 	w.carry = func(datagram) {}
 	var asked, served [4]float64
 	ask := func(kind int, from prefix.Host) {

@@ -99,10 +99,12 @@ type node struct {
 	// sessions has those of its callers' seats.
 	sessions map[*node]*seal.Session
 	*Core
-	world   *world
-	host    prefix.Host
-	seed    [32]byte
-	signer  sign.Signer
+	world  *world
+	host   prefix.Host
+	seed   [32]byte
+	signer sign.Signer
+	// asked is the session of queryFrom.
+	asked   seal.Session
 	cookies keyed.Hash
 	due     time.Duration
 }
@@ -189,10 +191,35 @@ func (n *node) poll(request Request) *Poll {
 
 // queryFrom returns a query that proves its source.
 func (n *node) queryFrom(from prefix.Host) datagram {
-	query := wire.PollPacket{Kind: wire.TicketQuery, Cookie: n.cookieFor(from), Data: []byte("red or blue?")}
+	query := n.ticketQuery()
+	query.Cookie = n.cookieFor(from)
 	n.world.queries++
 	binary.LittleEndian.PutUint64(query.Nonce[:], n.world.queries)
 	return datagram{from, n.host, testWire.AppendPoll(nil, &query)}
+}
+
+// ticketQuery is in the session that a first query has left.
+func (n *node) ticketQuery() wire.PollPacket {
+	if n.asked == (seal.Session{}) {
+		share := seal.NewShare([32]byte{1})
+		first := wire.PollPacket{Kind: wire.ShareQuery, Target: n.host, Share: share.Public}
+		reply, _ := n.config.Sealer.Seal(&first, 0, nil)
+		session, _ := n.opener.Agree(&share, n.signer.Key(), n.host)
+		vote, _ := n.opener.Open(session, &first, &reply)
+		n.asked = vote.Next
+	}
+	return wire.PollPacket{Kind: wire.TicketQuery, Ticket: n.asked.Ticket, Data: []byte("red or blue?")}
+}
+
+// voteIn opens the node's reply to a query that queryFrom has made.
+func (n *node) voteIn(d datagram) seal.Vote {
+	query, reply := n.ticketQuery(), parse(n.world.t, d)
+	query.Nonce = reply.Nonce
+	vote, opens := n.opener.Open(n.asked, &query, reply)
+	if !opens {
+		n.world.t.Fatalf("%x is no vote", d.data)
+	}
+	return vote
 }
 
 func (b *Ballot) isTrueVote() bool { return b.Err == nil && string(b.Reply) == b.peer.Host.String() }

@@ -192,7 +192,7 @@ func TestAnApplicationAnswersEachQueryOnceAndInTime(t *testing.T) {
 	if len(*sent) != 2 || n.Counters.ShedQueries != 5 {
 		t.Fatalf("%d packets, %+v", len(*sent), n.Counters)
 	}
-	yes, declined := parse(t, (*sent)[0]), parse(t, (*sent)[1])
+	yes, declined := n.voteIn((*sent)[0]), n.voteIn((*sent)[1])
 	if (*sent)[0].to != public(1) || string(yes.Data) != "yes" || declined.Flags != wire.Declined || len(declined.Data) != 0 {
 		t.Errorf("sent %+v and %+v", yes, declined)
 	}

@@ -94,7 +94,7 @@ func newFarm(t *testing.T, slow int, span time.Duration) *farm {
 		if i >= 30-slow {
 			h.cost = slowCost
 		}
-		h.signs, h.config.Outbox, byHost[h.host] = true, h, h
+		h.config.Outbox, byHost[h.host] = h, h
 		h.config.Witnesses = func(count int) (drawn []prefix.Host) {
 			for range count {
 				drawn = append(drawn, public(f.random.IntN(30)))
@@ -274,7 +274,6 @@ func TestAFloodGoesBeforeAnyHonestPoll(t *testing.T) {
 func TestAFloodWithinTheQuotasLeavesASlowApplicationMostOfItsVotes(t *testing.T) {
 	const span, honestRate, floodRate, capacity = 12 * time.Second, 1700, 20_000, 2700
 	o := newOffice(t, time.Second/capacity, usualTimeout, span)
-	o.node.config.Signer = blankSigner{}
 	callers := make([]prefix.Host, honestRate)
 	for i := range callers {
 		// Half are alone in their prefixes, and the others in ever larger crowds.

@@ -47,7 +47,6 @@ func voteAmong(t *testing.T, e electorate, rounds int, against trouble) (crowd, 
 	const warmUp, span = 2 * limit.QuotaPeriod, 3 * limit.QuotaPeriod
 	w := newWorld(t)
 	n := w.start(public(livePrefixes))
-	n.config.Signer = blankSigner{}
 	var flooders [64]prefix.Host
 	for i := range flooders {
 		flooders[i] = e.flooder(w.random)

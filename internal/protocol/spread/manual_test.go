@@ -25,7 +25,7 @@ func TestTheManualsVectors(t *testing.T) {
 	file, _ := netfile.Parse(signed) // Sign has parsed it
 	local, _ := netfile.Parse([]byte("serial = 1\n"))
 
-	vectors := strings.NewReplacer(" ", "", "...", strings.Repeat("00", 143)).Replace(string(page))
+	vectors := strings.NewReplacer(" ", "", "...", strings.Repeat("00", 127)).Replace(string(page))
 	for name, p := range map[string]wire.Packet{
 		"Challenge": {Kind: wire.Challenge, Host: prefix.V4(0xc0000201, 7946), Edition: file.Edition},
 		"Fetch":     {Kind: wire.Fetch, Flags: local.Rank().Flags(), Body: wire.FetchBody{Rank: local.Rank(), Offset: 2, Room: 10}.Marshal()},

@@ -103,8 +103,8 @@ type node struct {
 	host   prefix.Host
 	seed   [32]byte
 	signer sign.Signer
-	// asked is the session of queryFrom.
-	asked   seal.Session
+	// session is that of queryFrom.
+	session seal.Session
 	cookies keyed.Hash
 	due     time.Duration
 }
@@ -200,22 +200,22 @@ func (n *node) queryFrom(from prefix.Host) datagram {
 
 // ticketQuery is in the session that a first query has left.
 func (n *node) ticketQuery() wire.PollPacket {
-	if n.asked == (seal.Session{}) {
+	if n.session == (seal.Session{}) {
 		share := seal.NewShare([32]byte{1})
 		first := wire.PollPacket{Kind: wire.ShareQuery, Target: n.host, Share: share.Public}
 		reply, _ := n.config.Sealer.Seal(&first, 0, nil)
 		session, _ := n.opener.Agree(&share, n.signer.Key(), n.host)
 		vote, _ := n.opener.Open(session, &first, &reply)
-		n.asked = vote.Next
+		n.session = vote.Next
 	}
-	return wire.PollPacket{Kind: wire.TicketQuery, Ticket: n.asked.Ticket, Data: []byte("red or blue?")}
+	return wire.PollPacket{Kind: wire.TicketQuery, Ticket: n.session.Ticket, Data: []byte("red or blue?")}
 }
 
 // voteIn opens the node's reply to a query that queryFrom has made.
 func (n *node) voteIn(d datagram) seal.Vote {
 	query, reply := n.ticketQuery(), parse(n.world.t, d)
 	query.Nonce = reply.Nonce
-	vote, opens := n.opener.Open(n.asked, &query, reply)
+	vote, opens := n.opener.Open(n.session, &query, reply)
 	if !opens {
 		n.world.t.Fatalf("%x is no vote", d.data)
 	}

@@ -55,6 +55,8 @@ type Agent struct {
 	callers callers
 	pump    pump
 	leavers []leaver
+	trader  trader
+	timing  timing
 	// Scratch space, so that a reply allocates nothing for its packets.
 	incoming wire.Packet
 	buf      [wire.MaxPacket]byte
@@ -118,20 +120,23 @@ func (g *Agent) reveal(now time.Duration) {
 	if g.uses(now, scenario.Flicker) && (now-attack.Start.Duration)/attack.FlickerEvery.Duration%2 == 1 {
 		g.open = 0
 	}
+	if g.quits(now) {
+		g.open = 0
+	}
 }
 
 // hides reports whether a fake plays dead to this victim.
 func (g *Agent) hides(fake prefix.Host) bool {
 	p := g.army.plan
 	all := len(p.HostilePrefixes)
-	switch g.open {
-	case all:
+	switch {
+	case g.open == all && len(p.Spares) == 0:
 		return false
-	case 0:
+	case g.open == 0:
 		return true
 	}
-	owner, _ := p.Lookup(fake)
-	return (int(p.Fakes[owner.Index].Prefix)-g.first+all)%all >= g.open && !slices.Contains(g.node.Seeds, fake)
+	index, held := g.prefixOf(fake)
+	return !held || (index-g.first+all)%all >= g.open && !slices.Contains(g.node.Seeds, fake)
 }
 
 // own returns an identity in the next of the open hostile prefixes.
@@ -141,6 +146,9 @@ func (g *Agent) own() prefix.Host {
 }
 
 func (g *Agent) fakeIn(hostilePrefix int) prefix.Host {
+	if spare, traded := g.trader.spareFor[hostilePrefix]; traded {
+		return g.army.plan.Spares[spare].Addr
+	}
 	p := &g.army.plan.HostilePrefixes[hostilePrefix]
 	if g.army.frugal {
 		return g.army.front(hostilePrefix)

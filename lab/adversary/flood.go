@@ -39,6 +39,7 @@ func (g *Agent) Step(now time.Duration, honest uint64, out Outbox) {
 	ratio := g.floodRatio(now)
 	g.owed += float64(honest-g.counted) * ratio * floodMargin
 	g.revolve(now, g.stepped, out)
+	g.timing.age(now - g.stepped)
 	g.stepped, g.counted = now, honest
 	if g.reveal(now); g.open == 0 {
 		return

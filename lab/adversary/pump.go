@@ -73,8 +73,8 @@ func (g *Agent) isBait(fake prefix.Host) bool {
 	if !g.army.frugal {
 		return false
 	}
-	owner, _ := g.army.plan.Lookup(fake)
-	return fake != g.army.front(int(g.army.plan.Fakes[owner.Index].Prefix))
+	index, _ := g.prefixOf(fake)
+	return fake != g.fakeIn(index)
 }
 
 // baitDelay returns how long a fake waits before it answers a ping.

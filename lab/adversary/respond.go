@@ -15,7 +15,10 @@ import (
 // Fakes answer at once, never say that they are busy, and ask for no cookie.
 func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []byte, out Outbox) {
 	p := &g.incoming
-	if g.army.network.Parse(packet, p) != nil || g.hides(fake) || g.sulks(now, fake) {
+	if g.army.network.Parse(packet, p) != nil {
+		return
+	}
+	if g.timing.see(p); g.hides(fake) || g.sulks(now, fake) {
 		return
 	}
 	reply := wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
@@ -32,6 +35,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
+		g.trade(now, fake, victim, p, out)
 	case wire.Pull:
 		g.gossip(now, fake, victim, p, &reply, out)
 	case wire.Fetch:
@@ -87,13 +91,13 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.
 	if g.uses(now, scenario.Replay) {
 		delay = g.cheat(fake, victim, reply, out)
 	}
-	out.Send(fake, victim, g.encode(reply), max(delay, g.dawdle(now)))
+	out.Send(fake, victim, g.encode(reply), max(delay, g.dawdle(now), g.lurk(now)))
 }
 
 // dawdle returns how long to hold an answer back: until the next beat, unless the challenge would be given up by then.
 func (g *Agent) dawdle(now time.Duration) time.Duration {
-	const beat, longest = 5 * time.Second, 2750 * time.Millisecond
-	if wait := beat - now%beat; wait <= longest && g.uses(now, scenario.Dawdle) {
+	const beat = 5 * time.Second
+	if wait := beat - now%beat; wait <= longestHold && g.uses(now, scenario.Dawdle) {
 		return wait
 	}
 	return 0
@@ -115,6 +119,8 @@ func (g *Agent) gossip(now time.Duration, fake, victim prefix.Host, pull, reply 
 	switch {
 	case g.singledOut && g.attacking(now) && g.army.attack.Pumps():
 		named = g.pumpList(now, fake, hosts[:0])
+	case pull.Flags&wire.Crawl != 0 && g.uses(now, scenario.Shortlist):
+		named = g.shortlist(now, fake, pull.Flags, hosts[:0])
 	case tours && pull.Flags&wire.Sector != 0 && wire.Sectors(g.army.plan.Floors.At(now)) > 1:
 		named, replies = g.sectorList(now, fake, hosts[:0])
 	case tours:

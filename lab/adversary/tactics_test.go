@@ -239,14 +239,19 @@ func TestCannonForgesAndIntroducesTheBystander(t *testing.T) {
 }
 
 func TestMixedScenariosUseEveryTactic(t *testing.T) {
-	// These hold identities back, which would weaken the others. Each has a
+	// These hold identities or answers back, which would weaken the others. Each has a
 	// built-in of its own name instead.
-	alone := []scenario.Tactic{scenario.GhostPump, scenario.PoisonPump, scenario.CannonPump, scenario.Revolve, scenario.Sulk}
+	alone := []scenario.Tactic{scenario.GhostPump, scenario.PoisonPump, scenario.CannonPump, scenario.Revolve, scenario.Sulk, scenario.Trade, scenario.QuitAhead}
 	for _, tactic := range alone {
 		if s, err := scenario.Load(string(tactic), scenario.Overrides{}); err != nil || !s.Attack.Uses(tactic) {
 			t.Errorf("no built-in uses %s: %v", tactic, err)
 		}
 	}
+	haste, err := scenario.Load("haste", scenario.Overrides{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	alone = append(alone, haste.Attack.Tactics...)
 	for _, name := range []string{"liars", "tessellate"} {
 		s, err := scenario.Load(name, scenario.Overrides{})
 		if err != nil {

@@ -1,6 +1,7 @@
 package adversary
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -22,6 +23,8 @@ type stop struct {
 	// standIn is the dead address that is named in place of a member. It is the same
 	// for every victim and every time, so that lists seem to confirm each other.
 	standIn prefix.Host
+	// near says that it is on the shortlist.
+	near bool
 }
 
 // member is an honest node as lists name it.
@@ -53,12 +56,13 @@ func (a *Army) planTour() {
 	for i := range a.plan.HostilePrefixes {
 		a.tour = append(a.tour, stop{hostile: int32(i)})
 	}
+	near := a.nearest()
 	for i, first := range a.firsts {
 		standIn := author.deadBeside(first, prefixBits)
 		if len(a.empty) > 0 && a.attack.Uses(scenario.Ghosts) && author.random.oneIn(2) {
 			standIn = ghost(&author)
 		}
-		a.tour = append(a.tour, stop{members: a.honest[i], standIn: standIn})
+		a.tour = append(a.tour, stop{members: a.honest[i], standIn: standIn, near: near[i]})
 	}
 	for i := range a.tour {
 		j := author.random.below(i + 1)
@@ -78,6 +82,8 @@ const (
 	// skimmed names live hosts in some honest prefixes, and dead addresses for the others.
 	skimmed
 	tourLies
+	// shortlisted names live hosts in the near prefixes, and says nothing of the others. It is a tactic of its own.
+	shortlisted
 )
 
 // tourList appends a packed list for a victim that is catching up.
@@ -102,6 +108,10 @@ func (g *Agent) stretch(now time.Duration, stops []stop, lie tourLie, hosts []pr
 			if (int(s.hostile)-g.first+hostilePrefixes)%hostilePrefixes < g.open {
 				hosts = append(hosts, g.fakeIn(int(s.hostile)))
 				baits++
+			}
+		case lie == shortlisted && s.near:
+			if i := slices.IndexFunc(s.members, func(m member) bool { return m.answers(now) }); i >= 0 {
+				hosts = append(hosts, s.members[i].addr)
 			}
 		case lie == skimmed:
 			hosts = append(hosts, g.skim(now, s))

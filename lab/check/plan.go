@@ -31,13 +31,12 @@ func FromPlan(p *plan.Plan) *World {
 		w.Fakes = append(w.Fakes, fake.Addr)
 	}
 	w.Nodes = make([]Node, len(p.Nodes))
-	silent := p.Scenario.Attack.Uses(scenario.Drip) || p.Scenario.Attack.Uses(scenario.Flicker)
 	for i := range p.Nodes {
 		n := &p.Nodes[i]
 		w.Nodes[i] = Node{
 			Host: n.Addr, Skipped: 1 - p.Weight(n.Addr),
 			Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable() || n.NoClient, NoClient: n.NoClient, Slow: n.Link.Poor(),
-			Shunned: silent && adversary.SinglesOut(p.Scenario, i),
+			Shunned: p.Scenario.Attack.Shuns() && adversary.SinglesOut(p.Scenario, i),
 			Rate:    n.RoundsPerSecond * scenario.RoundSize, Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
 		}
 	}

@@ -124,9 +124,12 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 		}
 		if i := slices.IndexFunc(s.Starts, func(c measure.StartCost) bool { return c.Cause == r.Cause }); i >= 0 {
 			c := &s.Starts[i]
-			fmt.Fprintf(w, "  first 10s %.1f%% hostile (worst %.1f%%); until serving %v\n  first 30s %v; flows %.0f (median), %.0f (most)\n",
-				100*c.Share, 100*c.WorstShare, c.ToServe, c.Early, c.Flows.P50, c.Flows.Max)
+			fmt.Fprintf(w, "  first 10s %.2f±%.2f%% hostile (worst %.1f%%); until serving %v\n  first 30s %v; flows %.0f (median), %.0f (most)\n",
+				100*c.Share, 100*c.ShareError, 100*c.WorstShare, c.ToServe, c.Early, c.Flows.P50, c.Flows.Max)
 		}
+	}
+	if len(s.FirstSeconds) > 0 {
+		fmt.Fprintf(w, "each second of later starts, hostile (variance over binomial): %v\n", s.FirstSeconds)
 	}
 	if c := s.Steady; c != nil {
 		fmt.Fprintf(w, "steady 30s: %v; flows %.0f (mean), %d (most)\n", c.Load, c.MeanFlows, c.MaxFlows)
@@ -142,6 +145,6 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 		fmt.Fprintf(w, "neighbours of attackers get %.2f of their due (p10 %.2f)\n", e.Neighbours.Mean, e.Neighbours.P10)
 	}
 	if i := s.Independence; i != nil {
-		fmt.Fprintf(w, "rounds (and independent draws)\n  all:          %v\n  first minute: %v\n", i.All, i.Early)
+		fmt.Fprintf(w, "rounds (and independent draws)\n  all:          %v\n  first minute: %v\n  first 10s:    %v\n", i.All, i.Early, i.First)
 	}
 }

@@ -137,7 +137,9 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	bad, dead, squares := r.inspect(tally, t-latency, t, second(now), peers)
 	r.repeats.check(now, tally.prefixes)
 	r.samples += uint64(len(peers))
-	r.starts.Served(now, len(peers), bad)
+	if age, first := r.starts.Served(now, len(peers), bad); first && r.life.since > r.judge.world.Launched && len(peers) == RoundSize {
+		tally.FirstRounds.Note(age, bad)
+	}
 	if r.rounds != nil {
 		r.rounds.Add(now, tally.prefixes, r.drawable(second(now), measure.Ratio(bad, len(peers))), &tally.Independence)
 	}

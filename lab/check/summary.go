@@ -85,6 +85,7 @@ type Summary struct {
 	Cost         measure.Cost          `json:"cost"`
 	Recoveries   []Recovery            `json:"recovery"`
 	Starts       []measure.StartCost   `json:"starts"`
+	FirstSeconds []measure.FirstSecond `json:"first_seconds_of_later_starts,omitempty"`
 	Steady       *measure.SteadyCost   `json:"steady_30_seconds"`
 	BusiestSeed  *measure.SeedLoad     `json:"busiest_seed_per_second"`
 	Independence *measure.Independence `json:"independence"`
@@ -163,6 +164,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s.addCost(r)
 	s.addStarts(r)
+	s.FirstSeconds = r.totals.FirstRounds.Seconds()
 	s.HostRows = r.hostRows()
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
 	return s, nil

@@ -26,6 +26,7 @@ type Totals struct {
 	Unowned               uint64
 	Steady                measure.Steady
 	Independence          measure.RoundTotals
+	FirstRounds           measure.FirstRounds
 }
 
 // Bin is a few seconds of the run, with every sample, in a split or not.
@@ -55,6 +56,7 @@ func (t *Totals) add(o *Totals) {
 	t.Unowned += o.Unowned
 	t.Traffic.Add(o.Traffic)
 	t.Steady.Add(o.Steady)
+	t.FirstRounds.Add(&o.FirstRounds)
 	t.Independence.Add(&o.Independence)
 	for k := range t.Rounds {
 		t.Rounds[k] += o.Rounds[k]

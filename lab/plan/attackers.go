@@ -44,6 +44,26 @@ func (b *builder) settleAttackers() error {
 	return nil
 }
 
+// settleSpares gives traders a fresh prefix for every trade of the run. It comes
+// after all other addresses, so that the plan is the same with and without them.
+func (b *builder) settleSpares() error {
+	if !b.s.Attack.Uses(scenario.Trade) {
+		return nil
+	}
+	for range int(b.s.Attack.TradeShare * float64(len(b.HostilePrefixes)) * b.Duration.Minutes()) {
+		block, err := b.space.newBlock(&b.space.free, false)
+		if err != nil {
+			return fmt.Errorf("attack.trade_share: %w", err)
+		}
+		addrs, err := b.space.spread(block, 1)
+		if err != nil {
+			return fmt.Errorf("attacker range %w", err)
+		}
+		b.Spares = append(b.Spares, Fake{Addr: addrs[0]})
+	}
+	return nil
+}
+
 // reachableHomes returns the homes that count as live prefixes.
 func (b *builder) reachableHomes() []int {
 	var homes []int

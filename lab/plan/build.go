@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -31,12 +32,13 @@ func New(s *scenario.Scenario, hosts int) (*Plan, error) {
 		rng:  rand.New(rand.NewPCG(s.Seed, 0x706c616e)),
 	}
 	b.space = newSpace(b.rng, s)
-	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.setFloors, b.addJoiners, b.pickVictims, b.runTimetable, b.markTakenPorts} {
+	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.setFloors, b.addJoiners, b.pickVictims, b.runTimetable, b.settleSpares, b.markTakenPorts} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	b.Directory, b.owned = newDirectory(b.Nodes, b.Fakes), newSieve(b.Nodes, b.Fakes)
+	fakes := slices.Concat(b.Fakes, b.Spares)
+	b.Directory, b.owned = newDirectory(b.Nodes, fakes), newSieve(b.Nodes, fakes)
 	return b.Plan, nil
 }
 

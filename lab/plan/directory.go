@@ -10,7 +10,7 @@ import (
 
 // Owner is who holds an address.
 type Owner struct {
-	// Index is its place in Plan.Fakes if it is Fake, and else in Plan.Nodes.
+	// Index is its place in Plan.Nodes or, if it is Fake, in Plan.Fakes followed by Plan.Spares.
 	Index int
 	Link  network.Link
 }

@@ -33,10 +33,15 @@ func (b *builder) addNode(index int, addr prefix.Host, at time.Duration) {
 }
 
 func (b *builder) newLink() network.Link {
-	if links := b.s.Links; b.rng.Float64() < links.Poor {
+	links, lot := b.s.Links, b.rng.Float64()
+	if lot < links.Poor {
 		return network.NewLink(b.rng.Float64(), links.PoorLoss, true)
 	}
-	return network.NewLink(b.rng.Float64(), b.s.Links.Loss, false)
+	link := network.NewLink(b.rng.Float64(), links.Loss, false)
+	if lot < links.Poor+links.Far*(1-links.Poor) {
+		link.DelayMS += uint16(links.FarTrip.Milliseconds() / 2)
+	}
+	return link
 }
 
 // drawSeeds gives a founder other founders, and anyone else the scenario's mix.

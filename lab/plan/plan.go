@@ -28,6 +28,8 @@ type Plan struct {
 	// Fakes are the attackers' identities, grouped by prefix. They are up from
 	// time 0 and never leave.
 	Fakes []Fake
+	// Spares are the identities that traders move to, each in a prefix of its own. They add nothing to any count.
+	Spares []Fake
 	// HostilePrefixes are the prefixes that hold Fakes.
 	HostilePrefixes []HostilePrefix
 	// Rules group the addresses as every node does.

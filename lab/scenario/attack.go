@@ -23,7 +23,7 @@ const (
 // and name only their own hosts.
 type Tactic string
 
-// The tactics. Drip, Flicker and the pumps act only on the nodes that Attack.Victims picks.
+// The tactics. Drip, Flicker, QuitAhead, Trade and the pumps act only on the nodes that Attack.Victims picks.
 const (
 	Ghosts       Tactic = "ghosts"        // name addresses in empty IPv4 prefixes
 	Ghosts6      Tactic = "ghosts6"       // name addresses in ever new IPv6 prefixes
@@ -48,6 +48,11 @@ const (
 	Echo         Tactic = "echo"          // name third parties that send every datagram back
 	StealNonces  Tactic = "steal-nonces"  // answer in an honest node's name, with a nonce that has leaked
 	FalseSerials Tactic = "false-serials" // claim and offer network files that are forged, junk or never come
+	Trade        Tactic = "trade"         // give up a prefix that has just been drawn for a fresh one
+	QuitAhead    Tactic = "quit-ahead"    // all go silent whenever they have been lucky
+	Pounce       Tactic = "pounce"        // answer at once while lucky, and else as late as still counts
+	Shortlist    Tactic = "shortlist"     // name themselves and just enough near, live hosts to meet the floor
+	SlowLists    Tactic = "slow-lists"    // hold up the lists that a node which is catching up asks of honest ones
 )
 
 // Tactics returns every tactic.
@@ -56,6 +61,7 @@ func Tactics() []Tactic {
 		Ghosts, Ghosts6, Poison, AimedPoison, Cannon, FalseReady, NeverReady,
 		Drip, Flicker, Rekey, Replay, WrongAddress, Neighbours, Flatter,
 		GhostPump, PoisonPump, CannonPump, Revolve, Sulk, Dawdle, Echo, StealNonces, FalseSerials,
+		Trade, QuitAhead, Pounce, Shortlist, SlowLists,
 	}
 }
 
@@ -92,6 +98,14 @@ type Attack struct {
 	RekeyEvery Duration `toml:"rekey_every"`
 	// FlickerEvery is the length of each silence and each return under Flicker.
 	FlickerEvery Duration `toml:"flicker_every"`
+	// AnswerAfter is the least time for which every answer is held back.
+	AnswerAfter Duration `toml:"answer_after"`
+	// QuitFor is the length of each silence under QuitAhead.
+	QuitFor Duration `toml:"quit_for"`
+	// TradeShare is the share of their prefixes that they replace each minute under Trade.
+	TradeShare float64 `toml:"trade_share"`
+	// ListDelay is how much later honest lists come under SlowLists.
+	ListDelay Duration `toml:"list_delay"`
 
 	// Victims is the share of honest nodes that are singled out.
 	Victims float64 `toml:"victims"`
@@ -112,6 +126,9 @@ func (a *Attack) Uses(t Tactic) bool { return slices.Contains(a.Tactics, t) }
 // Pumps reports whether any tactic feeds lies to the victims' crawls.
 func (a *Attack) Pumps() bool { return a.Uses(GhostPump) || a.Uses(PoisonPump) || a.Uses(CannonPump) }
 
+// Shuns reports whether any tactic has attackers go silent toward their victims.
+func (a *Attack) Shuns() bool { return a.Uses(Drip) || a.Uses(Flicker) || a.Uses(QuitAhead) }
+
 // Sleepers returns how many of so many hostile prefixes hold only baits, and take no seat.
 func (a *Attack) Sleepers(prefixes int) int {
 	if a.Pumps() && a.Dose == Bold {
@@ -124,6 +141,7 @@ func defaultAttack() Attack {
 	return Attack{
 		PrefixShare: 0.10, IdentitiesPerNode: 4, Placement: Random, Flood: 100,
 		Dose: Mixed, RekeyEvery: Duration{3 * time.Second}, FlickerEvery: Duration{45 * time.Second},
+		QuitFor: Duration{20 * time.Second}, TradeShare: 0.1, ListDelay: Duration{1500 * time.Millisecond},
 	}
 }
 
@@ -137,6 +155,10 @@ func (a *Attack) validate() error {
 		oneOf("attack.dose", a.Dose, Bold, Sly, Mixed),
 		within("attack.rekey_every", a.RekeyEvery.Duration, time.Second, MaxDuration),
 		within("attack.flicker_every", a.FlickerEvery.Duration, time.Second, MaxDuration),
+		within("attack.answer_after", a.AnswerAfter.Duration, 0, time.Minute),
+		within("attack.quit_for", a.QuitFor.Duration, time.Second, MaxDuration),
+		within("attack.trade_share", a.TradeShare, 0, 10),
+		within("attack.list_delay", a.ListDelay.Duration, 0, 10*time.Second),
 		within("attack.victims", a.Victims, 0, 1),
 		within("attack.victim_flood", a.VictimFlood, 0, 10000),
 		within("attack.victim_flood_for", a.VictimFloodFor.Duration, 0, MaxDuration),
@@ -153,8 +175,8 @@ func (a *Attack) validate() error {
 			return err
 		}
 	}
-	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.PollFlood > 0 || a.Uses(Drip) || a.Uses(Flicker) || a.Pumps()) {
-		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, poll_flood, drip, flicker and the pumps would hit nobody")
+	if a.Victims == 0 && (a.VictimFlood > 0 || a.ChallengeFlood > 0 || a.PollFlood > 0 || a.Shuns() || a.Uses(Trade) || a.Pumps()) {
+		return errors.New("attack.victims is 0, so victim_flood, challenge_flood, poll_flood, drip, flicker, quit-ahead, trade and the pumps would hit nobody")
 	}
 	return oneOf("attack.placement", a.Placement, Random, EmptySlash8, Beside, Even, Sectors)
 }

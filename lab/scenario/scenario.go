@@ -124,6 +124,9 @@ type Links struct {
 	Poor float64 `toml:"poor"`
 	// PoorLoss is the share of packets lost to and from those nodes.
 	PoorLoss float64 `toml:"poor_loss"`
+	// Far is the share of the other nodes that are at least FarTrip, there and back, from everyone.
+	Far     float64  `toml:"far"`
+	FarTrip Duration `toml:"far_trip"`
 }
 
 // Default returns the settings that a scenario file starts from.
@@ -137,7 +140,7 @@ func Default() *Scenario {
 		Population:  Population{NATTimeout: Duration{30 * time.Second}},
 		Node:        Node{Floor: 1},
 		Clients:     Clients{RoundsPerSecond: 4},
-		Links:       Links{Loss: 0.01, Poor: 0.02, PoorLoss: 0.10},
+		Links:       Links{Loss: 0.01, Poor: 0.02, PoorLoss: 0.10, FarTrip: Duration{700 * time.Millisecond}},
 		Attack:      defaultAttack(),
 	}
 }
@@ -159,6 +162,8 @@ func (s *Scenario) Validate() error {
 		within("links.loss", s.Links.Loss, 0, 1),
 		within("links.poor", s.Links.Poor, 0, 1),
 		within("links.poor_loss", s.Links.PoorLoss, 0, 1),
+		within("links.far", s.Links.Far, 0, 1),
+		within("links.far_trip", s.Links.FarTrip.Duration, 0, 10*time.Second),
 		s.Population.validate(s.Nodes),
 		s.Attack.validate(),
 	}

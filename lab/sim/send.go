@@ -66,7 +66,7 @@ func (w *worker) route(o *outgoing, packet []byte) {
 	default:
 		st.agent.Overhear(w.now, o.to, from, packet, (*replyOutbox)(w))
 		if delay, arrives := w.plan.Network.Fate(w.now, st.link, o.owner.Link, st.random.Uint64()); arrives {
-			w.post(w.now+delay, from, o.owner.Index, o.to.Port, false, packet)
+			w.post(w.now+delay+st.agent.HoldsUp(w.now, packet), from, o.owner.Index, o.to.Port, false, packet)
 		}
 	}
 }

@@ -58,13 +58,14 @@ func (p *RoundPair) add(o RoundPair) {
 	p.Ideal.add(o.Ideal)
 }
 
-// RoundTotals holds all rounds, and those of the first minute of a stretch of serving.
-type RoundTotals struct{ All, Early RoundPair }
+// RoundTotals holds all rounds, and those of the first minute and the first 10 s of a stretch of serving.
+type RoundTotals struct{ All, Early, First RoundPair }
 
 // Add adds o to t.
 func (t *RoundTotals) Add(o *RoundTotals) {
 	t.All.add(o.All)
 	t.Early.add(o.Early)
+	t.First.add(o.First)
 }
 
 // Rounds measures one client's rounds, and beside them those of an ideal sampler
@@ -110,6 +111,9 @@ func (r *Rounds) Add(t time.Duration, prefixes []uint64, live int, totals *Round
 	pair := RoundPair{r.real.add(prefixes, expected), r.ideal.add(drawn, expected)}
 	if totals.All.add(pair); t-r.since < time.Minute {
 		totals.Early.add(pair)
+	}
+	if t-r.since < firstServing {
+		totals.First.add(pair)
 	}
 }
 
@@ -221,8 +225,9 @@ func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
 // Independence compares ordinary clients' rounds with independent draws.
 type Independence struct {
 	All Comparison `json:"all"`
-	// Early is the first minute of each stretch of serving, from its first round on.
+	// Early is the first minute of each stretch of serving, from its first round on, and First its first 10 s.
 	Early Comparison `json:"first_minute"`
+	First Comparison `json:"first_10_seconds"`
 }
 
 // Comparison puts the same figures of real and of independent rounds side by side.
@@ -262,11 +267,11 @@ func (t *RoundTotals) Independence() *Independence {
 	compare := func(p RoundPair) Comparison {
 		return Comparison{p.Real.Rounds, figures(p.Real), figures(p.Ideal), Optional(p.Real.Streaks, p.Ideal.Streaks)}
 	}
-	return &Independence{compare(t.All), compare(t.Early)}
+	return &Independence{compare(t.All), compare(t.Early), compare(t.First)}
 }
 
 func (c Comparison) String() string {
 	r, i := c.Real, c.Ideal
-	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d seen)",
-		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks)
+	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d±%.0f seen)",
+		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks, i.StreaksError)
 }

@@ -2,6 +2,7 @@ package measure
 
 import (
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -78,18 +79,20 @@ func (s *Starts) Begin(t time.Duration, cause string) {
 	s.Records, s.running, s.began = append(s.Records, StartRecord{Cause: cause}), true, t
 }
 
-// Served notes a round.
-func (s *Starts) Served(t time.Duration, samples, hostile int) {
+// Served notes a round. It returns how long the process had served by then, and whether that is within firstServing.
+func (s *Starts) Served(t time.Duration, samples, hostile int) (time.Duration, bool) {
 	if !s.running {
-		return
+		return 0, false
 	}
 	r := &s.Records[len(s.Records)-1]
 	if r.Samples == 0 {
 		s.firstRound = t
 	}
-	if t-s.firstRound < firstServing {
-		r.Samples, r.Hostile = r.Samples+uint64(samples), r.Hostile+uint64(hostile)
+	if t-s.firstRound >= firstServing {
+		return 0, false
 	}
+	r.Samples, r.Hostile = r.Samples+uint64(samples), r.Hostile+uint64(hostile)
+	return t - s.firstRound, true
 }
 
 // Carry notes traffic. Calm says that the node serves, and that there is no fault.
@@ -139,8 +142,9 @@ func (p Packets) per(n float64) Load {
 type StartCost struct {
 	Cause  string `json:"cause"`
 	Starts int    `json:"starts"`
-	// Share is the hostile share of their first 10 s of serving, and WorstShare that of the worst.
+	// Share is the hostile share of their first 10 s of serving, ShareError its standard error, and WorstShare that of the worst.
 	Share      float64 `json:"hostile_share_first_10_seconds"`
+	ShareError float64 `json:"hostile_share_first_10_seconds_error"`
 	WorstShare float64 `json:"worst_hostile_share_first_10_seconds"`
 	ToServe    Load    `json:"until_serving"`
 	Early      Load    `json:"first_30_seconds"`
@@ -194,6 +198,9 @@ func CostOf(records []StartRecord) StartCost {
 		}
 	}
 	c.Share, c.Flows = Ratio(sum.Hostile, sum.Samples), SpreadOf(flows)
+	for _, r := range records {
+		c.ShareError = math.Hypot(c.ShareError, Ratio(float64(r.Hostile)-c.Share*float64(r.Samples), float64(sum.Samples)))
+	}
 	c.ToServe, c.Early = sum.ToServe.per(float64(len(records))), sum.Early.per(lasted)
 	return c
 }

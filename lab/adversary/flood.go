@@ -184,9 +184,8 @@ func spoil(packet []byte, dice uint64) []byte {
 // challenge asks the victim for count signatures, as if to seat it. With forge,
 // every other request comes from an address that is not the attackers'.
 func (g *Agent) challenge(count int, forge bool, out Outbox) {
-	p, query := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat}, wire.PollPacket{Kind: wire.ShareQuery}
+	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat}
 	cannon := g.army.attack.Uses(scenario.Cannon)
-	var room [wire.ChallengeSize]byte
 	for range count {
 		var from prefix.Host
 		from, p.Host, p.Cookie = g.nextCaller()
@@ -195,8 +194,7 @@ func (g *Agent) challenge(count int, forge bool, out Outbox) {
 		}
 		// Half have a fresh share.
 		if p.Nonce = g.nonce(purposeNoise); p.Nonce[len(p.Nonce)-1]%2 == 0 {
-			copy(query.Share[:], p.Nonce[:])
-			p.Offer = wire.AppendOffer(room[:0], g.replay.victimID, &query)
+			copy(p.Share[:], p.Nonce[:])
 		}
 		out.Send(from, p.Host, g.encode(&p), 0)
 	}

@@ -34,8 +34,6 @@ type replayer struct {
 	signature sign.Signature
 	// relaying is the nonce of the challenge that was last passed on.
 	relaying wire.Nonce
-	// victimID is that of the victim's last answer.
-	victimID sign.Key
 }
 
 // cheat may send something false beside a true answer, and returns how long
@@ -76,7 +74,7 @@ func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox)
 
 // relay passes off an honest node's answer as the fake's.
 func (g *Agent) relay(fake, victim prefix.Host, answer *wire.Packet, out Outbox) {
-	if g.replay.victimID = answer.Key; answer.Nonce != g.replay.relaying {
+	if answer.Nonce != g.replay.relaying {
 		return
 	}
 	answer.Host = victim

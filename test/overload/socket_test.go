@@ -46,7 +46,9 @@ func (p *swampedPort) Inspect() float64 {
 	p.Net.Mu.Lock()
 	defer p.Net.Mu.Unlock()
 	p.Queue = slices.DeleteFunc(p.Queue, func(packet peersample.Packet) bool {
-		return !p.expected[packet.Remote] && !slices.Contains(p.shapes, udp.Shape{Size: len(packet.Data), Second: packet.Data[1]})
+		return !p.expected[packet.Remote] && !slices.ContainsFunc(p.shapes, func(s udp.Shape) bool {
+			return s.Least <= len(packet.Data) && len(packet.Data) <= s.Most && packet.Data[1] == s.Second
+		})
 	})
 	return 1
 }

@@ -43,7 +43,8 @@ func (l *loop) inspectSocket(now core.Instant) float64 {
 	l.core.Overflowed(now)
 	l.mu.Unlock()
 	if !l.overflow.strained {
-		ping, challenge := udp.Shape{Size: wire.PingSize, Second: byte(wire.Ping)}, udp.Shape{Size: wire.ChallengeSize, Second: byte(wire.Challenge)}
+		ping := udp.Shape{Least: wire.PingSize, Most: wire.PingSize, Second: byte(wire.Ping)}
+		challenge := udp.Shape{Least: wire.LeastChallenge, Most: wire.ChallengeSize, Second: byte(wire.Challenge)}
 		if err := l.overflow.queues.Separate(ping, challenge); err != nil {
 			l.TransportErrors.Add(1)
 		}

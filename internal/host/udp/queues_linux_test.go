@@ -64,7 +64,7 @@ func TestNoFloodDisplacesAnExpectedPeerOrASeparateShape(t *testing.T) {
 		t.Run(c.listen+" at "+c.contacted, func(t *testing.T) {
 			honest, liar, flooder, stranger := listen(t, c.peers), listen(t, c.peers), listen(t, c.peers), listen(t, c.peers)
 			s, at := cramped(t, c.listen, c.contacted)
-			if err := s.Separate(Shape{51, 1}, Shape{216, 0}); err != nil {
+			if err := s.Separate(Shape{51, 51, 1}, Shape{64, 216, 0}); err != nil {
 				t.Fatal(err)
 			}
 			// The kernel renumbers the sockets of a port when one is closed.
@@ -180,7 +180,7 @@ func TestLinesKeepThePortTakenAndAreClosed(t *testing.T) {
 	peer := listen(t, "127.0.0.1:0").LocalAddr()
 	before := descriptors()
 	s := listen(t, "127.0.0.1:0")
-	if err := s.Separate(Shape{51, 1}); err != nil {
+	if err := s.Separate(Shape{51, 51, 1}); err != nil {
 		t.Fatal(err)
 	}
 	expect(t, s, peer)
@@ -213,7 +213,7 @@ func TestAPortIsItsOwnersAloneAfterEachOverflow(t *testing.T) {
 			if err := intrude(t, s); !errors.Is(err, unix.EADDRINUSE) {
 				t.Fatalf("a bind of %s after %d overflows: %v", addr, overflow, err)
 			}
-			if err := s.Separate(Shape{216, 0}); err != nil {
+			if err := s.Separate(Shape{64, 216, 0}); err != nil {
 				t.Fatal(err)
 			}
 			expect(t, s, honest.LocalAddr())
@@ -238,7 +238,7 @@ func TestAPortIsItsOwnersAloneAfterEachOverflow(t *testing.T) {
 
 func TestAPortWithQueuesCanBeBoundByItsUser(t *testing.T) {
 	s := listen(t, "127.0.0.1:0")
-	if err := s.Separate(Shape{51, 1}); err != nil {
+	if err := s.Separate(Shape{51, 51, 1}); err != nil {
 		t.Fatal(err)
 	}
 	err := intrude(t, s)

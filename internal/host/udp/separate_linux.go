@@ -35,7 +35,8 @@ func sorter(shapes []Shape) (program []unix.SockFilter) {
 	for _, shape := range shapes {
 		program = append(program,
 			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_LEN},
-			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ, K: uint32(shape.Size), Jf: 3},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE, K: uint32(shape.Least), Jf: 4},
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGT, K: uint32(shape.Most), Jt: 3},
 			unix.SockFilter{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: 1},
 			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ, K: uint32(shape.Second), Jf: 1},
 			unix.SockFilter{Code: unix.BPF_RET, K: separate})

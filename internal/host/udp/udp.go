@@ -25,8 +25,8 @@ type Packet struct {
 
 // Shape tells one kind of packet from others, by its size and its second byte.
 type Shape struct {
-	Size   int
-	Second byte
+	Least, Most int
+	Second      byte
 }
 
 // bufferBytes is the kernel buffer asked for in each direction. It costs memory

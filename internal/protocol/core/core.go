@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/freeze"
+	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/learn"
 	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/memory"
@@ -74,6 +75,7 @@ func New(cfg Config, now Instant) *Core {
 	}, random, now)
 	c.SetFamilies(cfg.Families)
 	c.memory = memory.New(memory.Capacity, random)
+	c.x.KeepKeys(keyring.New(c.memory, random))
 	floors := Floors{All: cfg.MinPrefixes}
 	c.past = past{met: float64(cfg.Saved.Met), replied: now}
 	c.gate = reach.NewGate(now, reach.NewSize(floors, cmp.Or(cfg.MinReach, DefaultMinReach), cfg.Saved.Usual, cfg.Downtime))
@@ -104,7 +106,7 @@ func New(cfg Config, now Instant) *Core {
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
-	c.x.SetPrefixes(max(c.memory.Len(), int(c.gate.Size.Required())))
+	c.x.SetUse(exchange.Use{Prefixes: max(c.memory.Len(), int(c.gate.Size.Required())), Votes: c.polls != nil || c.NetworkVotes(), Serving: c.serving})
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance()

@@ -1,27 +1,17 @@
 package exchange
 
 import (
-	"time"
-
-	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-const (
-	// maxBatches are open at once. Callers can bring about a dozen kinds of Answer at one address.
-	maxBatches = 16
-	// A voter takes up so many offers a second. Beyond that it takes up none for crowdTime.
-	singlesPerSecond = 100
-	crowdTime        = 2 * time.Second
-)
+// maxBatches are open at once. Callers can bring about a dozen kinds of Answer at one address.
+const maxBatches = 16
 
 // answerer holds the challenges of a step, so that they share signatures.
 type answerer struct {
-	batches      []batch
-	tree         wire.Tree
-	singles      limit.Bucket
-	crowdedUntil time.Duration
+	batches []batch
+	tree    wire.Tree
 }
 
 // batch holds challenges whose Answers say the same.
@@ -38,11 +28,11 @@ type statement struct {
 	flags         wire.Flags
 }
 
-// Answer has a challenge signed, by the end of the step. The caller has checked that its target is the node's own address.
+// Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
 	s := statement{p.Host, local, flags}
-	if x.answerSealed(from, &s, p) {
+	if x.answerUnsigned(from, &s, p) {
 		return
 	}
 	b := x.batchOf(s)
@@ -50,14 +40,6 @@ func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Fl
 	if b.count++; b.count == wire.Leaves(x.ServiceKey) {
 		x.answerBatch(b)
 	}
-}
-
-// crowded counts an offer, and reports whether there are too many.
-func (a *answerer) crowded(now time.Duration) bool {
-	if !a.singles.Take(now) {
-		a.crowdedUntil = now + crowdTime
-	}
-	return now < a.crowdedUntil
 }
 
 func (x *Exchange) batchOf(s statement) *batch {

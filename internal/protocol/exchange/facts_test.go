@@ -8,7 +8,7 @@ import (
 )
 
 func TestEveryFormOfAnswerStatesTheFacts(t *testing.T) {
-	for name, ends := range map[string][2]*end{"shared signatures": {newEnd(1), newEnd(2)}, "alone, and then boxed": {smallEnd(1, 1), smallEnd(2, 2)}} {
+	for name, ends := range map[string][2]*end{"shared signatures": {newEnd(1), newEnd(2)}, "boxed, and then short": {keeper(1, 1), keeper(2, 2)}} {
 		asker, peer := ends[0], ends[1]
 		asker.StateSize(wire.Terms{Unit: 7}, 0)
 		peer.StateSize(wire.Terms{Unit: 7}, 900)

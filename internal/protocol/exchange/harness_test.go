@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -24,6 +25,8 @@ type end struct {
 	sent []letter
 	// flags are set in all its answers.
 	flags wire.Flags
+	// memory is that of its keyring, if it has one.
+	memory *memory.Memory
 }
 
 type letter struct {

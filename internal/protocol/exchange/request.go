@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -51,6 +52,8 @@ type Request struct {
 	Patience time.Duration
 	// Aside keeps the request from counting toward Slow. Many quick ones would hide that the others are late.
 	Aside bool
+	// Unchecked takes a challenge's first Answer on trust, for counting who is there. Its Peer has no Key, and must not be seated.
+	Unchecked bool
 	// Moot, if set, reports that a reply is no longer worth a repeat.
 	Moot func() bool
 	// Done is called once: with the reply, which is good until it returns, or with nil.
@@ -99,10 +102,13 @@ type requests struct {
 
 type request struct {
 	Request
-	// A Cookie repeats echo, and any other reply the nonce.
+	// echo is that of a long challenge, which a Cookie repeats.
 	nonce, echo wire.Nonce
-	offer       *offer
-	tries       uint8
+	// kept is the host's key, and short is set while the challenge is sent with that. Otherwise it offers a share, if offers is set.
+	kept          *keyring.Key
+	share         *keyring.Share
+	short, offers bool
+	tries         uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
 	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
@@ -120,11 +126,11 @@ func (x *Exchange) Ask(ask Request) {
 	}
 	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
 	if r.Kind == wire.Challenge {
-		r.Flags, r.offer = r.Flags|wire.WantsFacts, x.offerTo(r.To)
+		r.Flags |= wire.WantsFacts
+		x.chooseProof(&r)
 	}
-	r.echo = (&wire.Packet{Kind: r.Kind, Nonce: r.nonce}).Echo()
 	x.requests.open, x.requests.marks = append(x.requests.open, r), append(x.requests.marks, uint32(r.To.Lo))
-	x.transmit(&r)
+	x.transmit(&x.requests.open[len(x.requests.open)-1])
 }
 
 func (x *Exchange) newNonce() (nonce wire.Nonce) {
@@ -142,13 +148,12 @@ func (x *Exchange) Ping(to prefix.Host, done func(*Reply)) {
 }
 
 func (x *Exchange) transmit(r *request) {
+	p := wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: true, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body}
 	if r.Kind == wire.Challenge {
 		x.Counters.Challenges++
+		x.addProof(r, &p)
 	}
-	if x.offer = x.offer[:0]; r.offer != nil {
-		x.offer = wire.AppendOffer(x.offer, r.offer.id, new(r.query()))
-	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: true, Nonce: r.nonce, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body})
+	x.Call(r.To, &p)
 }
 
 // AbandonPing gives up a ping at once, and reports whether the node had it open.
@@ -161,13 +166,13 @@ func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	return true
 }
 
-// find returns the position of the open request with this peer, and this nonce or echo, or -1.
+// find returns the position of the open request with this peer to which a reply with this nonce may belong, or -1.
 func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
 	for i, mark := range q.marks {
 		if mark != uint32(peer.Lo) {
 			continue
 		}
-		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce) {
+		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce && nonce != wire.Nonce{} || r.kept != nil && r.nonce.Short() == nonce) {
 			return i
 		}
 	}
@@ -194,10 +199,10 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}
 	switch {
-	case r.answered || p.Nonce != r.nonce && p.Kind != wire.Cookie:
+	case r.answered || !r.isRepeatedBy(p):
 		return Unrequested
 	case r.Kind == wire.Challenge && p.Kind == wire.Answer:
-		x.queueAnswer(r, x.readAnswer(r, reply, p))
+		x.onAnswer(r, reply, p)
 	case r.Kind == wire.Pull && p.Kind == wire.Peers:
 		x.Counters.PullsAnswered++
 		reply.Tips = p.Tips
@@ -216,6 +221,14 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 		return Unrequested
 	}
 	return Taken
+}
+
+// isRepeatedBy reports whether a reply has the form of the nonce that its kind needs. Only the peer knows the whole, or its short part.
+func (r *request) isRepeatedBy(p *wire.Packet) bool {
+	if p.Short {
+		return r.kept != nil && p.Nonce == r.nonce.Short()
+	}
+	return p.Nonce == r.nonce || p.Kind == wire.Cookie
 }
 
 // reflected reports whether a reply is the node's own. A host that only echoes returns a request, and

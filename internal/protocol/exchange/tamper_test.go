@@ -12,16 +12,9 @@ import (
 
 // proofs has two ends for each way in which their next handshake can be proved.
 var proofs = []func(t *testing.T) (asker, peer *end){
-	func(t *testing.T) (_, _ *end) { return haveMet(t, 0) },              // a signature
-	func(t *testing.T) (_, _ *end) { return haveMet(t, signedBefore) },   // a share for the peer's ID
-	func(t *testing.T) (_, _ *end) { return haveMet(t, signedBefore+1) }, // a ticket
-	func(*testing.T) (_, _ *end) { return voterEnd(1, 1), voterEnd(2, 2) },
-}
-
-func haveMet(t *testing.T, times int) (asker, peer *end) {
-	asker, peer = smallEnd(1, 1), smallEnd(2, 2)
-	meet(t, asker, peer, times)
-	return asker, peer
+	func(*testing.T) (_, _ *end) { return young(keeper(1, 1)), keeper(2, 2) }, // a signature
+	func(*testing.T) (_, _ *end) { return keeper(1, 1), keeper(2, 2) },        // a box
+	haveMet, // a tag
 }
 
 // masked returns a letter with the bits of a mask flipped. A longer mask makes it longer.
@@ -34,7 +27,7 @@ func masked(l letter, mask []byte) letter {
 // tamper changes a Challenge and its Answer on their way, and then lets all packets pass. That may cost time, and nothing else.
 func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 	asker, peer := proofs[proof](t)
-	peer.ServiceKey = []byte("leaves room for a path")
+	peer.ServiceKey = peer.ServiceKey[:22] // leaves room for a path
 	got := asker.ask(Request{Kind: wire.Challenge, To: peer.host, Tries: Insist})
 	challenge := masked(asker.take()[0], ofChallenge)
 	// A stranger's challenge gives a signed Answer a path.
@@ -62,9 +55,7 @@ func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 	// A wrong key that is kept would fail at its next use.
 	meet(t, asker, peer, 1)
 	if session := r.Peer.Session; session != nil && *session != (seal.Session{}) {
-		query := &wire.PollPacket{Kind: wire.TicketQuery, Ticket: session.Ticket}
-		vote, _ := peer.pairs.responder.Seal(query, 0, nil)
-		if _, opens := asker.pairs.caller.Open(*session, query, &vote); !opens {
+		if !votesIn(peer, *session) {
 			t.Errorf("proof %d with the masks %x and %x left a wrong key for votes", proof, ofChallenge, ofAnswer)
 		}
 	}
@@ -74,7 +65,7 @@ func TestNoChangedByteOfAHandshakeChangesThePeerOrLosesIt(t *testing.T) {
 	t.Parallel()
 	for proof := range proofs {
 		for at := range wire.ChallengeSize {
-			// The top bit is the mark of a brief Answer, an ID's sign, and one that X25519 ignores.
+			// The top bit is the mark of a length, an ID's sign, and one that X25519 ignores.
 			for _, bits := range []byte{0x01, 0x80} {
 				mask := append(make([]byte, at), bits)
 				tamper(t, proof, mask, nil)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
@@ -65,24 +66,27 @@ type answer struct {
 	signature  sign.Signature
 	size       int
 	transcript [wire.MaxTranscript]byte
-	// claim is its place among the verifier's, unless it has been proven by a box.
-	claim int
-	boxed bool
+	// claim is its place among the verifier's, if it is signed and to be checked.
+	claim  int
+	signed bool
 }
 
-func (x *Exchange) readAnswer(r *request, reply *Reply, p *wire.Packet) answer {
+// onAnswer checks a tag or a box at once. Every Answer then waits for the next batch, so that its form has no say in when it counts.
+func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) {
 	a := answer{Reply: *reply, nonce: r.nonce, signature: p.Signature}
 	a.Facts = p.Facts
-	a.Peer = Peer{
-		Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey), Session: x.openBox(r, p),
+	a.Peer = Peer{Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey)}
+	_, boxed := p.Box()
+	switch {
+	case r.Unchecked && p.Short:
+		a.Peer.Key = r.kept.ID
+	case r.Unchecked:
+	case p.Short && !x.checkTag(r, p, &a.Peer), boxed && !x.checkBox(r, p, &a.Peer):
+		x.Counters.BadSignatures++
+		return
+	case !p.Short && !boxed:
+		a.signed, a.size = true, len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
 	}
-	if a.boxed = a.Peer.Session != nil; !a.boxed {
-		a.size = len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
-	}
-	return a
-}
-
-func (x *Exchange) queueAnswer(r *request, a answer) {
 	r.answered = true
 	if x.verifier.unchecked == nil {
 		x.verifier.unchecked, _ = rooms.Get().(*unchecked)
@@ -98,14 +102,14 @@ func (x *Exchange) verifyAnswers(hurry bool) {
 	v.due = x.now + batchWait
 	v.claims = slices.Grow(v.claims[:0], len(v.answers))
 	for i := range v.answers {
-		if a := &v.answers[i]; !a.boxed {
+		if a := &v.answers[i]; a.signed {
 			a.claim = v.claimOf(a)
 		}
 	}
 	v.checker.Verify(x.Scheme, v.claims)
 	for i := range v.answers {
 		a := &v.answers[i]
-		x.settleAnswer(a, a.boxed || v.claims[a.claim].Valid)
+		x.settleAnswer(a, !a.signed || v.claims[a.claim].Valid)
 	}
 	if cap(v.answers) <= keptAnswers {
 		clear(v.answers)
@@ -130,22 +134,26 @@ func (v *verifier) claimOf(a *answer) int {
 
 func (x *Exchange) settleAnswer(a *answer, valid bool) {
 	i := x.requests.find(a.nonce, a.Host)
+	r := &x.requests.open[i]
 	if !valid {
 		// The request stays open: the real peer may still answer it.
-		x.requests.open[i].answered = false
+		r.answered = false
 		x.Counters.BadSignatures++
 		return
 	}
 	if a.Peer.Key == x.Signer.Key() {
 		// A node never returns its own key. If it made the cookie too, it has called itself.
 		a.Flags |= wire.NotServing
-		if !x.made(a.Cookie, a.Observed) {
+		if !r.Unchecked && !x.made(a.Cookie, a.Observed) {
 			x.Counters.DuplicateKey++
 		}
+	} else if r.Unchecked {
+		a.Peer.Key = sign.Key{}
 	}
 	a.Peer.Prefix, a.Peer.AS = x.Rules.Of(a.Host), x.Rules.ASOf(a.Host)
-	if !a.boxed {
-		x.pairs.noteSigned(&a.Reply)
+	if a.signed && r.kept != nil {
+		// Its key has not served, as when the host has gone back to an earlier release.
+		x.keys.ring.Replace(x.now, a.Peer.Prefix, a.Host, keyring.Key{ID: a.Peer.Key}, nil)
 	}
 	x.settle(i, &a.Reply)
 }

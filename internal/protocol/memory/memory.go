@@ -115,6 +115,13 @@ func (p *Memory) AppendHosts(hosts []prefix.Host, key prefix.Key) []prefix.Host 
 	return hosts
 }
 
+// CellOf returns the cell of a prefix, and whether a host has a place there.
+func (p *Memory) CellOf(key prefix.Key, h prefix.Host) (_ Cell, remembered bool) {
+	var e entry
+	cell, found := p.table.find(key, &e)
+	return cell, found && p.place(&e, h) >= 0
+}
+
 // Classify tells what hearing of h would add.
 func (p *Memory) Classify(key prefix.Key, h prefix.Host) Novelty {
 	var e entry

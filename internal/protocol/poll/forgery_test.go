@@ -9,8 +9,8 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// queryKinds are asked of a new peer, and of one that has voted before.
-var queryKinds = []wire.Kind{wire.ShareQuery, wire.TicketQuery}
+// queryKinds are asked of a new peer, of one that has voted before, and of one whose handshake has left a key.
+var queryKinds = []wire.Kind{wire.ShareQuery, wire.TicketQuery, wire.KeptQuery}
 
 // tapped is a poll of one peer, whose packets an attacker holds. A silent second peer keeps it open.
 type tapped struct {
@@ -36,6 +36,12 @@ func (x *tapped) begin() {
 		x.ask()
 		x.caller.receive(x.reply)
 		x.caller.Cancel(x.now, x.poll)
+	}
+	if x.kind == wire.KeptQuery {
+		share, answer := seal.NewShare(x.secret()), wire.Packet{Key: x.peer.signer.Key()}
+		x.peer.config.Sealer.Box(&answer, share.Public, x.peer.host)
+		secret, _ := x.caller.opener.Unbox(&answer, &share, x.peer.host)
+		*x.caller.sampled(x.peer)[0].Session = secret.Session(seal.TicketOf(share.Public))
 	}
 	x.caller.Counters, x.peer.Counters = Counters{}, Counters{}
 	if x.ask(); wire.KindOf(x.query.data) != x.kind {
@@ -92,6 +98,13 @@ var forgeries = map[string]func(*tapped) datagram{
 	"to a relay's own share": func(x *tapped) datagram {
 		return x.lie(x.peer.seed, testNetwork, func(q *wire.PollPacket) {
 			q.Kind, q.Target, q.Share = wire.ShareQuery, x.peer.host, seal.NewShare(x.secret()).Public
+		})
+	},
+	"to another kind of ticket": func(x *tapped) datagram {
+		return x.lie(x.peer.seed, testNetwork, func(q *wire.PollPacket) {
+			if q.Kind = wire.KeptQuery; x.kind == wire.KeptQuery {
+				q.Kind = wire.TicketQuery
+			}
 		})
 	},
 	"to another query with the same nonce": func(x *tapped) datagram {
@@ -190,10 +203,12 @@ func TestATicketThatFailsOrWhoseSeatHasEndedIsReplaced(t *testing.T) {
 		"a new seat":  func(x *tapped) { x.outcome(x.reply); clear(x.peer.sessions) },
 		"a new ID":    func(x *tapped) { x.outcome(x.reply); x.peer = x.start(x.peer.host) },
 	} {
-		x := newTapped(t, wire.TicketQuery)
-		spoil(x)
-		if x.ask(); wire.KindOf(x.query.data) != wire.ShareQuery || !x.outcome(x.reply).isTrueVote() {
-			t.Errorf("after %s: %x", name, x.query.data)
+		for _, kind := range queryKinds[1:] {
+			x := newTapped(t, kind)
+			spoil(x)
+			if x.ask(); wire.KindOf(x.query.data) != wire.ShareQuery || !x.outcome(x.reply).isTrueVote() {
+				t.Errorf("kind %d, after %s: %x", kind, name, x.query.data)
+			}
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (n *node) cookieFor(h prefix.Host) uint64 { return n.cookies.Sum(h.Hi, h.Lo
 func (n *node) Vet(from, _ prefix.Host, query *wire.PollPacket) Source {
 	var rules prefix.Rules
 	cookie := n.cookieFor(from)
-	return Source{Admitted: rules.Admits(from), Proven: query.Cookie == cookie, Misaddressed: query.Kind != wire.TicketQuery && query.Target != n.host, Cookie: cookie, Prefix: rules.Of(from)}
+	return Source{Admitted: rules.Admits(from), Proven: query.Cookie == cookie, Misaddressed: query.Kind.HasShare() && query.Target != n.host, Cookie: cookie, Prefix: rules.Of(from)}
 }
 
 func (n *node) KeepCookie(prefix.Host, uint64) {}

@@ -11,7 +11,7 @@ import (
 func (c *Core) prepare(b *Ballot) {
 	c.draw(b.nonce[:wire.ShortNonce])
 	if b.session, b.agreed = *b.peer.Session, *b.peer.Session != (seal.Session{}); b.agreed {
-		b.kind = wire.TicketQuery
+		b.kind = b.session.Kind()
 		return
 	}
 	if b.kind = wire.ShareQuery; b.poll.share.Public == (wire.Share{}) {
@@ -48,7 +48,7 @@ func (c *Core) check(b *Ballot, reply *wire.PollPacket) (_ wire.Flags, data []by
 	switch {
 	case valid && b.kind == wire.ShareQuery:
 		*peer.Session = vote.Next
-	case !valid && b.kind == wire.TicketQuery:
+	case !valid && b.kind != wire.ShareQuery:
 		*peer.Session = seal.Session{} // another program may have taken over the peer's key
 	}
 	return vote.Flags, vote.Data, valid

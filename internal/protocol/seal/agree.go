@@ -20,7 +20,8 @@ const agreementLabel = "peersample vote 1"
 type agreement struct {
 	network *wire.Network
 	mac     hash.Hash
-	in, out []byte
+	// Scratch space.
+	in, out, transcript []byte
 }
 
 func newAgreement(network *wire.Network) agreement {
@@ -43,10 +44,10 @@ func (a *agreement) agree(secret, public [32]byte, share wire.Share, id sign.Key
 		a.mac.Write(a.in)
 		a.out = a.mac.Sum(a.out)
 	}
-	return Session{Key(a.out), wire.Ticket(a.out[len(Key{}):])}, true
+	return Session{Key: Key(a.out), Ticket: wire.Ticket(a.out[len(Key{}):])}, true
 }
 
-// Share is a caller's key pair. Whoever has its secret can pass as any peer that is asked with it, so it serves one poll.
+// Share is a caller's key pair. Whoever has its secret can pass as any peer that is asked with it, so it is soon dropped.
 type Share struct {
 	Public wire.Share
 	secret [32]byte

@@ -40,20 +40,25 @@ type Vote struct {
 
 // Open returns the vote in a reply, if that was sealed in a session for this query. The vote's data is its own.
 func (c *Caller) Open(session Session, query, reply *wire.PollPacket) (_ Vote, ok bool) {
-	cipher, err := session.Key.cipher()
-	if err != nil {
-		return Vote{}, false
-	}
-	c.buffer = wire.AppendSealedQuery(appendNonce(c.buffer[:0], query, reply.Salt), query)
-	plain, err := cipher.Open(c.plain[:0], c.buffer[:nonceSize], reply.Data, c.buffer[nonceSize:])
+	plain, opened := c.open(&session.Key, query, reply)
 	head := 1
 	if query.Kind == wire.ShareQuery {
 		head += len(Key{})
 	}
-	if err != nil || len(plain) < head || len(plain) > head+wire.MaxPollData {
+	if !opened || len(plain) < head || len(plain) > head+wire.MaxPollData {
 		return Vote{}, false
 	}
-	c.plain = plain
 	copy(session.Key[:], plain[1:head])
 	return Vote{Flags: wire.Flags(plain[0]), Data: bytes.Clone(plain[head:]), Next: session}, true
+}
+
+// open returns the text of a box, which is good until the next call.
+func (c *Caller) open(key *Key, query, reply *wire.PollPacket) (_ []byte, ok bool) {
+	cipher, err := key.cipher()
+	if err != nil {
+		return nil, false
+	}
+	c.buffer = wire.AppendSealedQuery(appendNonce(c.buffer[:0], query, reply.Salt), query)
+	c.plain, err = cipher.Open(c.plain[:0], c.buffer[:nonceSize], reply.Data, c.buffer[nonceSize:])
+	return c.plain, err == nil
 }

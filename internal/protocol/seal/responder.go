@@ -21,9 +21,10 @@ type Responder struct {
 	id        sign.Key
 	// secret is that of the ID, as X25519 has it.
 	secret [32]byte
-	// keys is the secret behind the keys of tickets, and salts that behind the salts of boxes.
-	keys  [32]byte
-	salts [16]byte
+	// keys is behind the keys that ShareQueries are handed, secrets behind those that challengers keep, and salts behind the salts of boxes.
+	keys    [32]byte
+	secrets Secret
+	salts   [16]byte
 
 	// Scratch space.
 	buffer, box []byte
@@ -35,6 +36,8 @@ func NewResponder(network *wire.Network, seed [32]byte) *Responder {
 	r := &Responder{agreement: newAgreement(network), id: sign.Key(private[ed25519.SeedSize:]), secret: [32]byte(convert.EdPrivateKeyToX25519(private))}
 	salts := derive([]byte("peersample salts 1\x00"), network, r.id, seed)
 	r.keys, r.salts = derive([]byte("peersample tickets 1\x00"), network, r.id, seed), [16]byte(salts[:])
+	secrets := derive([]byte("peersample secrets 1\x00"), network, r.id, seed)
+	r.secrets = Secret(secrets[:])
 	return r
 }
 
@@ -48,18 +51,24 @@ func derive(label []byte, network *wire.Network, id sign.Key, seed [32]byte) [32
 	return [32]byte(must(hkdf.Key(sha256.New, seed[:], nil, string(info), sha256.Size)))
 }
 
-// Seal returns the reply to a ShareQuery or a TicketQuery, which is good until the next call.
+// Seal returns the reply to a query, which is good until the next call.
 // It refuses a share of low order, since anyone would know the key.
 func (r *Responder) Seal(query *wire.PollPacket, flags wire.Flags, data []byte) (reply wire.PollPacket, ok bool) {
 	var key Key
 	plain := append(r.box[:0], byte(flags))
-	if query.Kind == wire.ShareQuery {
+	if query.Kind.HasShare() {
 		session, agreed := r.agreement.agree(r.secret, query.Share, query.Share, r.id, query.Target)
-		if !agreed {
+		if key = session.Key; !agreed {
 			return reply, false
 		}
-		next := r.keyOf(session.Ticket)
-		key, plain = session.Key, append(plain, next[:]...)
+		if query.Kind == wire.OfferQuery {
+			plain = append(plain, r.secretOf(TicketOf(query.Share))[:]...)
+		} else {
+			next := r.keyOf(session.Ticket)
+			plain = append(plain, next[:]...)
+		}
+	} else if query.Kind == wire.KeptQuery {
+		key = r.secretOf(query.Ticket).Session(query.Ticket).Key
 	} else {
 		key = r.keyOf(query.Ticket)
 	}

@@ -1,4 +1,4 @@
-// Package seal proves who gave a vote, with a key that is agreed once and then serves many votes.
+// Package seal proves who gave a vote or an Answer, with a key that is agreed once and then serves many.
 //
 // An attacker wants a reply counted that the verified peer did not give to this very query. So the
 // caller's first query has a share, from which only the owner of the peer's ID gets the same key as the
@@ -24,6 +24,16 @@ type Key [chacha20poly1305.KeySize]byte
 type Session struct {
 	Key    Key
 	Ticket wire.Ticket
+	// Kept says that a handshake has left it, and not a ShareQuery.
+	Kept bool
+}
+
+// Kind returns that of the queries with its ticket.
+func (s *Session) Kind() wire.Kind {
+	if s.Kept {
+		return wire.KeptQuery
+	}
+	return wire.TicketQuery
 }
 
 // cipher fails only where Check does.

@@ -51,7 +51,7 @@ func TestTheAgreementIsWhatTheStandardLibraryComputes(t *testing.T) {
 			input := slices.Concat([]byte{0, 0, 0, counter}, shared, public.Bytes(), network.AppendParties(nil, id, target))
 			return must(hkdf.Extract(sha256.New, input, []byte(agreementLabel)))
 		}
-		want := Session{Key(block(1)), wire.Ticket(block(2))}
+		want := Session{Key: Key(block(1)), Ticket: wire.Ticket(block(2))}
 
 		share := NewShare(secret)
 		query := shareQuery(share.Public)

@@ -152,7 +152,7 @@ func (s *Spreader) AnswerFlags(named wire.Edition) wire.Flags {
 	switch {
 	case s.idle() || named == wire.Edition{}:
 		return 0
-	case named == s.version:
+	case named == s.version || named == s.version.Short():
 		return wire.HasFile | wire.SameFile
 	}
 	return wire.HasFile

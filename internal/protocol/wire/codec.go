@@ -40,8 +40,14 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	b = append(b, n.digest[:markSize]...)
 	b = append(b, byte(p.Flags))
 	b = order.AppendUint64(b, p.Cookie)
-	if p.Kind == Push {
+	if p.Kind == Answer {
+		p.Facts.mask(b[start+markAt:])
+	}
+	switch {
+	case p.Kind == Push:
 		return appendHost(b, p.Host)
+	case p.Short && (p.Kind == Challenge || p.Kind == Answer):
+		return appendShort(b, start, p)
 	}
 	echo := p.Echo()
 	b = append(b, echo[:]...)
@@ -54,13 +60,12 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	case Ping, Cookie:
 		return appendHost(b, p.Host)
 	case Challenge:
-		b = append(append(appendHost(b, p.Host), p.Nonce[:]...), p.Offer...)
+		b = appendOffer(append(appendHost(b, p.Host), p.Nonce[:]...), p.Share)
 		b = append(b, zeros[:start+ChallengeSize-termsSize-editionSize-len(b)]...)
-		return appendEdition(order.AppendUint32(order.AppendUint32(b, p.Terms.Unit), p.Terms.ShrunkAt), p.Edition)
+		return appendEdition(appendTerms(b, p.Terms), p.Edition)
 	case Fetch, Piece:
 		return append(b, p.Body...)
 	case Answer:
-		p.Facts.mask(b[start+markAt:])
 		b = appendHost(b, p.Host)
 		b = append(b, p.Key[:]...)
 		b = append(b, p.Signature[:]...)
@@ -84,6 +89,12 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		return err
 	}
 	p.Kind, p.Flags, p.Cookie = Kind(b[1]), Flags(b[8]), order.Uint64(b[9:])
+	if p.Kind == Answer {
+		p.Facts = n.readFacts(b[markAt:])
+	}
+	if p.Short = (p.Kind == Challenge || p.Kind == Answer) && len(b) <= maxShort; p.Short {
+		return parseShort(b, p)
+	}
 	if !wellSized(p.Kind, b) {
 		return ErrMalformed
 	}
@@ -100,13 +111,11 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		p.Host = readHost(body)
 	case Challenge:
 		p.Host, p.Nonce, p.Edition = readHost(body), Nonce(body[hostSize:]), readEdition(body[len(body)-editionSize:])
-		p.Offer = body[hostSize+nonceSize:][:offerSize]
-		terms := body[len(body)-editionSize-termsSize:]
-		p.Terms = Terms{order.Uint32(terms), order.Uint32(terms[4:])}
+		p.Share, p.Terms = readOffer(body[hostSize+nonceSize:]), readTerms(body[len(body)-editionSize-termsSize:])
 	case Fetch, Piece:
 		p.Body = body
 	case Answer:
-		p.Facts, p.Host, body = n.readFacts(b[markAt:]), readHost(body), body[hostSize:]
+		p.Host, body = readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
 		end := serviceHeadSize + int(body[serviceHeadSize-1]^lengthMark)

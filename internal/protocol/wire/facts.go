@@ -31,6 +31,12 @@ type Terms struct {
 
 const termsSize = 8
 
+func appendTerms(b []byte, t Terms) []byte {
+	return order.AppendUint32(order.AppendUint32(b, t.Unit), t.ShrunkAt)
+}
+
+func readTerms(b []byte) Terms { return Terms{order.Uint32(b), order.Uint32(b[4:])} }
+
 // mask turns the network's mark into that of an Answer with these facts.
 func (f Facts) mask(mark []byte) {
 	order.PutUint32(mark, order.Uint32(mark)^f.Clock)

@@ -14,6 +14,7 @@ const Retry Kind = 10
 //
 //	ShareQuery   cookie(8) nonce(8) target(18) share(32) query(0..1,024)
 //	TicketQuery  cookie(8) nonce(8) ticket(16) query(0..1,024)
+//	KeptQuery    as a TicketQuery, with the ticket of a key that a handshake has left
 //	SealedReply  nonce(8) salt(8) box(17..1,073)
 //
 // Package seal makes and opens the box.
@@ -21,6 +22,9 @@ const (
 	ShareQuery Kind = iota + 14
 	TicketQuery
 	SealedReply
+	KeptQuery
+	// OfferQuery is never sent. It is what the box of an Answer replies to, so that no such box is a vote, nor the reverse.
+	OfferQuery
 )
 
 // What a packet says of its sender's part in votes.
@@ -45,7 +49,7 @@ const (
 
 	retrySize = headerSize + nonceSize
 
-	// ShortNonce is how much of a Nonce the sealed kinds carry. The rest is zeros.
+	// ShortNonce is how much of a Nonce the sealed kinds and short packets carry. The rest is zeros.
 	ShortNonce = 8
 	// A box has a byte of flags and a tag, and may have a key before the reply.
 	leastBox, mostBox = 1 + 16, 1 + 32 + MaxPollData + 16
@@ -55,7 +59,10 @@ const (
 func (k Kind) IsPoll() bool { return k.IsQuery() || k.IsVote() || k == Retry }
 
 // IsQuery reports whether packets of this kind ask for a vote.
-func (k Kind) IsQuery() bool { return k == ShareQuery || k == TicketQuery }
+func (k Kind) IsQuery() bool { return k == ShareQuery || k == TicketQuery || k == KeptQuery }
+
+// HasShare reports whether a query of this kind has a target and a share, in place of a ticket.
+func (k Kind) HasShare() bool { return k == ShareQuery || k == OfferQuery }
 
 // IsVote reports whether packets of this kind reply to a query.
 func (k Kind) IsVote() bool { return k == SealedReply }
@@ -80,8 +87,6 @@ type PollPacket struct {
 	Share  Share
 	Ticket Ticket
 	Salt   Salt
-	// ForAnswer marks the query of a Challenge's offer. It is sealed apart, so that no Answer's box is a vote, nor the reverse.
-	ForAnswer bool
 	// Data is the application's query or reply, or a box. After ParsePoll it points into the parsed bytes.
 	Data []byte
 }
@@ -89,7 +94,7 @@ type PollPacket struct {
 // AppendPoll appends the encoding of p.
 func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 	switch p.Kind {
-	case ShareQuery, TicketQuery:
+	case ShareQuery, TicketQuery, KeptQuery:
 		return appendQuestion(order.AppendUint64(append(b, Version, byte(p.Kind)), p.Cookie), p)
 	case SealedReply:
 		b = append(append(b, Version, byte(p.Kind)), p.Nonce[:ShortNonce]...)
@@ -98,10 +103,10 @@ func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 	return n.AppendMarshal(b, &Packet{Kind: p.Kind, Cookie: p.Cookie, Nonce: p.Nonce})
 }
 
-// appendQuestion appends what follows the cookie of a ShareQuery or a TicketQuery.
+// appendQuestion appends what follows the cookie of a query.
 func appendQuestion(b []byte, query *PollPacket) []byte {
 	b = append(b, query.Nonce[:ShortNonce]...)
-	if query.Kind == ShareQuery {
+	if query.Kind.HasShare() {
 		b = append(appendHost(b, query.Target), query.Share[:]...)
 	} else {
 		b = append(b, query.Ticket[:]...)
@@ -141,7 +146,7 @@ func parseSealed(b []byte, p *PollPacket) error {
 	switch {
 	case p.Kind == ShareQuery && len(b) >= hostSize+len(p.Share):
 		p.Target, p.Share, p.Data = readHost(b), Share(b[hostSize:]), b[hostSize+len(p.Share):]
-	case p.Kind == TicketQuery && len(b) >= len(p.Ticket):
+	case (p.Kind == TicketQuery || p.Kind == KeptQuery) && len(b) >= len(p.Ticket):
 		p.Ticket, p.Data = Ticket(b), b[len(p.Ticket):]
 	case p.Kind == SealedReply && len(b) >= len(p.Salt)+leastBox:
 		p.Salt, p.Data, most = Salt(b), b[len(p.Salt):], mostBox
@@ -157,12 +162,7 @@ func parseSealed(b []byte, p *PollPacket) error {
 // AppendSealedQuery appends what a box is bound to: its query's kind, and all that follows the cookie.
 // A query that is repeated with a new cookie is thus the same query.
 func AppendSealedQuery(b []byte, query *PollPacket) []byte {
-	const answerBit = 0x80
-	kind := byte(query.Kind)
-	if query.ForAnswer {
-		kind |= answerBit
-	}
-	return appendQuestion(append(b, kind), query)
+	return appendQuestion(append(b, byte(query.Kind)), query)
 }
 
 // AppendParties appends whom a key is agreed with: a node of this network, by its whole ID, at an address.

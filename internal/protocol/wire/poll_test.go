@@ -14,6 +14,8 @@ func pollExamples() []*PollPacket {
 		{Kind: ShareQuery, Target: wide, Data: longest},
 		{Kind: TicketQuery, Cookie: 5, Nonce: Nonce{1}, Ticket: Ticket{2}},
 		{Kind: TicketQuery, Data: longest},
+		{Kind: KeptQuery, Cookie: 5, Nonce: Nonce{1}, Ticket: Ticket{2}},
+		{Kind: KeptQuery, Data: longest},
 		{Kind: SealedReply, Nonce: Nonce{1}, Salt: Salt{3}, Data: make([]byte, leastBox)},
 		{Kind: SealedReply, Data: make([]byte, mostBox)},
 	}
@@ -40,6 +42,15 @@ func TestAPollPacketOfAWrongSizeOrNetworkIsRefused(t *testing.T) {
 		if err := NewNetwork("other").ParsePoll(packet, &p); example.Kind < ShareQuery && !errors.Is(err, ErrOtherNetwork) {
 			t.Errorf("kind %d in another network: %v", example.Kind, err)
 		}
+	}
+}
+
+// Or anyone could have a transcript of its choice sealed as an Answer's box.
+func TestAnOfferIsNoQuery(t *testing.T) {
+	packet := network.AppendPoll(nil, &PollPacket{Kind: ShareQuery, Target: responder, Share: Share{9}})
+	packet[1] = byte(OfferQuery)
+	if err := network.ParsePoll(packet, new(PollPacket)); !errors.Is(err, ErrMalformed) || OfferQuery.IsPoll() {
+		t.Errorf("got %v", err)
 	}
 }
 

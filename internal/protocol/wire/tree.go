@@ -19,9 +19,9 @@ const (
 	leafLabel = "peersample leaf 1\x00"
 )
 
-// Echo returns what follows the header, and so what a Cookie repeats: the nonce, or for a Challenge its hash.
+// Echo returns what follows the header, and so what a Cookie repeats: the nonce, or for a long Challenge its hash.
 func (p *Packet) Echo() Nonce {
-	if p.Kind == Challenge {
+	if p.Kind == Challenge && !p.Short {
 		return labelled(echoLabel, p.Nonce)
 	}
 	return p.Nonce
@@ -80,8 +80,13 @@ func (t *Tree) Address(p *Packet, nth int) {
 	}
 }
 
-// root returns what an Answer's path leads to.
-func (p *Packet) root() Nonce { return climb(labelled(leafLabel, p.Nonce), p.Path) }
+// root returns what an Answer's path leads to. A short one has only its nonce.
+func (p *Packet) root() Nonce {
+	if p.Short {
+		return p.Nonce
+	}
+	return climb(labelled(leafLabel, p.Nonce), p.Path)
+}
 
 func climb(node Nonce, path []byte) Nonce {
 	for ; len(path) > 0; path = path[nonceSize:] {

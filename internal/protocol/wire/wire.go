@@ -18,6 +18,8 @@
 //	           a packed part may come before the count; see AppendList
 //	Push       subject(18)
 //
+// A Challenge and an Answer also have a [Packet.Short] form.
+//
 // A request is padded to the size of the largest reply that it gets without a cookie,
 // so a forged source gains no amplification. In a request the cookie is the one that the receiver
 // last gave the sender, or zero. In a reply it is a fresh one for the caller.
@@ -171,8 +173,14 @@ type Packet struct {
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips
 
-	// Offer may follow a Challenge's nonce; see AppendOffer. After Parse it points into the parsed bytes.
-	Offer []byte
+	// Short marks that form of a Challenge, which has a Ticket and is padded to Room, or of an Answer, which has a Tag.
+	Short  bool
+	Room   int
+	Ticket Ticket
+	Tag    Tag
+
+	// Share is what a long Challenge offers, or zero.
+	Share Share
 	// Edition is that of a challenger's network file, and Terms say which sizes it has a use for.
 	Edition Edition
 	Terms   Terms

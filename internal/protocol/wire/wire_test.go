@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"maps"
 	"slices"
 	"testing"
 
@@ -35,7 +36,7 @@ func examples() map[string]*Packet {
 		"Challenge": {Kind: Challenge, Flags: Seat, Nonce: nonce, Host: responder},
 		"Answer":    answer,
 		"Pull":      {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce},
-		"Offer":     {Kind: Challenge, Nonce: other, Offer: AppendOffer(nil, sign.Key{}, &PollPacket{Kind: ShareQuery, Share: Share{9}})},
+		"Offer":     {Kind: Challenge, Nonce: other, Share: Share{9}},
 		"AskFacts":  {Kind: Challenge, Flags: WantsFacts, Nonce: nonce, Host: responder, Terms: Terms{ShrunkAt: 7}},
 		"Facts":     {Kind: Answer, Nonce: other, Host: caller, Facts: Facts{Clock: 1 << 31, Size: 900}},
 		"BriefPull": {Kind: Pull, Flags: Announce, Cookie: cookie, Nonce: nonce, Brief: true},
@@ -112,7 +113,7 @@ func TestNoOtherNonceReachesAPathsRoot(t *testing.T) {
 
 // Whatever parses must encode to the same length, and to something that parses the same.
 func FuzzParse(f *testing.F) {
-	for _, p := range examples() {
+	for _, p := range append(slices.Collect(maps.Values(examples())), shortExamples()...) {
 		f.Add(network.AppendMarshal(nil, p))
 	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
@@ -123,13 +124,8 @@ func FuzzParse(f *testing.F) {
 		if p.Kind == Peers && len(p.Tips.AppendHosts(nil)) > MaxPacked || len(network.AppendTranscript(nil, &p, caller)) > MaxTranscript {
 			t.Fatal("a part is larger than its bound")
 		}
-		for _, kind := range []Kind{ShareQuery, TicketQuery} {
-			if _, boxed := p.Box(kind); boxed && p.Kind != Answer {
-				t.Fatal("a box outside an Answer")
-			}
-		}
-		if query, offered := p.OfferTo(sign.Key{}); offered && !bytes.HasPrefix(p.Offer, AppendOffer(nil, sign.Key{}, &query)) {
-			t.Fatalf("the offer %x is read as %+v", p.Offer, query)
+		if _, boxed := p.Box(); boxed && (p.Kind != Answer || p.Short) {
+			t.Fatal("a box outside a long Answer")
 		}
 		encoded := network.AppendMarshal(nil, &p)
 		if err := network.Parse(encoded, &again); err != nil || len(encoded) != len(packet) || !bytes.Equal(network.AppendMarshal(nil, &again), encoded) {

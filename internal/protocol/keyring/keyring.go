@@ -1,0 +1,203 @@
+// Package keyring keeps the secret that a node has agreed with each host of its memory, so that
+// later handshakes need no public-key work at either end. Nothing of it is ever written to a disk.
+//
+// An attacker with endless keys and addresses wants to fill the table, or to push honest hosts out of it. So a host
+// has an entry only while it has one of its prefix's few places in the memory, and no prefix can take another's room.
+// A thief wants a stolen secret to last. So each ends within a day of its agreement, however often it is used.
+package keyring
+
+import (
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/keyed"
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+const (
+	// KeyTime is how long a secret is used. It is wiped within sweepTime after that.
+	KeyTime, sweepTime = 23 * time.Hour, 10 * time.Minute
+	// All the offers of one ShareTime have the same share. Whoever steals its secret can pass as any ID until then.
+	ShareTime = 30 * time.Second
+	// maxEntries take 3.5 MiB. A node among 50,000 uses two fifths of them.
+	maxEntries = math.MaxUint16
+)
+
+// Key is what is kept for a host.
+type Key struct {
+	ID sign.Key
+	// Secret is zero if the host has changed its ID. It then gets no other until the first would have expired.
+	Secret seal.Secret
+	Ticket wire.Ticket
+	// ServiceKey is the length of the host's, for which a short Challenge must leave room.
+	ServiceKey int
+}
+
+// Share is one that the node offers.
+type Share struct {
+	seal.Share
+	Ticket wire.Ticket
+	number uint16
+}
+
+// Ring is not safe for concurrent use.
+type Ring struct {
+	memory *memory.Memory
+	random *rand.Rand
+	// table is nil until the first share.
+	*table
+	// marks tells the hosts of a prefix apart.
+	marks keyed.Hash
+	// used is how many entries have ever been, and free the first of those that no longer are.
+	used, free uint16
+	// share is nil from shareUntil on. Shares counts them.
+	share               *Share
+	shares              uint16
+	shareUntil, sweepAt time.Duration
+}
+
+// table has no pointers, and is used from its start on, so the system supplies only the pages that are needed.
+type table struct {
+	// first leads from a cell of the memory to the chain of its hosts' entries. The entry 0 is none.
+	first [memory.Capacity]uint16
+	// batches outlast KeyTime, and their count divides that of a share's numbers.
+	batches [4096]batch
+	entries [maxEntries + 1]entry
+}
+
+// batch is what all the secrets that were agreed under one share have in common.
+type batch struct {
+	ticket wire.Ticket
+	// until is in seconds.
+	until  int32
+	number uint16
+}
+
+type entry struct {
+	id     sign.Key
+	secret seal.Secret
+	// mark has the length of the service key in its low byte.
+	mark        uint32
+	batch, next uint16
+}
+
+// New returns an empty ring for the hosts of a memory. It draws nothing until the first share.
+func New(memory *memory.Memory, random *rand.Rand) *Ring {
+	return &Ring{memory: memory, random: random}
+}
+
+// Share returns the one to offer now.
+func (r *Ring) Share(now time.Duration) *Share {
+	if r.table == nil {
+		r.table, r.marks = newTable(r), keyed.New(r.random)
+	}
+	if r.share == nil || now >= r.shareUntil {
+		var secret [32]byte
+		for i := 0; i < len(secret); i += 8 {
+			binary.LittleEndian.PutUint64(secret[i:], r.random.Uint64())
+		}
+		share := seal.NewShare(secret)
+		r.shares++
+		r.share, r.shareUntil = &Share{share, seal.TicketOf(share.Public), r.shares}, now+ShareTime
+		*r.batchOf(r.shares) = batch{r.share.Ticket, int32((now + KeyTime) / time.Second), r.shares}
+	}
+	return r.share
+}
+
+func (r *Ring) batchOf(number uint16) *batch { return &r.batches[int(number)%len(r.batches)] }
+
+func (r *Ring) lasts(now time.Duration, e *entry) bool {
+	b := r.batchOf(e.batch)
+	return b.number == e.batch && now < time.Duration(b.until)*time.Second
+}
+
+func (r *Ring) markOf(h prefix.Host) uint32 {
+	return uint32(r.marks.Sum(h.Hi, h.Lo, uint64(h.Port))) &^ math.MaxUint8
+}
+
+// entryOf returns nil if the host has none that lasts.
+func (r *Ring) entryOf(now time.Duration, cell memory.Cell, h prefix.Host) *entry {
+	if r.table == nil {
+		return nil
+	}
+	mark := r.markOf(h)
+	for i := r.first[cell]; i != 0; i = r.entries[i].next {
+		if e := &r.entries[i]; e.mark&^math.MaxUint8 == mark && r.lasts(now, e) {
+			return e
+		}
+	}
+	return nil
+}
+
+// Find returns what is kept for a host, if anything, and whether a secret could be kept for it.
+func (r *Ring) Find(now time.Duration, key prefix.Key, h prefix.Host) (_ Key, keeps bool) {
+	cell, remembered := r.memory.CellOf(key, h)
+	if !remembered {
+		return Key{}, false
+	}
+	e := r.entryOf(now, cell, h)
+	if e == nil {
+		return Key{}, true
+	}
+	return Key{e.id, e.secret, r.batchOf(e.batch).ticket, int(uint8(e.mark))}, e.secret != seal.Secret{}
+}
+
+// Replace notes that a host has proved an ID by a long Answer. If that took up the offer of a share, the key has
+// the secret. Otherwise the share is nil, and whatever was kept is dropped.
+func (r *Ring) Replace(now time.Duration, key prefix.Key, h prefix.Host, proved Key, share *Share) {
+	cell, remembered := r.memory.CellOf(key, h)
+	if !remembered || r.table == nil {
+		return
+	}
+	if e := r.entryOf(now, cell, h); e != nil && (e.id != proved.ID || e.secret == seal.Secret{}) {
+		e.secret = seal.Secret{}
+		return
+	}
+	if r.prune(now, cell, h); share == nil || r.free == 0 && r.used == maxEntries {
+		return
+	}
+	i := r.free
+	if i == 0 {
+		r.used++
+		i = r.used
+	}
+	r.free = r.entries[i].next
+	r.entries[i] = entry{proved.ID, proved.Secret, r.markOf(h) | uint32(proved.ServiceKey), share.number, r.first[cell]}
+	r.first[cell] = i
+}
+
+// prune wipes a cell's entries that have expired or whose hosts have left the memory, and that of one host.
+func (r *Ring) prune(now time.Duration, cell memory.Cell, without prefix.Host) {
+	_, hosts := r.memory.Hosts(cell, make([]prefix.Host, 0, memory.Places))
+	for link := &r.first[cell]; *link != 0; {
+		e := &r.entries[*link]
+		if r.lasts(now, e) && slices.ContainsFunc(hosts, func(h prefix.Host) bool { return h != without && r.markOf(h) == e.mark&^math.MaxUint8 }) {
+			link = &e.next
+			continue
+		}
+		*e, *link, r.free = entry{next: r.free}, e.next, *link
+	}
+}
+
+// Advance drops the secrets that are no longer of use.
+func (r *Ring) Advance(now time.Duration) {
+	if now >= r.shareUntil {
+		r.share = nil
+	}
+	if r.table == nil || now < r.sweepAt {
+		return
+	}
+	r.sweepAt = now + sweepTime
+	for cell, first := range &r.first {
+		if first != 0 {
+			r.prune(now, memory.Cell(cell), prefix.Host{})
+		}
+	}
+}

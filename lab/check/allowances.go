@@ -14,12 +14,16 @@ const (
 	firstStep = 250 * time.Millisecond
 	// longestStep is how long a packet may wait for a node that serves to read it.
 	longestStep = 750 * time.Millisecond
-	// A node must refuse within deepNotice under deepShare of its requirement, and within steepNotice
-	// under steepShare. That holds for 50,000 at the usual draws, if nearly all of each memory answers.
-	deepShare, deepNotice   = 0.87, 40 * time.Second
-	steepShare, steepNotice = 0.75, 20 * time.Second
 	// cutOffReason is what a node must say when it refuses in a deep cut.
 	cutOffReason = "cut_off"
 )
+
+// A node must refuse wherever serving on would let a window pass 15%. Attackers in a tenth are due 14.7% at a reach
+// of 68%, which leaves too little room for luck, and 15% at two thirds. A shallow cut is slow to show, and slow to
+// do harm: a node that comes from a loss of 29%, and serves for all of its notice, keeps a mean of under 14.5% down to half.
+var deepCuts = [...]struct {
+	reach  float64
+	notice time.Duration
+}{{0.68, 2 * time.Minute}, {2.0 / 3, 40 * time.Second}, {0.6, 20 * time.Second}}
 
 func rightFloor(live int) int { return int(math.Ceil(floorShare * float64(live))) }

@@ -88,7 +88,7 @@ func TestWorstWindowHasItsOwnDrawsAndReach(t *testing.T) {
 			f.state(1)
 		}
 	}
-	if got := f.finish(900, make([]Bin, w.bins())).Full; got.From != 300 || got.Draws != 24_000 || got.Reach != 0.75 {
+	if got := f.finish(900, make([]Bin, w.bins()), true).Full; got.From != 300 || got.Draws != 24_000 || got.Reach != 0.75 {
 		t.Errorf("the worst window is %+v", got)
 	}
 }

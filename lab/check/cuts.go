@@ -27,8 +27,6 @@ type stretch struct {
 	Span
 	// usual is the most prefixes that the side has reached. Most also counts the visitors that its nodes may go by, and need not.
 	reach, floor, usual, most int
-	// known leaves out of reach the nodes that have just started.
-	known int
 	// minReach replaces backstop, if it is set.
 	minReach float64
 }
@@ -47,8 +45,10 @@ func (s *stretch) short() bool {
 	return float64(s.reach) < (1-bearableLoss)*network
 }
 
-// under reports whether it reaches less than a share of what they require.
-func (s *stretch) under(share float64) bool { return float64(s.reach) < share*s.requiredFor(s.usual) }
+// under reports whether it reaches less than a share of the network that their requirement stands for.
+func (s *stretch) under(share float64) bool {
+	return float64(s.reach) < share*s.requiredFor(s.usual)/floorShare
+}
 
 // share returns how much of the network it reaches. The network is at least as large as its floor implies.
 func (s *stretch) share() float64 {
@@ -62,7 +62,8 @@ type side struct {
 	stretches []stretch
 	truth     []Truth
 	exposures []Exposure
-	borne     []Span
+	// duty is that of its nodes, and shunned that of those toward which attackers go silent.
+	duty, shunned duty
 }
 
 // addCuts works out, from what each node can reach, when it may and must refuse.
@@ -76,7 +77,11 @@ func (w *World) addCuts(p *plan.Plan) {
 			s = newSide(w, p, link)
 			sides[link] = s
 		}
-		w.Nodes[i].Truth, w.Nodes[i].Borne = s.truth, s.borne
+		n, duty := &w.Nodes[i], s.duty
+		if n.Shunned {
+			duty = s.shunned
+		}
+		n.Truth, n.Borne, n.Each = s.truth, duty.network, duty.each
 		for _, e := range s.exposures {
 			w.expose(i, e)
 		}
@@ -108,14 +113,14 @@ func newSide(w *World, p *plan.Plan, link network.Link) *side {
 	s.findStretches()
 	s.findTruth(w.seconds())
 	s.findExposures()
+	s.duty, s.shunned = s.findDuty(0), s.findDuty(p.AttackedPrefixes())
 	return s
 }
 
 func (s *side) findStretches() {
 	p, reached := s.plan, s.plan.Reach(s.link)
-	known := p.ReachAfter(s.link, knownAfter)
 	var times []time.Duration
-	for _, c := range slices.Concat(reached, known, p.Floors) {
+	for _, c := range slices.Concat(reached, p.Floors) {
 		times = append(times, c.From)
 	}
 	for _, window := range p.Network.Windows {
@@ -129,7 +134,7 @@ func (s *side) findStretches() {
 	usual, most := 0, 0
 	visited := slices.ContainsFunc(p.Scenario.Faults, func(f scenario.Fault) bool { return f.Kind == scenario.Join })
 	for i, from := range times[:len(times)-1] {
-		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), known: known.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
+		now := stretch{Span: Span{from, times[i+1]}, reach: reached.At(from), floor: p.Floors.At(from), minReach: p.Scenario.Node.MinReach}
 		if now.floor < p.Floors.At(from-1) {
 			usual, most = 0, 0 // with a lower floor the lab accepts the network as it is
 		}
@@ -183,25 +188,21 @@ func (s *side) findExposures() {
 			e.Split = s.cause(at.From, window)
 		}
 		s.exposures = extend(s.exposures, e, &at)
-		if e.Cut && !launching {
-			s.bear(&at, s.exposures[len(s.exposures)-1].Span)
-		}
 	}
 }
 
 // extend adds e to the last exposure if it continues it. An exposure keeps its
-// first deep part, and its first steep one.
+// first part at each depth.
 func extend(all []Exposure, e Exposure, at *stretch) []Exposure {
 	if n := len(all); n == 0 || all[n-1].To != e.From || all[n-1].Cut != e.Cut || all[n-1].Launch != e.Launch {
 		all = append(all, e)
 	}
 	last := &all[len(all)-1]
 	last.To = e.To
-	if at.under(deepShare) {
-		last.Deep.carryOn(e.Span)
-	}
-	if at.under(steepShare) {
-		last.Steep.carryOn(e.Span)
+	for i, cut := range deepCuts {
+		if at.under(cut.reach) {
+			last.Deep[i].carryOn(e.Span)
+		}
 	}
 	return all
 }

@@ -58,6 +58,9 @@ func (e *Edge) Out(t time.Duration, to prefix.Host, packet []byte) {
 		e.noteFlow(t, to)
 	}
 	kind := wire.KindOf(packet)
+	if kind == wire.Ping || kind == wire.Challenge || kind == wire.Pull || kind == wire.Push {
+		e.traffic.Requests++
+	}
 	if kind != wire.Challenge && kind != wire.Pull {
 		return
 	}

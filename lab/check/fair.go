@@ -179,14 +179,18 @@ func (f *fairness) test(w Window, capped int, full bool) {
 }
 
 // finish slides a copy of the window past the last sample, since the node's
-// last seconds are a window too.
-func (f *fairness) finish(end int, bins []Bin) Fairness {
+// last seconds are a window too. Typical says that its windows count toward the margin.
+func (f *fairness) finish(end int, bins []Bin, typical bool) Fairness {
 	rest := *f
 	rest.plot = slices.Clone(f.plot)
 	rest.slideTo(end, true)
 	rest.slideTo(rest.last+windowSeconds, false)
 	for i, p := range rest.plot {
 		bins[i].Worst, bins[i].Young = max(bins[i].Worst, p.worst), max(bins[i].Young, p.young)
+		if typical && p.worst > 0 {
+			share := uint64(p.worst - 1)
+			bins[i].Windows, bins[i].Sum, bins[i].Squares = bins[i].Windows+1, bins[i].Sum+share, bins[i].Squares+share*share
+		}
 	}
 	return rest.Fairness
 }

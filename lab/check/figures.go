@@ -128,7 +128,7 @@ func (r *run) overTime() (moments []Moment) {
 		if float64(i*width) < r.end.Seconds() {
 			moments = append(moments, Moment{
 				min(float64((i+1)*width), r.end.Seconds()),
-				measure.Optional(b.Hostile, b.Samples), unpack(b.Worst), unpack(b.Young), measure.Optional(b.Served, b.Served+b.Refused),
+				measure.Optional(b.Hostile, b.Samples), unpack(b.Worst), unpack(b.Young), measure.Optional(b.Served, b.Served+b.Refused), b.margin(),
 			})
 		}
 	}

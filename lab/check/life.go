@@ -21,7 +21,9 @@ type Life struct {
 	Interruptions int
 	Stints        []Stint
 	Splits        []SplitRecord
-	Bearings      []Bearing
+	// Bearings are its part in what the network had to bear, and Alone what it had to itself.
+	Bearings, Alone []Bearing
+	Strain          Strain
 }
 
 // Stint is a time during which a node ran and was not cut off.
@@ -43,13 +45,18 @@ func (s *Stint) allowed() time.Duration {
 	return Grace - s.Waited
 }
 
+// aftermath is how long after a split what a node does is still put down to it. A brief cut is noticed only when it is over.
+const aftermath = 20 * time.Second
+
 // SplitRecord is what a node did in one fault's splits.
 type SplitRecord struct {
 	Split int
 	Cut   bool
 	// RefusedAfter is the longest that it went on serving before it refused, or
 	// negative if it never went from serving to refusing.
-	RefusedAfter     time.Duration
+	RefusedAfter time.Duration
+	// Served and Refused count its rounds in them and in their aftermath, and Samples and Hostile only in them.
+	Served, Refused  uint64
 	Samples, Hostile uint64
 }
 
@@ -66,7 +73,10 @@ type life struct {
 	Life
 	pace    pace
 	changes []change
-	borne   []Span
+	// borne and each are those of its Node.
+	borne, each []Span
+	// lastSent is when its traffic was last noted.
+	lastSent time.Duration
 
 	running, serving bool
 	// inStint says that the last of Stints is still open.
@@ -80,10 +90,12 @@ type life struct {
 	// active are the exposures in force, and cut counts those that cut it off.
 	active []*Exposure
 	cut    int
+	// latest has the last exposure of each fault and side.
+	latest []*Exposure
 }
 
 func newLife(n *Node) life {
-	l := life{pace: pace{asked: n.rate()}, borne: n.Borne}
+	l := life{pace: pace{asked: n.rate()}, borne: n.Borne, each: n.Each}
 	for i := range n.Exposures {
 		e := &n.Exposures[i]
 		l.changes = append(l.changes, change{e.From, e, true}, change{e.To, e, false})
@@ -99,6 +111,9 @@ func (l *life) advance(t time.Duration) {
 		switch {
 		case c.begins:
 			l.active = append(l.active, c.exposure)
+			if e := c.exposure; !e.Launch {
+				l.latest = append(slices.DeleteFunc(l.latest, func(o *Exposure) bool { return o.Split == e.Split && o.Cut == e.Cut }), e)
+			}
 			if c.exposure.Cut {
 				l.cut++
 				l.closeStint(c.at)
@@ -153,7 +168,6 @@ func (l *life) stop(t time.Duration) {
 
 // served notes a round.
 func (l *life) served(t time.Duration, samples, hostile int) {
-	l.bear(t, true)
 	if l.running { // a reply can cross a kill or a pause
 		l.serving, l.hasServed, l.remembers = true, true, true
 		l.pace.add(t, samples)
@@ -163,13 +177,15 @@ func (l *life) served(t time.Duration, samples, hostile int) {
 			s.Serving = t - s.From
 		}
 	}
-	for _, e := range l.active {
-		if e.Launch {
+	for _, e := range l.latest {
+		if t >= e.To+aftermath {
 			continue
 		}
 		record := l.splitRecord(e)
-		record.Samples += uint64(samples)
-		record.Hostile += uint64(hostile)
+		if record.Served++; t < e.To {
+			record.Samples += uint64(samples)
+			record.Hostile += uint64(hostile)
+		}
 	}
 	if l.mustRefuse(t) {
 		l.Overdue.note(t)
@@ -179,21 +195,23 @@ func (l *life) served(t time.Duration, samples, hostile int) {
 // mustRefuse reports whether the node has had the time to notice a deep cut. A
 // process that began inside one never had a reason to serve.
 func (l *life) mustRefuse(t time.Duration) bool {
-	overdue := func(cut Span, notice time.Duration) bool {
-		return cut.holds(t) && (l.cause.ofProcess() && l.since >= cut.From || t > max(cut.From, l.since)+notice)
-	}
 	return l.cut > 0 && l.running && slices.ContainsFunc(l.active, func(e *Exposure) bool {
-		return overdue(e.Deep, deepNotice) || overdue(e.Steep, steepNotice)
+		for i, cut := range e.Deep {
+			if cut.holds(t) && (l.cause.ofProcess() && l.since >= cut.From || t > max(cut.From, l.since)+deepCuts[i].notice) {
+				return true
+			}
+		}
+		return false
 	})
 }
 
 func (l *life) refused(t time.Duration, reason string) {
-	l.bear(t, false)
-	for _, e := range l.active {
-		if e.Launch {
+	for _, e := range l.latest {
+		if t >= e.To+aftermath {
 			continue
 		}
-		if record := l.splitRecord(e); l.serving {
+		record := l.splitRecord(e)
+		if record.Refused++; l.serving {
 			record.RefusedAfter = max(record.RefusedAfter, t-e.From)
 		}
 	}
@@ -235,7 +253,8 @@ func (l *life) splitRecord(e *Exposure) *SplitRecord {
 func (l *life) finish(end time.Duration) Life {
 	rest := *l
 	rest.Stints, rest.Splits = slices.Clone(l.Stints), slices.Clone(l.Splits)
-	rest.Bearings, rest.active = slices.Clone(l.Bearings), slices.Clone(l.active)
+	rest.Bearings, rest.Alone = slices.Clone(l.Bearings), slices.Clone(l.Alone)
+	rest.active, rest.latest = slices.Clone(l.active), slices.Clone(l.latest)
 	rest.advance(end)
 	rest.stop(end)
 	rest.Pace = rest.pace.lowest

@@ -61,7 +61,7 @@ func merge(w *World, parts []*Part) (*run, error) {
 var errMisfit = errors.New("it does not fit the scenario")
 
 func (r *run) add(p *Part) error {
-	if len(p.Totals.Bins) != len(r.totals.Bins) || p.Host.Index < 0 || p.Host.Index >= p.Host.Count || p.To > r.world.Duration {
+	if len(p.Totals.Bins) != len(r.totals.Bins) || len(p.Totals.Seconds) != len(r.totals.Seconds) || p.Host.Index < 0 || p.Host.Index >= p.Host.Count || p.To > r.world.Duration {
 		return errMisfit
 	}
 	misfit := func(s Stint) bool { return s.Cause >= startKinds || s.From < 0 }

@@ -22,7 +22,7 @@ type source struct {
 // FromPlan returns the World of a plan, with the same node indexes. The caller
 // sets Command.
 func FromPlan(p *plan.Plan) *World {
-	w := &World{Name: p.Scenario.Name, Duration: p.Duration, Rules: p.Rules, OverCap: p.OverCap()}
+	w := &World{Name: p.Scenario.Name, Duration: p.Duration, Rules: p.Rules, Size: p.Size, OverCap: p.OverCap()}
 	w.Source, _ = json.Marshal(source{p.Scenario, p.Hosts}) // a valid scenario is plain, finite data
 	w.Floor, w.Launched = p.Floors.At(0), p.Scenario.StartWithin.Duration
 	w.RightFloor = rightFloor(p.Size)

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -27,11 +28,14 @@ func (s *Summary) Print(w io.Writer) {
 	}
 	s.printStarts(w)
 	for _, side := range s.Splits {
-		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused, %.1f%% hostile meanwhile\n",
-			side.Split, side.Side(), side.Refused, side.Nodes, 100*side.Share)
+		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused (%d stopped), %.1f%% of the rounds were served, %.1f%% hostile meanwhile\n",
+			side.Split, side.Side(), side.Refused, side.Nodes, side.RefusedAfter.Count, 100*side.Served, 100*side.Share)
 	}
 	if s.Borne != nil {
-		fmt.Fprintf(w, "  in a loss of up to 23%%: %s\n", s.Borne)
+		fmt.Fprintf(w, "  in the losses that must be borne: %s\n", s.Borne)
+	}
+	if s.SentInLoss != nil {
+		fmt.Fprintf(w, "  packets a second in a lasting loss (median, 99%%, most): %s\n", s.SentInLoss)
 	}
 	for _, halt := range s.Halts {
 		fmt.Fprintf(w, "  the network was halted in %.0fs..%.0fs\n", halt[0], halt[1])
@@ -116,6 +120,10 @@ func (s *Summary) PrintMeasures(w io.Writer) {
 	if r := s.Reach; r != nil {
 		fmt.Fprintf(w, "reach: worst gap %.3f (%s stated %.2f for %.2f at %.0fs); %.3f%% of rounds over 10 points out\n",
 			r.WorstGap, r.Node, r.Stated, r.True, r.At, 100*r.Off)
+	}
+	if margins := slices.DeleteFunc(slices.Clone(s.OverTime), func(m Moment) bool { return m.Margin == nil }); len(margins) > 0 {
+		least := slices.MinFunc(margins, func(a, b Moment) int { return cmp.Compare(*a.Margin, *b.Margin) })
+		fmt.Fprintf(w, "margin of full windows: least %.1f standard deviations, at %.0fs; %.1f at the last\n", *least.Margin, least.Seconds, *margins[len(margins)-1].Margin)
 	}
 	for _, r := range s.Recoveries {
 		fmt.Fprintf(w, "%-13s %d times, serving after %.1fs (median), %.1fs (p99), %.1fs (slowest)\n", r.Cause+":", r.Serving.Count, r.Serving.P50, r.Serving.P99, r.Serving.Max)

@@ -54,7 +54,7 @@ func newRounds(w *World, node int) *measure.Rounds {
 	if node%max(leastStride, len(w.Nodes)/roundsPanel) != 0 || n.Greedy || n.Truth == nil {
 		return nil
 	}
-	return measure.NewRounds(hashHost(n.Host))
+	return measure.NewRounds(hashHost(n.Host), w.Launched+MaxAge)
 }
 
 // at moves the node's clock to t, but never backwards or beyond the run.
@@ -108,9 +108,13 @@ func (r *Recorder) Handshake(t time.Duration, h Handshake) { r.verified.add(min(
 // Refusal notes that the node refused its client.
 func (r *Recorder) Refusal(t time.Duration, reason string) {
 	t = r.at(t)
+	owed := r.life.bear(t, false)
 	r.life.refused(t, reason)
 	r.rounds.Interrupt()
 	tally := r.judge.borrow()
+	if owed {
+		tally.Seconds[second(t)].Missed++
+	}
 	tally.Bins[second(t)/r.fair.binWidth].Refused++
 	r.judge.giveBack(tally)
 }
@@ -159,6 +163,8 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 		}
 	}
 
+	tally.Seconds[second(now)].Served++
+	r.life.bear(now, true)
 	r.life.served(now, len(peers), bad)
 	r.fair.add(second(now), len(peers), bad, squares)
 	tally.Samples += uint64(len(peers))
@@ -241,6 +247,7 @@ func (r *Recorder) Reach(stated float64) {
 func (r *Recorder) AddTraffic(t measure.Traffic) {
 	w := r.judge.world
 	r.traffic.Add(t)
+	r.life.strain(r.now, t)
 	r.starts.Carry(r.now, t, r.life.serving && !anyHolds(w.Faults, r.now))
 	if r.now < w.Launched+Grace && w.Nodes[r.index].Seed {
 		r.starts.CarryAsSeed(r.now, t)
@@ -287,7 +294,7 @@ func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 	totals.Steady.Add(r.starts.Steady)
 	return Row{
 		Node:     r.index,
-		Fair:     r.fair.finish(second(end), totals.Bins),
+		Fair:     r.fair.finish(second(end), totals.Bins, !r.judge.world.Nodes[r.index].Shunned),
 		Verified: r.verified.Verification,
 		Repeats:  r.repeats.Repeats,
 		Life:     r.life.finish(max(end, r.now)),

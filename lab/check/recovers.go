@@ -109,7 +109,9 @@ type SplitSide struct {
 	Cut     bool `json:"cut_off"`
 	Nodes   int  `json:"nodes"`
 	Refused int  `json:"nodes_that_refused"`
-	// RefusedAfter is the seconds from the split to the refusal.
+	// Served is the share of their rounds. It and Refused take in the 20 s after each split.
+	Served float64 `json:"served_share"`
+	// RefusedAfter is the seconds from the split to the refusal, of those that had served.
 	RefusedAfter measure.Spread `json:"refused_after_seconds"`
 	Samples      uint64         `json:"samples"`
 	// Share is the hostile share of those samples, and WorstShare that of the
@@ -124,13 +126,16 @@ func (r *run) splitSides() (sides []SplitSide) {
 		for _, cut := range []bool{true, false} {
 			side := SplitSide{Split: name, Cut: cut}
 			var after []float64
-			var hostile uint64
+			var hostile, served, refused uint64
 			for _, row := range r.rows {
 				for _, got := range row.Life.Splits {
 					if got.Split != split || got.Cut != cut {
 						continue
 					}
 					side.Nodes++
+					if served, refused = served+got.Served, refused+got.Refused; got.Refused > 0 {
+						side.Refused++
+					}
 					side.Samples, hostile = side.Samples+got.Samples, hostile+got.Hostile
 					if got.Samples >= enough {
 						side.WorstShare = max(side.WorstShare, measure.Ratio(got.Hostile, got.Samples))
@@ -140,7 +145,7 @@ func (r *run) splitSides() (sides []SplitSide) {
 					}
 				}
 			}
-			side.Refused, side.RefusedAfter, side.Share = len(after), measure.SpreadOf(after), measure.Ratio(hostile, side.Samples)
+			side.Served, side.RefusedAfter, side.Share = measure.Ratio(served, served+refused), measure.SpreadOf(after), measure.Ratio(hostile, side.Samples)
 			if side.Nodes > 0 {
 				sides = append(sides, side)
 			}

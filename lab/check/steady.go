@@ -111,7 +111,9 @@ func (s *Summary) judgeSteady(r *run) Verdict {
 			}
 		}
 	}
+	judgeEach(r, &v)
 	s.judgeBorne(r, &v)
+	s.judgeSent(r, &v)
 	if halted, ok := s.findHalts(r); ok {
 		out := v.close(false, fmt.Sprintf("the network halted at %.0fs, and was still not serving at the end", halted))
 		if out.Outcome != Broken {

@@ -59,6 +59,7 @@ type Summary struct {
 	Halts         [][2]float64   `json:"halted_seconds,omitempty"`
 	Reach         *measure.Reach `json:"reach"`
 	Borne         *Borne         `json:"loss_borne,omitempty"`
+	SentInLoss    *Sent          `json:"sent_a_second_in_a_loss,omitempty"`
 	// FailedCalls ended with neither a round nor a refusal, and SlowRounds took
 	// over a second. Both are counted outside faults.
 	FailedCalls uint64 `json:"failed_calls"`
@@ -121,6 +122,8 @@ type Moment struct {
 	Young *float64 `json:"worst_shorter_window"`
 	// Served is the share of requests that were not refused.
 	Served *float64 `json:"served"`
+	// Margin is by how many standard deviations among the nodes 15% is over their mean full window.
+	Margin *float64 `json:"margin"`
 }
 
 // Summarize merges the hosts' parts and judges the run.

@@ -22,6 +22,7 @@ type Totals struct {
 	// Latency is outside faults, and FaultLatency during them.
 	Latency, FaultLatency measure.Latencies
 	Bins                  []Bin
+	Seconds               []Second
 	Traffic               measure.Traffic
 	Unowned               uint64
 	Steady                measure.Steady
@@ -36,14 +37,34 @@ type Bin struct {
 	// Worst is the largest share of a full window that ends here, and Young that
 	// of a shorter one, in units of shareUnit.
 	Worst, Young uint16
+	// Windows counts the nodes with a full window that ends here. Sum and Squares add up the worst share of each, in those units.
+	Windows, Sum, Squares uint64
 }
+
+// fewestWindowsForMargin give a standard deviation to within a tenth.
+const fewestWindowsForMargin = 50
+
+// margin returns by how many standard deviations among the nodes FairLimit is over their mean window, or nil if they are too few.
+func (b *Bin) margin() *float64 {
+	mean := measure.Ratio(b.Sum, b.Windows)
+	variance := measure.Ratio(b.Squares, b.Windows) - mean*mean
+	if b.Windows < fewestWindowsForMargin || variance <= 0 {
+		return nil
+	}
+	return new((FairLimit/shareUnit - mean) / math.Sqrt(variance))
+}
+
+// Second counts the rounds that were served in one, and the refusals of rounds that were owed in a loss.
+type Second struct{ Served, Missed uint64 }
 
 // shareUnit leaves zero to mean "no window".
 const shareUnit = 1.0 / 50000
 
 func packShare(share float64) uint16 { return 1 + uint16(math.Round(share/shareUnit)) }
 
-func newTotals(w *World) Totals { return Totals{Bins: make([]Bin, w.bins())} }
+func newTotals(w *World) Totals {
+	return Totals{Bins: make([]Bin, w.bins()), Seconds: make([]Second, w.seconds())}
+}
 
 func (t *Totals) add(o *Totals) {
 	t.Samples += o.Samples
@@ -73,5 +94,10 @@ func (t *Totals) add(o *Totals) {
 		b.Served += from.Served
 		b.Refused += from.Refused
 		b.Worst, b.Young = max(b.Worst, from.Worst), max(b.Young, from.Young)
+		b.Windows, b.Sum, b.Squares = b.Windows+from.Windows, b.Sum+from.Sum, b.Squares+from.Squares
+	}
+	for i, from := range o.Seconds {
+		t.Seconds[i].Served += from.Served
+		t.Seconds[i].Missed += from.Missed
 	}
 }

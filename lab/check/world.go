@@ -78,6 +78,8 @@ type World struct {
 	// prefixes that are left after any lasting loss, which excuses nothing.
 	StartShare, HostileShare float64
 	Outside                  bool
+	// Size is the live prefixes that are planned for the start.
+	Size int
 	// Awake is how many hostile prefixes take seats, at a node that they do not shun.
 	Awake int
 	// Floor is the nodes' first min-prefixes, and FloorMet when so many prefixes are first
@@ -122,8 +124,8 @@ type Node struct {
 	Truth []Truth
 	// Exposures are the splits that touch it.
 	Exposures []Exposure
-	// Borne are the parts of its cuts in which it has lost so little that most rounds must be served.
-	Borne []Span
+	// Borne are the times in and just after its cuts in which most of the network's rounds must be served, and Each those in which most of its own must.
+	Borne, Each []Span
 }
 
 // Exposure is a time when a node cannot reach some honest prefixes, so that
@@ -136,9 +138,8 @@ type Exposure struct {
 	// Cut says that the node has lost so much that it may refuse, and may go
 	// unsampled. The large side of a small split is exposed, but not cut.
 	Cut bool
-	// Deep is the part of it, if any, in which the node has lost so much that it
-	// must refuse. In Steep it has lost so much that it must do so sooner.
-	Deep, Steep Span
+	// Deep has the parts of it, if any, in which the node has lost so much that it must refuse: one for each of deepCuts.
+	Deep [len(deepCuts)]Span
 	// Launch marks the time before the floor can first be met.
 	Launch bool
 }

@@ -44,24 +44,16 @@ type turn struct {
 	runs bool
 }
 
-// turns has each node begin a lag after its start.
-func (p *Plan) turns(lag time.Duration) (turns []turn) {
+func (p *Plan) turns() (turns []turn) {
 	for i := range p.Nodes {
 		n, runs := &p.Nodes[i], false
 		if !n.NAT.Reachable() {
 			continue
 		}
 		for _, e := range n.Events {
-			if e.Kind.leavesRunning() == runs {
-				continue
-			}
-			switch runs = !runs; {
-			case runs:
-				turns = append(turns, turn{e.At + lag, i, true})
-			case turns[len(turns)-1].at > e.At:
-				turns = turns[:len(turns)-1]
-			default:
-				turns = append(turns, turn{e.At, i, false})
+			if e.Kind.leavesRunning() != runs {
+				runs = !runs
+				turns = append(turns, turn{e.At, i, runs})
 			}
 		}
 	}
@@ -76,10 +68,7 @@ func (p *Plan) turns(lag time.Duration) (turns []turn) {
 
 // Reach returns how many prefixes answer a node with that link: the attackers',
 // and those with a reachable honest node that runs, and that no fault parts from it.
-func (p *Plan) Reach(link network.Link) Counts { return p.ReachAfter(link, 0) }
-
-// ReachAfter is Reach without the nodes that have run for less than a time.
-func (p *Plan) ReachAfter(link network.Link, lag time.Duration) Counts {
+func (p *Plan) Reach(link network.Link) Counts {
 	answering := p.fakeTally.clone()
 	reach := Counts{{0, answering.Count(p.asCap)}}
 	runs, counted := make([]bool, len(p.Nodes)), make([]bool, len(p.Nodes))
@@ -94,7 +83,7 @@ func (p *Plan) ReachAfter(link network.Link, lag time.Duration) Counts {
 			answering.remove(n.Addr)
 		}
 	}
-	for _, t := range p.turns(lag) {
+	for _, t := range p.turns() {
 		switch {
 		case t.at >= p.Duration:
 			return reach

@@ -33,7 +33,7 @@ var quickScenarios = []string{"demo", "tessellate"}
 
 // mainScenarios is what is run without -all: every kind of liar, fault and population, mostly several to a run.
 var mainScenarios = []string{
-	"blackout", "crowd", "demo", "gauntlet", "lasting-loss", "liars", "lossy", "mass-exit", "nat",
+	"blackout", "crowd", "deep-loss", "demo", "gauntlet", "lasting-loss", "lossy", "mass-exit", "nat",
 	"near-the-floor", "neighbours", "seedless-newcomer", "slow-launch", "split", "tessellate", "visit",
 }
 
@@ -51,6 +51,7 @@ type demand func(t *testing.T, s *check.Summary)
 
 // demands holds them for the built-ins that have any.
 var demands = map[string][]demand{
+	"deep-loss":            {lossIsJudged, keepsMargin, neverHalts},
 	"exodus":               {nobodyStops, attackersEndWith(0.11, 0.125)},
 	"floor-half":           {newcomersDrawAtMost(0.2)},
 	"founder":              {trueReach},
@@ -66,6 +67,7 @@ var demands = map[string][]demand{
 	"slow-rolling-restart": {neverHalts},
 	"slow-eclipse":         {trueReach},
 	"start-before-split":   {trueReach},
+	"trade":                {lossIsJudged, keepsMargin},
 	"visit":                {nobodyStops, trueReach},
 }
 

@@ -73,12 +73,13 @@ func (t *RoundTotals) Add(o *RoundTotals) {
 type Rounds struct {
 	random      *rand.Rand
 	real, ideal history
-	since       time.Duration
+	// The first rounds are told apart only after the launch, in which the live prefixes keep changing.
+	since, launched time.Duration
 }
 
 // NewRounds returns a record whose ideal sampler has that seed.
-func NewRounds(seed uint64) *Rounds {
-	r := &Rounds{random: rand.New(rand.NewPCG(seed, 0))}
+func NewRounds(seed uint64, launched time.Duration) *Rounds {
+	r := &Rounds{random: rand.New(rand.NewPCG(seed, 0)), launched: launched}
 	r.real = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
 	r.ideal = history{salt: r.random.Uint64(), past: map[uint64]appearances{}}
 	return r
@@ -112,7 +113,7 @@ func (r *Rounds) Add(t time.Duration, prefixes []uint64, live int, totals *Round
 	if totals.All.add(pair); t-r.since < time.Minute {
 		totals.Early.add(pair)
 	}
-	if t-r.since < firstServing {
+	if t-r.since < firstServing && r.since > r.launched {
 		totals.First.add(pair)
 	}
 }
@@ -225,7 +226,7 @@ func (h *history) vote(round []uint64) (lucky [ballotWords]uint64) {
 // Independence compares ordinary clients' rounds with independent draws.
 type Independence struct {
 	All Comparison `json:"all"`
-	// Early is the first minute of each stretch of serving, from its first round on, and First its first 10 s.
+	// Early is the first minute of each stretch of serving, from its first round on, and First its first 10 s, after the launch.
 	Early Comparison `json:"first_minute"`
 	First Comparison `json:"first_10_seconds"`
 }

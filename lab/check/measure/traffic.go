@@ -5,8 +5,8 @@ import "time"
 // Traffic counts what crossed a node's edge.
 type Traffic struct {
 	PacketsOut, BytesOut, PacketsIn, BytesIn uint64
-	// Challenges counts those sent, retries included.
-	Challenges uint64
+	// Requests counts the pings, challenges, pulls and pushes sent, retries included.
+	Requests, Challenges uint64
 	// Gossip packets delivered, by who sent them.
 	HonestGossip, HostileGossip uint64
 	// FlowSum adds up the distinct addresses written to in each of FlowWindows
@@ -20,6 +20,7 @@ func (t *Traffic) Add(other Traffic) {
 	t.BytesOut += other.BytesOut
 	t.PacketsIn += other.PacketsIn
 	t.BytesIn += other.BytesIn
+	t.Requests += other.Requests
 	t.Challenges += other.Challenges
 	t.HonestGossip += other.HonestGossip
 	t.HostileGossip += other.HostileGossip

@@ -1,86 +1,165 @@
 //go:build linux
 
-// Command starts measures what a join, a cut, a heal and a restart cost the shipped
-// daemon, as one node of a full-size network that is played on loopback addresses.
+// Command starts times a node's join, its restart with a good disk and its heal after a cut, and says what they
+// cost. The node is a real process in a modelled network, whose honest nodes are far away, rest and come and go.
+//
+//	starts [FLAG]... NAME=FOLDER...
+//
+// Each folder is one that bench/build has made. Times are compared with those of the first.
 package main
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"text/tabwriter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tessellate/peersample/bench/internal/crowd"
 	"github.com/tessellate/peersample/bench/internal/world"
 )
 
-// stagger keeps the daemons' steps apart.
-const stagger = 155 * time.Millisecond
+// churnLife is that of a network which replaces 3% of its nodes each minute.
+const churnLife = 2000 * time.Second
+
+// trial is one build among so many prefixes, used in one way.
+type trial struct {
+	world.Options
+	name, folder, via string
+	// short leaves out the cut and the heal.
+	short bool
+	lives [][]phase
+}
 
 func main() {
-	var o world.Options
-	o.AddFlags(flag.CommandLine)
-	daemons := flag.Int("daemons", 5, "how many daemons run, each in a network of its own")
+	common := trial{Options: world.Options{Public: true, Far: true, Life: churnLife}}
+	common.AddFlags(flag.CommandLine)
+	flag.BoolVar(&common.short, "short", false, "leave out the cut and the heal, which takes one minute in place of two and a half")
+	sizes := flag.String("sizes", "24,600,12000", "numbers of prefixes, in place of -prefixes and -nodes")
+	vias := flag.String("via", strings.Join(ways, ","), "ways in")
+	daemons := flag.Int("daemons", 5, "how many nodes of each kind run, each in a network of its own")
+	stagger := flag.Duration("stagger", 155*time.Millisecond, "time between their starts")
 	flag.Parse()
-	if *daemons < 1 {
-		log.Fatal("-daemons must be at least 1")
-	}
-	lives, err := measure(&o, *daemons)
+	trials, err := plan(common, strings.Split(*sizes, ","), strings.Split(*vias, ","), flag.Args())
 	if err == nil {
-		err = report(lives)
+		err = world.Isolate()
+	}
+	if err == nil {
+		err = measure(trials, max(1, *daemons), *stagger)
+	}
+	if err == nil {
+		err = report(os.Stdout, trials)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-// measure takes each daemon through the same phases.
-func measure(o *world.Options, daemons int) ([][]phase, error) {
-	dir, err := os.MkdirTemp("", "starts")
-	if err != nil {
-		return nil, err
+func plan(t trial, sizes, vias, builds []string) (trials []*trial, err error) {
+	if len(builds) == 0 {
+		return nil, errors.New("name a folder that bench/build has made, as in new=bin")
 	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	lives := make([][]phase, daemons)
-	running, ctx := errgroup.WithContext(context.Background())
-	for i := range lives {
-		running.Go(func() (err error) {
-			lives[i], err = live(ctx, o, i, filepath.Join(dir, strconv.Itoa(i)))
-			return err
-		})
-		time.Sleep(stagger)
+	for _, size := range sizes {
+		if t.Prefixes, err = strconv.Atoi(size); err != nil {
+			return nil, err
+		}
+		for t.Nodes = t.Prefixes; t.Nodes < 50000 && crowd.Prefixes(t.Nodes) < t.Prefixes; {
+			t.Nodes++
+		}
+		for _, t.via = range vias {
+			for _, build := range builds {
+				if t.name, t.folder, _ = strings.Cut(build, "="); t.folder == "" || !slices.Contains(ways, t.via) {
+					return nil, fmt.Errorf("want NAME=FOLDER, and ways among %v", ways)
+				}
+				trials = append(trials, new(t))
+			}
+		}
 	}
-	return lives, running.Wait()
+	return trials, nil
 }
 
-// report prints the median daemon of each figure.
-func report(lives [][]phase) error {
-	median := func(row int, figure func(cost) float64) float64 {
-		var all []float64
-		for _, life := range lives {
-			all = append(all, figure(life[row].cost))
-		}
-		slices.Sort(all)
-		return all[len(all)/2]
+// measure takes each node through the same phases. The nth nodes of all builds have the same network.
+func measure(trials []*trial, daemons int, stagger time.Duration) error {
+	dir, err := os.MkdirTemp("", "starts")
+	if err != nil {
+		return err
 	}
-	load := func(c cost) float64 { return c[cpuMs] / c[seconds] }
-	steady := median(slices.IndexFunc(lives[0], func(p phase) bool { return p.name == steadyPhase }), load)
+	defer func() { _ = os.RemoveAll(dir) }()
+	running, ctx := errgroup.WithContext(context.Background())
+	for _, t := range trials {
+		t.lives = make([][]phase, daemons)
+	}
+	for i := range daemons {
+		for n, t := range trials {
+			running.Go(func() (err error) {
+				if t.lives[i], err = t.live(ctx, i*len(ways)+slices.Index(ways, t.via), filepath.Join(dir, fmt.Sprint(n, "-", i))); err != nil {
+					return fmt.Errorf("%s, %d prefixes, %s: %w", t.name, t.Prefixes, t.via, err)
+				}
+				return nil
+			})
+			time.Sleep(stagger)
+		}
+	}
+	return running.Wait()
+}
 
-	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\tseconds\tCPU ms\tfaults\tswitches\tpackets in\tout\tflood\tCPU over steady\t")
-	for row, p := range lives[0] {
-		fmt.Fprintf(table, "%s\t", p.name)
-		for column := range p.cost {
-			fmt.Fprintf(table, "%.1f\t", median(row, func(c cost) float64 { return c[column] }))
-		}
-		fmt.Fprintf(table, "%.2f\t\n", median(row, load)/steady)
+// sorted returns a figure of one phase of each life.
+func (t *trial) sorted(row int, figure func(phase) float64) (all []float64) {
+	for _, life := range t.lives {
+		all = append(all, figure(life[row]))
 	}
-	return table.Flush()
+	slices.Sort(all)
+	return all
+}
+
+func median(sorted []float64) float64 { return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2 }
+
+// report prints the median node of each figure, and then each build's times over all the ways in, which fit a few lines.
+func report(out io.Writer, trials []*trial) error {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "\tprefixes\tway in\tbuild\tseconds\tslowest\tshare\tCPU ms\tof the waiter\tpackets out\tin\tCPU ms in 20 s\tover steady\t")
+	var all []*trial
+	for row, p := range trials[0].lives[0] {
+		var first float64
+		for _, t := range trials {
+			times := t.sorted(row, func(p phase) float64 { return p.serving[seconds] })
+			if t.name == trials[0].name {
+				first = median(times)
+			}
+			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.2f\t%.2f\t%.2f\t", p.name, t.Prefixes, t.via, t.name, median(times), slices.Max(times), median(times)/first)
+			for _, column := range []int{cpuMs, waiterMs, packetsOut, packetsIn} {
+				fmt.Fprintf(table, "%.0f\t", median(t.sorted(row, func(p phase) float64 { return p.serving[column] })))
+			}
+			fmt.Fprintf(table, "%.0f\t%.1f\t\n", median(t.sorted(row, func(p phase) float64 { return p.whole[cpuMs] })),
+				median(t.sorted(row, func(p phase) float64 { return p.whole[cpuMs] / p.steady[cpuMs] })))
+		}
+	}
+	for _, t := range trials {
+		i := slices.IndexFunc(all, func(u *trial) bool { return u.name == t.name && u.Prefixes == t.Prefixes })
+		if i < 0 {
+			i, all = len(all), append(all, &trial{Options: t.Options, name: t.name})
+		}
+		all[i].lives = append(all[i].lives, t.lives...)
+	}
+	err := table.Flush()
+	fmt.Fprintln(out, "\nAll ways in: median (slowest) seconds, and CPU ms of the node + its waiter")
+	for _, t := range all {
+		fmt.Fprintf(out, "%s among %d:", t.name, t.Prefixes)
+		for row, p := range t.lives[0] {
+			of := func(column int) []float64 { return t.sorted(row, func(p phase) float64 { return p.serving[column] }) }
+			fmt.Fprintf(out, "  %s %.2f (%.1f) %.0f+%.0f", p.name, median(of(seconds)), slices.Max(of(seconds)), median(of(cpuMs)), median(of(waiterMs)))
+		}
+		fmt.Fprintln(out)
+	}
+	return err
 }

@@ -5,7 +5,8 @@
 //
 //	steady [FLAG]... NAME=PROGRAM[,FLAG[=VALUE]]...
 //
-// The flags after a program are for that build alone. Costs are compared with the first build's.
+// A program is a daemon's executable, or a folder that bench/build has made. Only a folder has its own release's
+// client and library, and can age. The flags after a program are for that build alone. Costs are compared with the first build's.
 package main
 
 import (
@@ -31,16 +32,20 @@ const (
 	// stagger spreads the daemons' steps evenly.
 	stagger  = 67 * time.Millisecond
 	joinTime = 2 * time.Minute
+	// library is the way in of a program that embeds the node.
+	library = "library"
 )
 
 // options are those of one build. The first build's times and number of daemons count for all.
 type options struct {
 	world.Options
 	name, use, via, application string
-	floor, mix                  bool
+	// folder is empty unless the program is one.
+	folder                      string
+	mix                         bool
 	daemons, count, quorum, nth int
 	replyBytes                  uint
-	rounds, floorDraws          float64
+	rounds                      float64
 	warmUp, duration            time.Duration
 }
 
@@ -64,14 +69,13 @@ func (o *options) flags() *flag.FlagSet {
 	flags := flag.NewFlagSet("steady", flag.ContinueOnError)
 	o.AddFlags(flags)
 	flags.BoolVar(&o.Public, "public", true, "use real /16s, in a network namespace; with false, /22s of loopback")
+	flags.DurationVar(&o.Age, "age", 0, "first let each daemon live so long in virtual time, among far peers that call it as it calls them; needs -life and a folder")
 	flags.StringVar(&o.use, "use", "stream", "what the client does: stream (a second ahead), call (for each round), vote (by a schedule), poll (a call for each), idle, "+
-		"or program, which leaves the voting to the application or to cmd/embedded")
-	flags.StringVar(&o.via, "via", "", "json or grpc, in place of the Go client")
+		"or program, which leaves the voting to the application")
+	flags.StringVar(&o.via, "via", "", "json, grpc or library, in place of the Go client")
 	flags.IntVar(&o.count, "count", 20, "peers in a round")
 	flags.Float64Var(&o.rounds, "rounds", 4, "rounds a second, for the daemon and its peers alike, who also draw as often as it does")
-	flags.Float64Var(&o.floorDraws, "floor-draws", usualDraws, "draws a second of cmd/floor, which has no rule for them")
 	flags.StringVar(&o.application, "app", "", "a voter's `program` that answers each query, such as cmd/answer; without one it sets a reply after each poll")
-	flags.BoolVar(&o.floor, "floor", false, "the program is cmd/floor")
 	flags.UintVar(&o.replyBytes, "reply", 200, "`bytes` of a vote; those of cmd/answer have 200")
 	flags.IntVar(&o.quorum, "quorum", 0, "end each poll at so many votes, which times that vote")
 	flags.IntVar(&o.nth, "nth", 0, "take each vote as it comes, and time the nth of a poll, as a release without quorums can")
@@ -106,11 +110,15 @@ func parse(args []string) (builds []*build, err error) {
 			return nil, err
 		}
 		b.name, b.Program, _ = strings.Cut(parts[0], "=")
-		if b.Program == "" || uses[b.use] == nil || b.daemons < 1 || b.duration < time.Second || !(b.rounds >= 0.1 && b.rounds <= 100) {
+		known := b.use == "idle" || b.use == "program" || usesOverHTTP[b.use] != nil
+		if b.Program == "" || !known || b.daemons < 1 || b.duration < time.Second || !(b.rounds >= 0.1 && b.rounds <= 100) {
 			return nil, fmt.Errorf("%s: want NAME=PROGRAM, a known use, a daemon, 0.1 to 100 rounds, and a second to measure", arg)
 		}
-		if b.via != "" && (ways[b.via] == nil || usesOverHTTP[b.use] == nil) {
-			return nil, fmt.Errorf("%s: want json or grpc, and a use that has a client", arg)
+		if b.via != "" && (ways[b.via] == nil && b.via != library || usesOverHTTP[b.use] == nil) {
+			return nil, fmt.Errorf("%s: want json, grpc or library, and a use that has a client", arg)
+		}
+		if err := b.findProgram(); err != nil {
+			return nil, fmt.Errorf("%s: %w", arg, err)
 		}
 		if b.mix && b.Nodes < b.daemons {
 			return nil, fmt.Errorf("%s: a mix needs a node for each daemon", arg)
@@ -118,6 +126,28 @@ func parse(args []string) (builds []*build, err error) {
 		builds = append(builds, b)
 	}
 	return builds, nil
+}
+
+// findProgram picks it from a folder, and sets the world for its age.
+func (o *options) findProgram() error {
+	if info, err := os.Stat(o.Program); err == nil && info.IsDir() {
+		o.folder = o.Program
+	}
+	aged := o.Age > 0
+	switch o.Far, o.Mirror = aged, aged; {
+	case aged && (o.folder == "" || o.Life == 0):
+		return errors.New("-age needs -life, and a folder that bench/build has made")
+	case o.via == library && !aged:
+		return errors.New("the library needs -age")
+	case aged:
+		o.Program = filepath.Join(o.folder, "ageing")
+	}
+	if o.via == library {
+		o.Program = filepath.Join(o.Program, "user")
+	} else if o.folder != "" {
+		o.Program = filepath.Join(o.Program, "peersample")
+	}
+	return nil
 }
 
 func run(builds []*build, out io.Writer) error {

@@ -5,34 +5,28 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/bench/internal/user"
 	"github.com/tessellate/peersample/bench/internal/world"
-	"github.com/tessellate/peersample/internal/protocol/poll"
 )
-
-const (
-	usualDraws = 20
-	ahead      = time.Second
-)
-
-var query = make([]byte, 40)
-
-// uses are the clients. Each runs until ctx ends or it fails.
-var uses = map[string]func(*node, context.Context) error{
-	"stream": (*node).stream, "call": (*node).call, "vote": (*node).vote, "poll": (*node).poll, "program": (*node).idle, "idle": (*node).idle,
-}
 
 // node is one daemon and its client.
 type node struct {
 	*world.Daemon
 	*options
 	voters *voters
-	began  time.Time
+	job    user.Job
+	// link is for a client in another process.
+	link  net.Listener
+	began time.Time
 	// demand is how often it is asked, as a multiple of the mean node. cpu is what it has taken in the measured time.
 	demand float64
 	cpu    time.Duration
@@ -49,23 +43,24 @@ type node struct {
 
 func (b *build) start(ctx context.Context, index int, demand float64, dir string) (n *node, err error) {
 	n = &node{options: &b.options, voters: &voters{others: &b.holds, roundEvery: b.roundEvery(), reply: make([]byte, b.replyBytes)}, began: time.Now(), demand: demand}
+	n.job = user.Job{Use: b.use, Count: b.count, Quorum: b.quorum, Nth: b.nth, Every: b.roundEvery()}
+	if b.application == "" {
+		n.job.Reply = n.voters.reply
+	}
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if n.link, err = net.Listen("unix", filepath.Join(dir, user.LinkName)); err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = n.link.Close() })
+	n.voters.queriesPerSecond = demand * b.Challenges / world.UsualDraws * b.rounds * float64(b.count)
 	o := b.Options
 	o.Challenges, o.Pulls = demand*o.Challenges, demand*o.Pulls
 	if b.polls() {
 		o.Seated, o.Votes = n.voters.seated, true
 	}
-	if b.floor {
-		o.Args = append([]string{"-every", b.roundEvery().String(), "-draws", fmt.Sprint(b.floorDraws)}, o.Args...)
-	}
-	switch {
-	case !b.floor:
-		n.Daemon, err = world.Start(ctx, &o, index, dir)
-	case b.polls():
-		o.Args = append([]string{"-gather", poll.GatherTime.String(), "-reply", fmt.Sprint(b.replyBytes)}, o.Args...)
-		n.Daemon, err = world.StartFloor(ctx, &o, index, n.voters.reply)
-	default:
-		n.Daemon, err = world.StartFloor(ctx, &o, index, nil)
-	}
+	n.Daemon, err = world.Start(ctx, &o, index, dir)
 	b.nodes = append(b.nodes, n)
 	return n, err
 }
@@ -76,29 +71,26 @@ func (n *node) live(ctx context.Context, joined func()) error {
 		defer n.PollsEnd().Queue.Close()
 		go n.voters.run(n.PollsEnd())
 	}
-	if n.floor {
-		n.setDraws(n.floorDraws)
-		joined()
-		return n.idle(ctx)
+	<-n.Aged
+	var err error
+	if n.via != library { // which has aged, and so serves
+		joining, cancel := context.WithTimeout(ctx, joinTime)
+		err = n.WaitReady(joining)
+		cancel()
 	}
-	n.setDraws(usualDraws)
-	joining, cancel := context.WithTimeout(ctx, joinTime)
-	err := n.WaitReady(joining)
-	cancel()
 	n.joined = time.Since(n.began)
 	if joined(); err != nil {
 		return err
 	}
-	go n.followDraws(ctx)
+	if !n.Daemon.Mirror {
+		go n.followDraws(ctx)
+	}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	if err := n.startApplication(ctx, fail); err != nil {
 		return err
 	}
-	if n.via != "" {
-		return n.overHTTP(ctx)
-	}
-	return uses[n.use](n, ctx)
+	return n.work(ctx)
 }
 
 // followDraws has the peers draw as often as the daemon does. It ends when the measuring
@@ -106,80 +98,9 @@ func (n *node) live(ctx context.Context, joined func()) error {
 func (n *node) followDraws(ctx context.Context) {
 	for ; ctx.Err() == nil && !n.Counting.Load(); sleep(ctx, time.Second) {
 		if status, err := n.Status(ctx); err == nil { // the client reports a failure
-			n.setDraws(cmp.Or(float64(status.GetDrawsPerSecond()), usualDraws))
+			n.ScaleChallenges(cmp.Or(float64(status.GetDrawsPerSecond()), world.UsualDraws) / world.UsualDraws)
 		}
 	}
-}
-
-func (n *node) setDraws(perSecond float64) {
-	n.ScaleChallenges(perSecond / usualDraws)
-	n.voters.mu.Lock()
-	defer n.voters.mu.Unlock()
-	n.voters.pollsPerSeat = n.rounds * float64(n.count) / perSecond
-}
-
-func (n *node) note(wait time.Duration, votes []peersample.Vote) {
-	if !n.Counting.Load() {
-		return
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.waits = append(n.waits, wait)
-	for _, vote := range votes {
-		if !errors.Is(vote.Err, peersample.ErrNotAwaited) {
-			n.peers++
-		}
-		if vote.Err == nil {
-			n.votes++
-		}
-	}
-}
-
-func (*node) idle(ctx context.Context) error {
-	<-ctx.Done()
-	return context.Cause(ctx)
-}
-
-// eachRound makes a call at each interval, and times it. Calls may overlap.
-func (n *node) eachRound(ctx context.Context, call func() ([]peersample.Vote, error)) error {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
-	for tick := time.Tick(n.roundEvery()); ctx.Err() == nil; <-tick {
-		go func() {
-			began := time.Now()
-			votes, err := call()
-			if n.note(time.Since(began), votes); err != nil {
-				fail(err)
-			}
-		}()
-	}
-	return context.Cause(ctx)
-}
-
-func (n *node) call(ctx context.Context) error {
-	return n.eachRound(ctx, func() ([]peersample.Vote, error) {
-		_, err := n.SampleContext(ctx, peersample.Request{Count: n.count})
-		return nil, err
-	})
-}
-
-func (n *node) poll(ctx context.Context) error {
-	return n.eachRound(ctx, func() ([]peersample.Vote, error) {
-		result, err := n.Poll(ctx, n.schedule().PollRequest)
-		return result.Votes, cmp.Or(err, n.SetReply(ctx, n.voters.reply, 0))
-	})
-}
-
-// stream reads rounds ahead, as a consensus client should. Its wait is how much of that lead a round has lost.
-func (n *node) stream(ctx context.Context) error {
-	request := peersample.StreamRequest{Request: peersample.Request{Count: n.count}, Interval: n.roundEvery(), Ahead: ahead}
-	for event, err := range n.Stream(ctx, request) {
-		if err := cmp.Or(err, event.Refusal); err != nil {
-			return err
-		}
-		n.note(ahead-time.Until(event.DueAt), nil)
-	}
-	return errors.New("the stream has ended")
 }
 
 // startApplication does nothing if there is none.
@@ -198,30 +119,33 @@ func (n *node) startApplication(ctx context.Context, fail context.CancelCauseFun
 	return nil
 }
 
-func (n *node) schedule() (s peersample.PollSchedule) {
-	s.Count, s.Query, s.Interval, s.Quorum, s.EachVote = n.count, query, n.roundEvery(), n.quorum, n.nth > 0
-	return s
+func (n *node) note(r user.Report) {
+	if !n.Counting.Load() {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.waits, n.votes, n.peers = append(n.waits, r.Wait), n.votes+int(r.Votes), n.peers+int(r.Peers)
 }
 
-func (n *node) vote(ctx context.Context) error {
-	began, arrived, waits := time.Now(), map[uint64]int{}, map[uint64]time.Duration{}
-	for event, err := range n.Polls(ctx, n.schedule()) {
-		wait := time.Since(began) - time.Duration(event.Number-1)*n.roundEvery()
-		if event.Arrived != nil {
-			if arrived[event.Number]++; arrived[event.Number] == n.nth {
-				waits[event.Number] = wait
-			}
-			continue
-		}
-		if err == nil && n.application == "" {
-			err = n.SetReply(ctx, n.voters.reply, 0)
-		}
-		if err := cmp.Or(context.Cause(ctx), err, event.Refusal); err != nil {
+// work runs until ctx ends or the client fails.
+func (n *node) work(ctx context.Context) error {
+	switch {
+	case user.Uses[n.use] == nil:
+		<-ctx.Done()
+		return context.Cause(ctx)
+	case ways[n.via] != nil:
+		return n.overHTTP(ctx)
+	case n.folder == "":
+		return user.Uses[n.use](&n.job, ctx, n.Client, n.note)
+	case n.via != library:
+		// The client is no cost of the daemon's, and keeps off its cores.
+		cmd := exec.CommandContext(ctx, filepath.Join(n.folder, "user"), strings.TrimPrefix(n.API, "unix:"))
+		cmd.Stderr = os.Stderr
+		if err := cmd.Start(); err != nil {
 			return err
 		}
-		n.note(cmp.Or(waits[event.Number], wait), event.Votes)
-		delete(arrived, event.Number)
-		delete(waits, event.Number)
+		go func() { _ = cmd.Wait() }() // Command fails if it ends
 	}
-	return errors.New("the polls have ended")
+	return user.Command(ctx, n.link, &n.job, n.note)
 }

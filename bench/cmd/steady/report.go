@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/bench/internal/world"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -97,6 +98,7 @@ func report(builds []*build, out io.Writer) error {
 			fmt.Fprintf(out, " %.1f %s", b.rates[sentOfKind+int(wire.Ping)+i], name)
 		}
 		b.reportSampling(out)
+		b.reportHits(out)
 		if b.polls() {
 			b.reportVoting(out)
 		}
@@ -127,6 +129,20 @@ func (b *build) reportSampling(out io.Writer) {
 	if answered != asked {
 		b.errs = append(b.errs, fmt.Errorf("%s: some honest requests got no answer", b.name))
 	}
+}
+
+func (b *build) reportHits(out io.Writer) {
+	var counted, lifelong world.Hits
+	for _, n := range b.nodes {
+		now, ever := n.Hits()
+		counted.Add(now)
+		lifelong.Add(ever)
+	}
+	fmt.Fprintf(out, "  its peers proved their keys: %v", counted)
+	if b.Age > 0 {
+		fmt.Fprintf(out, "; over its life: %v", lifelong)
+	}
+	fmt.Fprintln(out)
 }
 
 func (b *build) reportVoting(out io.Writer) {

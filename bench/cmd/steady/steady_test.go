@@ -13,11 +13,11 @@ import (
 )
 
 func TestEveryUseIsServed(t *testing.T) {
-	daemon, floor, answer := worldtest.Build(t), worldtest.BuildIn(t, "../floor"), worldtest.BuildIn(t, "../answer")
+	daemon, answer := worldtest.Build(t), worldtest.BuildIn(t, "../answer")
 	// A small flood overflows no socket, so no answer is lost on a slow machine.
 	builds, err := parse(append(strings.Fields("-public=false -daemons 1 -nodes 800 -prefixes 200 -flood 2 -warmup 3s -duration 4s"),
-		"stream="+daemon, "call="+daemon+",use=call,kind=ping", "floor="+floor+",floor,kind=challenge",
-		"vote="+daemon+",use=vote,rounds=20", "answer="+daemon+",use=vote,app="+answer, "floor-vote="+floor+",floor,use=vote,rounds=20"))
+		"stream="+daemon, "call="+daemon+",use=call,kind=ping", "idle="+daemon+",use=idle,kind=challenge",
+		"vote="+daemon+",use=vote,rounds=20", "answer="+daemon+",use=vote,app="+answer))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +25,7 @@ func TestEveryUseIsServed(t *testing.T) {
 	if err := run(builds, &out); err != nil {
 		t.Error(err)
 	}
-	for pattern, want := range map[string]int{`answered [1-9]`: 6, `; [1-9]\d* rounds`: 4, `; [4-9]\d rounds`: 1, `got [1-9]`: 2, `gave [1-9]`: 3, `application 0\.000%`: 5} {
+	for pattern, want := range map[string]int{`answered [1-9]`: 5, `; [1-9]\d* rounds`: 4, `; [4-9]\d rounds`: 1, `got [1-9]`: 2, `gave [1-9]`: 2, `application 0\.000%`: 4} {
 		if got := len(regexp.MustCompile(pattern).FindAllString(out.String(), -1)); got != want {
 			t.Errorf("%d builds match %q, not %d:\n%s", got, pattern, want, &out)
 		}

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tessellate/peersample/bench/internal/user"
 	"github.com/tessellate/peersample/bench/internal/world"
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -16,9 +17,8 @@ import (
 
 const (
 	seatTime = 21 * time.Second
-	// Honest peers are so far away, and lose such a share each way. Attackers are the fastest, and lose nothing.
-	fastest, slowest = 20 * time.Millisecond, 300 * time.Millisecond
-	loss             = 0.01
+	// The pace of the daemon's seatings is taken over the last pacedSeats.
+	pacedSeats = 256
 )
 
 // voters plays the other nodes' end of polls. Each packet leaves on a timer of its own.
@@ -26,13 +26,15 @@ type voters struct {
 	others     *holdPool
 	roundEvery time.Duration
 	reply      []byte
+	// queriesPerSecond are shared by the nodes that seat the daemon.
+	queriesPerSecond float64
 
 	// mu guards what follows, and writes to the queue. That is nil until run begins.
 	mu sync.Mutex
 	world.Polls
 	counting bool
-	// A node polls a peer so often, on average, while it has it in its view.
-	pollsPerSeat float64
+	// seatings are the latest, oldest first.
+	seatings []time.Time
 	// asked has the queries to the daemon that have had no reply. So many of the counted ones are unanswered, and holds says how long the others took.
 	asked      map[wire.Nonce]sentQuery
 	unanswered int
@@ -118,13 +120,12 @@ func (v *voters) receive(at prefix.Host, packet []byte) {
 			v.shares++
 		}
 	}
-	roundTrip := fastest
+	roundTrip := world.RoundTrip(at)
 	if !world.Hostile(at.Addr()) {
-		if rand.Float64() < 2*loss {
+		if rand.Float64() < 2*world.Loss {
 			return
 		}
-		const odd = 0x9e3779b97f4a7c15
-		roundTrip += time.Duration(at.Lo*odd>>32)%(slowest-fastest) + v.others.pick()
+		roundTrip += v.others.pick()
 	}
 	vote := v.Vote(at, &p, v.reply)
 	v.after(roundTrip, func() { v.send(at, vote) })
@@ -137,11 +138,13 @@ func (v *voters) seated(caller prefix.Host, cookie uint64) {
 	if v.Queue == nil {
 		return
 	}
-	for range int(v.pollsPerSeat + rand.Float64()) {
+	v.seatings = append(v.seatings[max(0, len(v.seatings)-pacedSeats):], time.Now())
+	pollsPerSeat := v.queriesPerSecond * time.Since(v.seatings[0]).Seconds() / float64(max(1, len(v.seatings)-1))
+	for range int(pollsPerSeat + rand.Float64()) {
 		// The question changes with each round, and callers are up to three rounds behind.
 		wait := rand.N(seatTime)
 		round := time.Now().Add(wait).UnixNano()/int64(v.roundEvery) - rand.Int64N(4)
-		text := make([]byte, len(query))
+		text := make([]byte, len(user.Query))
 		binary.LittleEndian.PutUint64(text, uint64(round))
 		v.after(wait, func() {
 			q := v.Ask(caller, cookie, text)

@@ -17,6 +17,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/bench/internal/user"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 )
@@ -50,7 +51,7 @@ func (n *node) overHTTP(ctx context.Context) error {
 }
 
 func (n *node) callOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
-	return n.eachRound(ctx, func() ([]peersample.Vote, error) {
+	return n.job.EachRound(ctx, n.note, func() ([]peersample.Vote, error) {
 		_, err := daemon.Sample(ctx, &pb.SampleRequest{Count: int32(n.count)})
 		return nil, err
 	})
@@ -58,8 +59,8 @@ func (n *node) callOverHTTP(ctx context.Context, daemon api.SamplerServiceClient
 
 func (n *node) pollOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
 	var revision uint64
-	return n.eachRound(ctx, func() ([]peersample.Vote, error) {
-		m, err := daemon.Poll(ctx, apiconv.EncodePollRequest(n.schedule().PollRequest))
+	return n.job.EachRound(ctx, n.note, func() ([]peersample.Vote, error) {
+		m, err := daemon.Poll(ctx, apiconv.EncodePollRequest(n.job.Schedule().PollRequest))
 		result, errDecode := apiconv.DecodePollResult(m)
 		errSet := n.replyOverHTTP(ctx, daemon, &revision)
 		return result.Votes, cmp.Or(err, errDecode, errSet)
@@ -68,13 +69,13 @@ func (n *node) pollOverHTTP(ctx context.Context, daemon api.SamplerServiceClient
 
 func (n *node) streamOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
 	stream, err := daemon.StreamRounds(ctx, &pb.StreamRoundsRequest{
-		Round: &pb.SampleRequest{Count: int32(n.count)}, Interval: durationpb.New(n.roundEvery()), Ahead: durationpb.New(ahead),
+		Round: &pb.SampleRequest{Count: int32(n.count)}, Interval: durationpb.New(n.roundEvery()), Ahead: durationpb.New(user.Ahead),
 	})
 	if err != nil {
 		return err
 	}
 	for stream.Receive() && stream.Msg().GetRound() != nil {
-		n.note(ahead-time.Until(stream.Msg().GetDueAt().AsTime()), nil)
+		n.note(user.Report{Wait: user.Ahead - time.Until(stream.Msg().GetDueAt().AsTime())})
 	}
 	return cmp.Or(stream.Err(), errors.New("a round was refused"))
 }
@@ -82,13 +83,13 @@ func (n *node) streamOverHTTP(ctx context.Context, daemon api.SamplerServiceClie
 func (n *node) voteOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
 	var revision uint64
 	began := time.Now()
-	stream, err := daemon.StreamPolls(ctx, apiconv.EncodeSchedule(n.schedule()))
+	stream, err := daemon.StreamPolls(ctx, apiconv.EncodeSchedule(n.job.Schedule()))
 	if err != nil {
 		return err
 	}
 	for stream.Receive() {
 		event, err := apiconv.DecodePollEvent(stream.Msg())
-		n.note(time.Since(began)-time.Duration(event.Number-1)*n.roundEvery(), event.Votes)
+		n.note(user.Tally(time.Since(began)-time.Duration(event.Number-1)*n.roundEvery(), event.Votes))
 		errSet := n.replyOverHTTP(ctx, daemon, &revision)
 		if err := cmp.Or(err, event.Refusal, errSet); err != nil {
 			return err

@@ -3,6 +3,7 @@
 package world
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"os/exec"
@@ -15,7 +16,6 @@ import (
 
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
 // Daemon is one "peersample run" process, its world and its client.
@@ -30,9 +30,13 @@ type Daemon struct {
 	kill func()
 	// votes is that of the Options.
 	votes bool
+	// Aged is closed once the daemon has reached its Age, and runs in real time.
+	Aged <-chan struct{}
+	// Launched is when the latest process was started.
+	Launched time.Time
 }
 
-// Start returns once a daemon answers on its API. Each index has a world of its own.
+// Start returns once a daemon's process exists. Each index has a world of its own.
 func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, error) {
 	w, err := newWorld(o, uint64(index))
 	if err != nil {
@@ -41,24 +45,31 @@ func Start(ctx context.Context, o *Options, index int, dir string) (*Daemon, err
 	d := &Daemon{world: w, API: "unix:" + filepath.Join(dir, "api.sock"), votes: o.Votes}
 	args := []string{
 		"run", "--network", NetworkName, "--min-prefixes", strconv.Itoa(core.RightFloor(o.Prefixes)),
-		"--listen", w.own(), "--state", dir, "--api", d.API, "--log-level", "error",
+		"--listen", w.daemon.String(), "--state", dir, "--api", d.API, "--log-level", "error",
 	}
 	if !o.Public {
 		args = append(args, "--private", "--ipv4-prefix", strconv.Itoa(loopbackBits))
 	}
 	for seed := range 8 {
-		args = append(args, "--seed", w.Host(2+seed, 0).String()) // the last is hostile
+		args = append(args, "--seed", w.hostIn(2+seed, 0).String()) // the last is hostile
 	}
 	if d.Client, err = client.New(d.API); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	d.args, d.stop = o.commandLine(args...), func() { _ = d.Close(); cancel(); d.kill() }
-	if err = d.launch(ctx); err != nil {
+	ours, theirs, err := newClockLine(o.Age)
+	if err = cmp.Or(err, d.launch(ctx, theirs)); err != nil {
 		d.Stop()
 		return nil, err
 	}
-	go w.run(ctx)
+	aged := make(chan struct{})
+	d.Aged = aged
+	go func() {
+		w.age(ours)
+		close(aged)
+		w.run(ctx)
+	}()
 	return d, nil
 }
 
@@ -79,44 +90,38 @@ func command(ctx context.Context, line []string) *exec.Cmd {
 
 // Application returns a command that runs a program beside the daemon, with the path of the API's socket.
 func (d *Daemon) Application(ctx context.Context, program string) *exec.Cmd {
-	beside := Options{Program: program, Cores: d.Cores}
-	return command(ctx, beside.commandLine(strings.TrimPrefix(d.API, "unix:")))
+	return d.Beside(ctx, program, strings.TrimPrefix(d.API, "unix:"))
 }
 
-func (d *Daemon) launch(ctx context.Context) error {
+// Beside returns a command that runs on the daemon's cores.
+func (d *Daemon) Beside(ctx context.Context, program string, args ...string) *exec.Cmd {
+	beside := Options{Program: program, Cores: d.Cores}
+	return command(ctx, beside.commandLine(args...))
+}
+
+// launch hands the process its end of the clock's line, if it is to age.
+func (d *Daemon) launch(ctx context.Context, clockLine *os.File) error {
 	ctx, cancel := context.WithCancel(ctx)
 	cmd := command(ctx, d.args)
 	// An earlier release ignores the variable, where it would refuse the flag.
 	cmd.Env = slices.Concat(cmd.Environ(), d.Environment, []string{"PEERSAMPLE_ASMAP_SHA256=none", "PEERSAMPLE_VOTES=" + strconv.FormatBool(d.votes)})
+	if clockLine != nil {
+		defer clockLine.Close()
+		cmd.ExtraFiles, cmd.Env = []*os.File{clockLine}, append(cmd.Env, "BENCH_AGES=1")
+	}
 	d.kill = func() { cancel(); _ = cmd.Wait() } // it was killed
+	d.Launched = time.Now()
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	d.Process = Process(cmd.Process.Pid)
-	return d.locate(ctx)
+	return nil
 }
 
 // Restart kills the daemon, and starts another on its disk and its address.
 func (d *Daemon) Restart(ctx context.Context) error {
 	d.kill()
-	d.args[slices.Index(d.args, "--listen")+1] = d.daemon.String()
-	return d.launch(ctx)
-}
-
-func (d *Daemon) locate(ctx context.Context) error {
-	for began := time.Now(); ; time.Sleep(20 * time.Millisecond) {
-		status, err := d.Status(ctx)
-		if err == nil && !d.daemon.IsZero() {
-			return nil
-		}
-		if err == nil {
-			d.daemon, err = prefix.Parse(status.GetListen())
-			return err
-		}
-		if time.Since(began) > 10*time.Second {
-			return err
-		}
-	}
+	return d.launch(ctx, nil)
 }
 
 // Stop kills the daemon, and ends its world.

@@ -3,7 +3,6 @@
 package world
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -62,11 +61,12 @@ func (w *world) enlist(fake prefix.Host, cookie uint64) {
 }
 
 func (w *world) flood(elapsed time.Duration) {
-	if w.FloodRatio == 0 {
+	if w.FloodRatio == 0 || w.ageing {
+		w.owed = 0
 		return
 	}
 	for range w.times(recruitsPerSecond * elapsed.Seconds()) {
-		w.send(w.fake(), &wire.Packet{Kind: wire.Ping, Nonce: w.nonce(recruiting)})
+		w.ask(caller{host: w.fake()}, request{kind: wire.Ping})
 	}
 	if len(w.callers) == 0 {
 		w.stock = w.network.AppendMarshal(w.stock[:0], &wire.Packet{Kind: wire.Peers, Tips: list(w.ghost)})
@@ -78,15 +78,9 @@ func (w *world) flood(elapsed time.Duration) {
 	for range due {
 		switch c := w.callers[w.random.IntN(len(w.callers))]; w.FloodKind {
 		case Pings:
-			w.send(c.host, &wire.Packet{Kind: wire.Ping, Cookie: c.cookie, Nonce: w.nonce(noise)})
-		case Challenges, Shares: // not brief ones, of which more share a signature
-			var fresh wire.Share
-			binary.LittleEndian.PutUint64(fresh[1:], w.random.Uint64())
-			p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Cookie: c.cookie, Nonce: w.nonce(noise), Host: w.daemon, Offer: offer(fresh, w.offers || w.FloodKind == Shares)}
-			if p.Offer != nil { // which only a brief one can have
-				p.Token, p.Nonce = w.briefNonce(noise)
-			}
-			w.send(c.host, &p)
+			w.send(c.host, &wire.Packet{Kind: wire.Ping, Cookie: c.cookie, Nonce: w.nonce()})
+		case Challenges, Shares:
+			w.post(c.host, w.hostileChallenge(c))
 		default:
 			w.sendMix(c)
 		}
@@ -108,7 +102,7 @@ func (w *world) sendMix(c caller) {
 		return
 	}
 	if mix == 22 || mix == 23 || mix == 31 {
-		p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce(noise)
+		p.Kind, p.Flags, p.Nonce = wire.Pull, wire.Announce, w.nonce()
 	}
 	if mix == 23 { // a crawl gets the longest list
 		p.Flags |= wire.Crawl | wire.Long

@@ -5,6 +5,8 @@ package world
 import (
 	"math/rand/v2"
 	"net/netip"
+	"os"
+	"sync/atomic"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -15,6 +17,8 @@ const (
 	allPrefixes  = 1 << (loopbackBits - 8)
 	// Every tenth prefix is hostile, and holds this many identities.
 	fakesPerPrefix = 166
+	// The hosts of a prefix are spread over so many /24s.
+	loopbackSubnets, publicSubnets = 4, 64
 )
 
 // slash16s has the upper half of each public prefix, and numberOf is its inverse.
@@ -23,11 +27,11 @@ var slash16s, numberOf = scatter()
 func scatter() (slash16s []uint16, numberOf map[uint16]int) {
 	numberOf = make(map[uint16]int, allPrefixes)
 	for _, high := range rand.New(rand.NewPCG(1, 1)).Perm(1 << 16) {
-		public := true
-		for third := range uint32(4) {
+		public := len(slash16s) < allPrefixes
+		for third := range uint32(publicSubnets) {
 			public = public && prefix.V4(uint32(high)<<16|third<<8|1, 1).Scope() == prefix.Public
 		}
-		if public && len(slash16s) < allPrefixes {
+		if public {
 			numberOf[uint16(high)], slash16s = len(slash16s), append(slash16s, uint16(high))
 		}
 	}
@@ -42,13 +46,28 @@ type Layout struct {
 	Port   uint16
 }
 
-// Host returns the nth host of a prefix. Neighbours take turns among four /24s.
+// Host returns the nth host of a prefix. Neighbours take turns among its /24s.
 func (l Layout) Host(inPrefix, n int) prefix.Host {
 	first := uint32(127<<24 | inPrefix<<(32-loopbackBits))
 	if l.Public {
 		first = uint32(slash16s[inPrefix]) << 16
 	}
-	return prefix.V4(first|uint32(n%4<<8|(1+n/4)), l.Port)
+	return prefix.V4(first|uint32(n%l.subnets()<<8|(1+n/l.subnets())), l.Port)
+}
+
+// numberOf is the inverse of Host.
+func (l Layout) numberOf(h prefix.Host) int {
+	return int(h.Lo>>8&0xff)%l.subnets() + (int(h.Lo&0xff)-1)*l.subnets()
+}
+
+// room is how many hosts a prefix can have.
+func (l Layout) room() int { return 254 * l.subnets() }
+
+func (l Layout) subnets() int {
+	if l.Public {
+		return publicSubnets
+	}
+	return loopbackSubnets
 }
 
 func prefixOf(h prefix.Host) int {
@@ -64,23 +83,6 @@ func isHostile(inPrefix int) bool { return inPrefix%10 == 9 }
 // Hostile reports whether an IP is an attacker's.
 func Hostile(ip netip.Addr) bool { return isHostile(prefixOf(prefix.From(netip.AddrPortFrom(ip, 1)))) }
 
-func (w *world) anyHost() prefix.Host { return w.hostIn(w.random.IntN(w.Prefixes)) }
-
-func (w *world) hostIn(p int) prefix.Host {
-	if isHostile(p) {
-		return w.Host(p, w.random.IntN(fakesPerPrefix))
-	}
-	return w.Host(p, w.random.IntN(max(1, w.Nodes/w.Prefixes)))
-}
-
-func (w *world) honestHost() prefix.Host {
-	for {
-		if h := w.anyHost(); !isHostile(prefixOf(h)) {
-			return h
-		}
-	}
-}
-
 func (w *world) fake() prefix.Host {
 	return w.Host(10*w.random.IntN(w.Prefixes/10)+9, w.random.IntN(fakesPerPrefix))
 }
@@ -90,5 +92,13 @@ func (w *world) ghost() prefix.Host {
 	return w.Host(w.Prefixes+w.random.IntN(allPrefixes-1-w.Prefixes), 0)
 }
 
-// own is the daemon's address. It is alone in the last prefix.
-func (w *world) own() string { return Layout{Public: w.Layout.Public}.Host(allPrefixes-1, 2).String() }
+// daemons counts those of this process.
+var daemons atomic.Int64
+
+// ownAddress returns one for a daemon, which is alone in the last prefix of its world. Its port is under those
+// that the system hands out, and goes by the process, since two benchmarks may share loopback.
+func (l Layout) ownAddress() prefix.Host {
+	const lowest, ports = 10000, 20000
+	l.Port = uint16(lowest + os.Getpid()%ports)
+	return l.Host(allPrefixes-1, int(daemons.Add(1))%l.room())
+}

@@ -14,7 +14,7 @@ func TestEachPrefixOfALayoutIsOneOfTheDaemons(t *testing.T) {
 		for number := range allPrefixes {
 			first, last := layout.Host(number, 0), layout.Host(number, fakesPerPrefix-1)
 			key := rules.Of(first)
-			if seen[key] || rules.Of(last) != key || !rules.Admits(last) || prefixOf(last) != number {
+			if seen[key] || rules.Of(last) != key || !rules.Admits(last) || prefixOf(last) != number || layout.numberOf(last) != fakesPerPrefix-1 {
 				t.Fatalf("prefix %d of %+v has %v and %v", number, layout, first, last)
 			}
 			seen[key] = true

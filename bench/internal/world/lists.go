@@ -4,6 +4,7 @@ package world
 
 import (
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -13,8 +14,12 @@ import (
 // gossipRoom is what a node sends to a caller that can read a packed list.
 const gossipRoom = wire.TipRoom - wire.MaxPacket/2
 
-// spareHosts of other sectors lead the list of a sector.
-const spareHosts = 8
+const (
+	// spareHosts of other sectors lead the list of a sector. A network of under leastSectors has none.
+	spareHosts, leastSectors = 8, 4
+	// A node names a host for so long after it has heard from it: one of its view, and one of its sector.
+	seatedFor, keptFor = 26 * time.Second, 2 * time.Minute
+)
 
 // honestList answers a pull as a node that knows every prefix does.
 func (w *world) honestList(at prefix.Host, pull *wire.Packet) wire.Tips {
@@ -22,24 +27,26 @@ func (w *world) honestList(at prefix.Host, pull *wire.Packet) wire.Tips {
 	if packed && pull.Flags&wire.Crawl == 0 {
 		room = gossipRoom
 	}
-	hosts := pick(wire.MaxPacked, w.reachedHost)
-	if pull.Flags&wire.Sector != 0 {
+	hosts := pick(wire.MostHosts(room), w.reachedHost)
+	if pull.Flags&wire.Sector != 0 && w.sectors() >= leastSectors {
 		hosts = slices.Insert(hosts, spareHosts, w.sectorOf(at)...)
 	}
 	tips, _ := wire.AppendList(nil, hosts, room, packed)
 	return tips
 }
 
+func (w *world) sectors() int { return wire.Sectors(core.RightFloor(w.Prefixes)) }
+
 // sectorOf returns a host in each prefix of the sector that a host keeps.
 func (w *world) sectorOf(keeper prefix.Host) (hosts []prefix.Host) {
-	rules, sectors := &prefix.Rules{Bits4: loopbackBits}, wire.Sectors(core.RightFloor(w.Prefixes))
+	rules, sectors := &prefix.Rules{Bits4: loopbackBits}, w.sectors()
 	if w.Layout.Public {
 		rules.Bits4 = prefix.DefaultBits4
 	}
 	own := wire.SectorOf(rules, keeper, sectors)
 	for p := range w.Prefixes {
 		if h := w.Host(p, 0); wire.SectorOf(rules, h, sectors) == own && !w.isCut(h) {
-			hosts = append(hosts, w.hostIn(p))
+			hosts = append(hosts, w.hostIn(p, keptFor))
 		}
 	}
 	return hosts
@@ -47,12 +54,12 @@ func (w *world) sectorOf(keeper prefix.Host) (hosts []prefix.Host) {
 
 // isCut reports whether a host is on the other side of the cut.
 func (w *world) isCut(h prefix.Host) bool {
-	return w.Cut.Load() && prefixOf(h)/10%2 == 1 && !isHostile(prefixOf(h))
+	return w.Cut.Load() && prefixOf(h)%2 == 0 // no attacker's is even
 }
 
 func (w *world) reachedHost() prefix.Host {
 	for {
-		if h := w.anyHost(); !w.isCut(h) {
+		if h := w.hostIn(w.random.IntN(w.Prefixes), seatedFor); !w.isCut(h) {
 			return h
 		}
 	}

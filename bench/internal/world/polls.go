@@ -4,7 +4,6 @@ package world
 
 import (
 	"bytes"
-	"encoding/binary"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -32,14 +31,6 @@ func (w *world) PollsEnd() Polls {
 	return Polls{Queue: w.polls, Network: w.network, Daemon: w.daemon, callers: seal.NewCaller(w.network)}
 }
 
-// Signer has the key of the node at an address.
-func Signer(at prefix.Host) sign.Signer { return sign.Ed25519{}.Signer(seedOf(at)) }
-
-func seedOf(at prefix.Host) (seed [32]byte) {
-	binary.LittleEndian.PutUint64(seed[:], at.Lo)
-	return seed
-}
-
 // pollTick is how often a world reads while it plays polls, whose round trips that lengthens.
 const pollTick = time.Millisecond
 
@@ -50,14 +41,17 @@ type Queue struct {
 	writing sync.Mutex
 	socket  *udp.Socket
 	// met has the sessions that callers have agreed, each until its next handshake.
-	met     sync.Map
-	release atomic.Pointer[release]
+	met sync.Map
+	// rekeyed has the fake of each attacker that has been met.
+	rekeyed sync.Map
+	// id is the daemon's, once it has answered.
+	id atomic.Pointer[sign.Key]
 }
 
 func newQueue(socket *udp.Socket) *Queue {
 	const room = 1024
 	q := &Queue{packets: make(chan udp.Packet, room), closed: make(chan struct{}), socket: socket}
-	q.release.Store(new(release))
+	q.id.Store(new(sign.Key))
 	return q
 }
 

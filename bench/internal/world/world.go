@@ -12,14 +12,13 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
-	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -27,6 +26,10 @@ const (
 	// NetworkName is that of every world.
 	NetworkName = "fullsize"
 	tick        = 10 * time.Millisecond
+	// UsualDraws a second are as many challenges to the mean node.
+	UsualDraws = 20
+	// mostOpen requests are more than a daemon that works leaves unanswered.
+	mostOpen = 1 << 15
 )
 
 // Options describe a network, and the daemon in it.
@@ -50,6 +53,15 @@ type Options struct {
 	// Seated, if set, is told of each honest node that has verified the daemon, and of its cookie.
 	Seated func(caller prefix.Host, cookie uint64)
 	Seed   uint64
+	// Far gives honest nodes a round trip, some loss and a rest between their steps. They call only a daemon that has announced itself.
+	Far bool
+	// Life is how long an honest node stays, on average. With one, prefixes are as uneven as Ethereum's, and attackers keep taking fresh keys.
+	Life time.Duration
+	// Mirror has the daemon get the challenges and pings that it sends, as the mean node of a steady network does.
+	// Its callers then hold its key as often as it holds its peers'. Challenges says how many, where 20 is the mean node.
+	Mirror bool
+	// Age is how long the daemon first lives in virtual time, which needs a program that bench/build has made for it.
+	Age time.Duration
 }
 
 // AddFlags offers the options, with the full-size network as their defaults.
@@ -57,11 +69,12 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.StringVar(&o.Program, "program", "peersample", "the daemon's executable")
 	flags.StringVar(&o.Cores, "cores", "", "keep all daemons on this `list` of cores, as taskset reads it")
 	flags.IntVar(&o.Nodes, "nodes", 50000, "honest nodes in the network")
-	flags.IntVar(&o.Prefixes, "prefixes", 12000, "live prefixes, from 100 to 16000")
-	flags.Float64Var(&o.Challenges, "challenges", 20, "honest challenges to a daemon each second")
+	flags.IntVar(&o.Prefixes, "prefixes", 12000, "live prefixes, from 20 to 16000")
+	flags.Float64Var(&o.Challenges, "challenges", UsualDraws, "honest challenges to a daemon each second")
 	flags.Float64Var(&o.Pulls, "pulls", 1, "honest pulls each second, each followed by a push")
 	flags.Float64Var(&o.FloodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
 	flags.Var(&o.FloodKind, "kind", "what the flood sends: mix, which is the lab's, ping, challenge or share")
+	flags.DurationVar(&o.Life, "life", o.Life, "how long an honest node stays, on average, in a network as uneven as Ethereum's; with 0, all stay in an even one")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the network's choices")
 }
 
@@ -70,28 +83,34 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 type world struct {
 	*Options
 	Layout
+	population
+	handshakes
+	flooder
 	socket  *udp.Socket
 	polls   *Queue
 	network *wire.Network
 	random  *rand.Rand
 	daemon  prefix.Host
+	in      [64]udp.Packet
 	out     []udp.Packet
-	// holder has just seated the daemon, and so has the cookie that a pull needs.
+	// now counts from born, and runs ahead of it by the time that was spent ageing.
+	born    time.Time
+	now     time.Duration
+	ageing  bool
+	errands []errand
+	// open has the requests to the daemon, until they are answered.
+	open map[wire.Nonce]request
+	// holder has just seated the daemon, and so has the cookie that a pull needs. So many pulls are due.
 	holder caller
-	// brief is set once the daemon has sent a brief Answer. Its peers are then of its release.
-	brief bool
-	tree  wire.Tree
-	flooder
-	// offers says that the daemon offers anyone a share, and so the others do too.
-	offers bool
-	share  seal.Share
-	opener *seal.Caller
+	pulls  float64
+	// announced is set once the daemon has told a peer its address.
+	announced bool
 
 	// Counting marks the honest requests whose answers are checked off.
 	Counting atomic.Bool
 	// extraChallenges is a share of Challenges, as the bits of a float64.
 	extraChallenges atomic.Uint64
-	// Cut silences half of the honest prefixes.
+	// Cut silences half of the prefixes, all of them honest.
 	Cut             atomic.Bool
 	Asked, Answered atomic.Int64
 	// The gossip sent to the daemon, and all its traffic.
@@ -100,21 +119,21 @@ type world struct {
 	bytesIn, bytesOut     atomic.Int64
 	// Sent counts the daemon's packets by kind, apart from those of polls.
 	Sent [wire.Push + 1]atomic.Int64
+
+	hitsMu            sync.Mutex
+	counted, lifelong Hits
 }
 
-// A request's purpose is the first byte of its nonce, which the reply echoes.
-const (
-	noise byte = iota
-	recruiting
-	challenging
-	pulling
-	// counted is added to the last two.
-	counted = 0x80
-)
+// request is a challenge or a pull to the daemon, or a ping by which a fake gets its cookie.
+type request struct {
+	kind    wire.Kind
+	offer   offer
+	counted bool
+}
 
 func newWorld(o *Options, seed uint64) (*world, error) {
-	if o.Prefixes < 100 || o.Prefixes > 16000 || o.Nodes/o.Prefixes > 1000 {
-		return nil, errors.New("want 100 to 16000 prefixes of at most 1000 nodes")
+	if o.Prefixes < 20 || o.Prefixes > 16000 || o.Nodes/o.Prefixes > 1000 {
+		return nil, errors.New("want 20 to 16000 prefixes of at most 1000 nodes")
 	}
 	if err := CheckIsolated(); o.Public && err != nil {
 		return nil, err
@@ -123,9 +142,12 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &world{Options: o, Layout: Layout{o.Public, socket.LocalAddr().Port()}, socket: socket, network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed))}
-	w.share, w.opener = seal.NewShare([32]byte{1: 1}), seal.NewCaller(w.network)
-	w.polls = newQueue(socket)
+	w := &world{
+		Options: o, Layout: Layout{o.Public, socket.LocalAddr().Port()}, socket: socket, polls: newQueue(socket),
+		network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed)), born: time.Now(), open: map[wire.Nonce]request{},
+	}
+	w.daemon, w.opener, w.keys = w.ownAddress(), seal.NewCaller(w.network), map[prefix.Host]*nodeKeys{}
+	w.populate()
 	return w, nil
 }
 
@@ -136,69 +158,115 @@ func (w *world) run(ctx context.Context) {
 	if w.Seated != nil {
 		ticker.Reset(pollTick)
 	}
-	var in [64]udp.Packet
-	var pulls float64
 	for last := time.Now(); ctx.Err() == nil; <-ticker.C {
-		for n := len(in); n == len(in); {
-			n, _ = w.socket.ReadBatch(in[:]) // a lost packet shows as an unanswered request
-			for _, p := range in[:n] {
-				switch {
-				case prefix.From(p.Remote) != w.daemon:
-				case wire.KindOf(p.Data).IsPoll():
-					w.polls.put(p)
-				default:
-					w.receive(prefix.From(p.Local), p.Data)
-				}
-			}
-		}
+		w.read()
 		elapsed := time.Since(last)
 		last = last.Add(elapsed)
-		for range w.times(w.Challenges * (1 + math.Float64frombits(w.extraChallenges.Load())) * elapsed.Seconds()) {
-			w.ask(challenging)
-		}
-		// Each pull buys hundreds of hostile packets, so a random number of them would blur any comparison.
-		for pulls += w.Pulls * elapsed.Seconds(); pulls >= 1; pulls-- {
-			w.ask(pulling)
-		}
-		w.flood(elapsed)
-		_, _ = w.polls.WriteBatch(w.out)
-		w.out = w.out[:0]
+		w.pass(elapsed)
 	}
 }
 
-// ScaleChallenges has the honest nodes send a multiple of Challenges from now on.
+// read handles all that the daemon has sent.
+func (w *world) read() {
+	for n := len(w.in); n == len(w.in); {
+		n, _ = w.socket.ReadBatch(w.in[:]) // a lost packet shows as an unanswered request
+		for _, p := range w.in[:n] {
+			switch {
+			case prefix.From(p.Remote) != w.daemon:
+			case wire.KindOf(p.Data).IsPoll():
+				w.polls.put(p)
+			default:
+				w.receive(prefix.From(p.Local), p.Data)
+			}
+		}
+	}
+}
+
+// pass sends what is due in a span of time.
+func (w *world) pass(elapsed time.Duration) {
+	w.now += elapsed
+	w.runErrands()
+	if w.announced || !w.Far {
+		w.call(elapsed)
+	}
+	w.flood(elapsed)
+	_, _ = w.polls.WriteBatch(w.out)
+	w.out = w.out[:0]
+}
+
+func (w *world) call(elapsed time.Duration) {
+	if !w.Mirror {
+		for range w.times(w.Challenges * (1 + math.Float64frombits(w.extraChallenges.Load())) * elapsed.Seconds()) {
+			w.challengeAs(w.usualForm(), false)
+		}
+	}
+	// Each pull buys hundreds of hostile packets, so a random number of them would blur any comparison.
+	for w.pulls += w.Pulls * elapsed.Seconds(); w.pulls >= 1; w.pulls-- {
+		from := w.holder
+		if w.holder = (caller{}); from.cookie == 0 {
+			from.host = w.honestHost()
+		}
+		w.ask(from, request{kind: wire.Pull, counted: w.count()})
+	}
+}
+
+// challengeAs sends a challenge. An attacker brings a fresh share wherever an honest caller would bring any key.
+func (w *world) challengeAs(f form, hostile bool) {
+	if hostile {
+		w.ask(caller{host: w.fake()}, request{kind: wire.Challenge, offer: freshOffer(f)})
+		return
+	}
+	from, offer := w.challenger(f)
+	w.ask(caller{host: from}, request{wire.Challenge, offer, w.count()})
+}
+
+// mirror does within a second what the daemon has done, as often as its demand says.
+func (w *world) mirror(do func()) {
+	if w.Mirror {
+		for range w.times(w.Challenges / UsualDraws) {
+			w.after(1+time.Duration(w.random.Int64N(int64(time.Second))), do)
+		}
+	}
+}
+
+// count reports whether an honest request that is made now has to be answered.
+func (w *world) count() bool {
+	counting := w.Counting.Load()
+	if counting {
+		w.Asked.Add(1)
+	}
+	return counting
+}
+
+// ScaleChallenges has the honest nodes send a multiple of Challenges from now on. A mirror needs none.
 func (w *world) ScaleChallenges(times float64) { w.extraChallenges.Store(math.Float64bits(times - 1)) }
 
 // times rounds at random, so that small rates come out right.
 func (w *world) times(mean float64) int { return int(mean + w.random.Float64()) }
 
-func (w *world) nonce(purpose byte) wire.Nonce {
-	nonce := wire.Nonce{purpose}
-	binary.LittleEndian.PutUint64(nonce[8:], w.random.Uint64())
+func (w *world) nonce() (nonce wire.Nonce) {
+	binary.LittleEndian.PutUint64(nonce[:], w.random.Uint64())
 	return nonce
 }
 
-func (w *world) ask(purpose byte) {
-	from := caller{host: w.honestHost()}
-	if purpose == pulling && w.holder.cookie != 0 {
-		from, w.holder = w.holder, caller{}
+// ask sends a request, which is never repeated after silence, so that any loss is seen.
+func (w *world) ask(from caller, r request) {
+	if len(w.open) >= mostOpen {
+		clear(w.open)
 	}
-	if w.Counting.Load() {
-		w.Asked.Add(1)
-		purpose |= counted
+	p := wire.Packet{Kind: r.kind, Cookie: from.cookie, Nonce: w.nonce()}
+	switch r.kind {
+	case wire.Challenge:
+		var packet []byte
+		packet, p.Nonce = w.challenge(from.cookie, &r.offer)
+		w.post(from.host, packet)
+	case wire.Pull:
+		p.Flags, p.Brief = wire.Long, true
+		w.sendHonest(from.host, &p)
+	default:
+		w.send(from.host, &p)
 	}
-	w.request(from.host, purpose, from.cookie)
-}
-
-// request is never repeated after silence, so that any loss is seen.
-func (w *world) request(from prefix.Host, purpose byte, cookie uint64) {
-	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat, Cookie: cookie, Host: w.daemon}
-	p.Token, p.Nonce = w.briefNonce(purpose)
-	p.Offer = offer(w.share.Public, w.offers)
-	if purpose&^counted == pulling {
-		p.Kind, p.Flags, p.Brief = wire.Pull, wire.Long, w.brief
-	}
-	w.sendHonest(from, &p)
+	w.open[p.Nonce] = r
 }
 
 func (w *world) receive(at prefix.Host, packet []byte) {
@@ -209,98 +277,68 @@ func (w *world) receive(at prefix.Host, packet []byte) {
 		return
 	}
 	w.Sent[p.Kind].Add(1)
-	if prefixOf(at) >= w.Prefixes || w.isCut(at) {
+	if p.Kind.IsReply() {
+		w.settle(at, &p)
+	} else if w.answers(at) {
+		w.serve(at, &p, packet)
+	}
+}
+
+// serve answers a request of the daemon's.
+func (w *world) serve(at prefix.Host, p *wire.Packet, packet []byte) {
+	delay, arrives := w.delayOf(at, p.Kind)
+	if !arrives {
 		return
 	}
-	reply := wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}
-	switch purpose := p.Nonce[0] &^ counted; {
+	hostile, reply := isHostile(prefixOf(at)), wire.Packet{Nonce: p.Nonce, Cookie: at.Lo, Host: w.daemon}
+	w.announced = w.announced || p.Flags&wire.Announce != 0
+	switch {
 	case p.Kind == wire.Ping:
 		reply.Kind = wire.Cookie
-		w.send(at, &reply)
+		w.after(delay, func() { w.send(at, &reply) })
+		ping := wire.Packet{Kind: wire.Ping, Flags: p.Flags & wire.Seat, Nonce: w.nonce(), Host: w.daemon}
+		w.mirror(func() { w.send(w.honestHost(), &ping) })
 	case p.Kind == wire.Challenge:
-		signer := Signer(at)
-		reply.Kind, reply.Flags, reply.Key = wire.Answer, w.polls.answerFlags(), signer.Key()
-		if w.Service != nil {
-			reply.ServicePort, reply.ServiceKey = w.Service(at.AddrPort().Addr())
-		}
-		w.prove(&reply, &p, signer)
-		w.send(at, &reply)
-	case p.Kind == wire.Pull && isHostile(prefixOf(at)):
+		answer, asked, given := w.answer(at, p, packet)
+		w.after(delay, func() { w.post(at, answer) })
+		w.noteProof(given)
+		w.mirror(func() { w.challengeAs(asked, hostile) })
+	case p.Kind == wire.Pull && hostile:
 		reply.Kind, reply.Tips = wire.Peers, list(w.fake)
-		w.send(at, &reply)
+		w.after(delay, func() { w.send(at, &reply) })
 	case p.Kind == wire.Pull:
-		reply.Kind = wire.Peers
-		reply.Tips = w.honestList(at, &p)
-		w.sendHonest(at, &reply)
-	case p.Kind == wire.Cookie && purpose == recruiting:
+		reply.Kind, reply.Tips = wire.Peers, w.honestList(at, p)
+		w.after(delay, func() { w.sendHonest(at, &reply) })
+	}
+}
+
+// settle takes the daemon's reply to a request.
+func (w *world) settle(at prefix.Host, p *wire.Packet) {
+	r, open := w.open[p.Nonce]
+	delete(w.open, p.Nonce)
+	switch {
+	case !open:
+		return
+	case r.kind == wire.Ping:
 		w.enlist(at, p.Cookie)
-	case p.Kind == wire.Cookie && purpose != noise:
-		w.request(at, p.Nonce[0], p.Cookie)
-	case p.Kind == wire.Peers && purpose == pulling:
-		w.checkOff(&p)
+		return
+	case p.Kind == wire.Cookie:
+		w.ask(caller{at, p.Cookie}, r)
+		return
+	case r.kind == wire.Pull:
 		w.sendHonest(at, &wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: p.Cookie, Host: at})
-	case p.Kind == wire.Answer && purpose != noise:
-		w.polls.met.Delete(at)
-		claim := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: w.network.AppendTranscript(nil, &p, w.daemon)}}
-		if (sign.Ed25519{}).Verify(claim); claim[0].Valid || w.opens(at, &p, claim[0].Message) {
-			w.holder, w.brief = caller{at, p.Cookie}, p.Brief
-			w.polls.noteAnswer(&p)
-			if w.Seated != nil {
-				w.Seated(at, p.Cookie)
-			}
-			w.checkOff(&p)
+	case !w.verifies(at, p, r.offer):
+		return
+	default:
+		w.polls.id.Store(new(p.Key))
+		if !isHostile(prefixOf(at)) {
+			w.holder = caller{at, p.Cookie}
+		}
+		if w.Seated != nil && !w.ageing {
+			w.Seated(at, p.Cookie)
 		}
 	}
-}
-
-// prove takes up any offer. A signed, brief Answer gets the longest path, since most draws go to the busiest nodes.
-func (w *world) prove(answer, challenge *wire.Packet, signer sign.Signer) {
-	answer.ReturnToken(challenge)
-	if _, offered := challenge.OfferTo(sign.Key{}); offered {
-		w.offers = true
-	}
-	if query, offered := challenge.OfferTo(answer.Key); offered {
-		query.Data = w.network.AppendTranscript(nil, answer, challenge.Host)
-		reply, _ := seal.NewResponder(w.network, seedOf(challenge.Host)).Seal(&query, 0, nil) // or the daemon misses a draw
-		answer.SetBox(&reply)
-		return
-	}
-	if answer.Brief {
-		w.tree.Build(slices.Repeat([]wire.Leaf{challenge.Leaf()}, wire.Leaves(answer.ServiceKey, true)))
-		w.tree.Address(answer, 0)
-	}
-	answer.Signature = signer.Sign(w.network.AppendTranscript(nil, answer, challenge.Host))
-}
-
-func (w *world) briefNonce(purpose byte) (token, nonce wire.Nonce) {
-	for token == (wire.Nonce{}) || nonce[0] != purpose {
-		token = w.nonce(noise)
-		nonce = wire.NonceOf(token)
-	}
-	return token, nonce
-}
-
-func offer(share wire.Share, made bool) []byte {
-	if !made {
-		return nil
-	}
-	return wire.AppendOffer(nil, sign.Key{}, &wire.PollPacket{Kind: wire.ShareQuery, Share: share})
-}
-
-// opens reports whether an Answer has a good box, and leaves its session to the caller's polls.
-func (w *world) opens(at prefix.Host, answer *wire.Packet, transcript []byte) bool {
-	reply, boxed := answer.Box(wire.ShareQuery)
-	session, _ := w.opener.Agree(&w.share, answer.Key, w.daemon)
-	query := wire.PollPacket{Kind: wire.ShareQuery, Nonce: answer.Nonce, Target: w.daemon, Share: w.share.Public, ForAnswer: true, Data: transcript}
-	vote, opened := w.opener.Open(session, &query, &reply)
-	if boxed && opened && w.Seated != nil {
-		w.polls.met.Store(at, vote.Next)
-	}
-	return boxed && opened
-}
-
-func (w *world) checkOff(reply *wire.Packet) {
-	if reply.Nonce[0]&counted != 0 {
+	if r.counted {
 		w.Answered.Add(1)
 	}
 }

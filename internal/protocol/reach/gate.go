@@ -25,25 +25,15 @@ const (
 	// Every spell of serving ends in a cut that has yet to be noticed, and begins while the view is
 	// still being drawn in haste. Once is no matter, but cuts can be timed to each start. So a spell of
 	// under shortSpell answers, the usual 30 s, makes a node wary until one has been longer. Its proof must
-	// then span a whole view and one waryParts more, by when it no longer hastens, and it stops
+	// then span a whole view, by when it no longer hastens, and it stops
 	// once it is waryAllowance answers behind.
 	shortSpell    = 600
-	waryParts     = 16
 	waryAllowance = 12
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )
-
-// Stock says how many draws a proof must span, since its winners are the first view.
-// Either number is enough.
-type Stock struct {
-	// Winners are enough to deal from while the rest are drawn, and Slots make a whole view.
-	Winners, Slots int
-	// Keeps is how long after its draw a winner is still in the view.
-	Keeps time.Duration
-}
 
 // Gate applies the rule.
 type Gate struct {
@@ -105,8 +95,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}
 	if g.wary {
-		stock.Slots += stock.Slots / waryParts
-		stock.Winners = stock.Slots
+		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
 		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick

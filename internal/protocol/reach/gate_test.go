@@ -13,7 +13,7 @@ const (
 )
 
 // usualStock is that of the usual view.
-var usualStock = Stock{Winners: 260, Slots: 420, Keeps: 23500 * time.Millisecond}
+var usualStock = Stock{Draws: 367, Slots: 420, Keeps: 23500 * time.Millisecond}
 
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
 // otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second.
@@ -208,7 +208,7 @@ func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
 		r.live = 1000
 		return r.until(true, time.Minute)
 	}
-	if short, long := heal(0), heal(30*time.Second); short < long+2*time.Second || long > ordinaryJoin {
+	if short, long := heal(0), heal(30*time.Second); short < long+500*time.Millisecond || long > ordinaryJoin {
 		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
 	}
 }

@@ -2,7 +2,6 @@ package reach
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -12,9 +11,6 @@ const (
 	// long because a node that refuses tests every run of its latest tries, at every step.
 	nearMiss  = 15.0 / 16
 	proofOdds = 1e5
-	// Attackers are found first, and a floor that has gone stale is met while most of the network is
-	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
-	upToDate = 0.9
 	// Tries disprove it if they fall short of the requirement, and a network with bearable of it would answer
 	// so badly less often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
 	// none of 50,000 nodes that each test four times a second.
@@ -109,43 +105,6 @@ func (m *Meter) stop(found finding) {
 		m.decide(tooFew, found.first)
 	}
 	m.verdict, m.short = tooFew, found.live
-}
-
-// seekProof decides on the shortest run of recent tries that is a proof, and fills the stock.
-// Open tries can only gain answers, so they may prove enough already. But the youngest hide a proof,
-// and the slower the link, the more of them do. So it leaves out ever more.
-func (m *Meter) seekProof(c claim, stock Stock) (found bool) {
-	ages := []int64{usualAnswer, 2 * usualAnswer, 3 * usualAnswer, 4 * usualAnswer, m.patience}
-	return m.population >= c.needed && slices.ContainsFunc(ages, func(age int64) bool { return m.proveAt(age, c, stock) })
-}
-
-// proveAt looks for the proof among the tries that are at least age ticks old.
-func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
-	// A good past must not make up for a cut that has just begun.
-	if m.last(hopeTries, max(age, hopeAge)).live() < c.needed {
-		return false
-	}
-	// The very latest tries count toward the stock, as if they had answered like the others.
-	latest, fresh := m.latest(0, usualAnswer).draws(), m.latest(age, int64(stock.Keeps/tick)-age).draws()
-	// A proof that has waited for settled tries has seconds of open ones too, and half a second more of those counts toward its winners.
-	earlier := float64(m.latest(0, min(age, usualAnswer+2)).draws() - latest)
-	smallest := max(c.needed, upToDate*m.population)
-	for first, run := range m.runs(age) {
-		if first <= m.barred || m.at(first).population() < smallest {
-			break
-		}
-		tries := float64(min(run.draws(), fresh) + latest)
-		if m.newest-first >= int64(stock.Keeps/tick) {
-			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
-			tries = float64(fresh + max(latest, m.latest(0, age).draws()))
-		}
-		stocked := tries >= float64(stock.Slots) || (tries+earlier)*run.share() >= float64(stock.Winners)
-		if stocked && run.proves(c) {
-			m.decide(c.gives, first)
-			return true
-		}
-	}
-	return false
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.

@@ -21,9 +21,9 @@ const (
 	// On a full host a first view gets leastHaste draws a second. That is hardly more than
 	// the node will make anyway, and still fills a view before its first winners expire.
 	leastHaste = 24
-	// A node may begin once firstShare of its view is drawn. A client of 80 samples a second
+	// A node may begin once it has made firstDraws. A client of 80 samples a second
 	// needs all but a round of the rest to be drawn within restTime.
-	firstShare = 0.7
+	firstDraws = standingSlots * 7 / 8
 	restTime   = 1600 * time.Millisecond
 	// Those numbers count on seats that start within lead of their draws. They
 	// start later, so a node that has its proof waits for the difference.
@@ -32,13 +32,9 @@ const (
 	idleDraws = 10
 )
 
-// Stock returns how many draws a proof must span, for its rounds to be independent.
+// Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	// Once the node serves, some winners get no seat, and the stock must last until those slots are drawn again.
-	winners := (firstShare + 2*v.passedOver) * float64(standingSlots)
-	// Once it serves, the rest can't wait. So a node that draws more slowly begins with more.
-	winners += (hastyDraws - v.haste()) * restTime.Seconds()
-	return reach.Stock{Winners: int(winners), Slots: standingSlots, Keeps: lead + tenure}
+	return reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: lead + tenure}
 }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
@@ -56,10 +52,6 @@ func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
 // how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
 func (v *View) paces() (made, earned float64) {
 	usual := float64(standingDraws)
-	if v.gate.Close() {
-		// It will make as many once it serves.
-		return triesPerDraw * v.haste(), triesPerDraw * v.haste()
-	}
 	if v.choking.calling(v.x.Now()) {
 		// Fewer draws would say too little beside the witnesses.
 		return hastyDraws, hastyDraws

@@ -1,0 +1,74 @@
+package reach
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// Attackers are found first, and a floor that has gone stale is met while most of the network is
+	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
+	upToDate = 0.9
+	// A memory that seems to hold ampleFloors of live prefixes is nearly sure to give a proof from one view's draws.
+	ampleFloors = 1.1
+)
+
+// Stock says which draws a proof must span, since its winners are the first view.
+type Stock struct {
+	// Draws are enough to deal from while the rest are made, and Slots make a whole view.
+	Draws, Slots int
+	// Keeps is how long after its draw a winner is still in the view. No draw from before From may be part of the proof.
+	Keeps, From time.Duration
+}
+
+// seekProof decides on the shortest run of recent tries that is a proof, and fills the stock.
+// Open tries can only gain answers, so they may prove enough already. But the youngest hide a proof,
+// and the slower the link, the more of them do. So it leaves out ever more.
+func (m *Meter) seekProof(c claim, stock Stock) (found bool) {
+	ages := []int64{usualAnswer, 2 * usualAnswer, 3 * usualAnswer, 4 * usualAnswer, m.patience}
+	return m.population >= c.needed && slices.ContainsFunc(ages, func(age int64) bool { return m.proveAt(age, c, stock) })
+}
+
+// proveAt looks for the proof among the tries that are at least age ticks old.
+func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
+	// A good past must not make up for a cut that has just begun.
+	if m.last(hopeTries, max(age, hopeAge)).live() < c.needed {
+		return false
+	}
+	// The very latest tries count toward the stock unseen, but not those whose winners have left the view.
+	keeps := int64(stock.Keeps / tick)
+	latest, kept := m.latest(0, min(age, hopeAge)).draws(), m.latest(0, keeps).draws()
+	smallest := max(c.needed, upToDate*m.population)
+	for first, run := range m.runs(age) {
+		if first <= m.barred || time.Duration(first)*tick < stock.From || m.at(first).population() < smallest {
+			break
+		}
+		draws := min(run.draws()+latest, kept)
+		if m.newest-first >= keeps {
+			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
+			draws = kept
+		}
+		if draws >= float32(stock.Draws) && run.proves(c) {
+			m.decide(c.gives, first)
+			return true
+		}
+	}
+	return false
+}
+
+// Ample reports whether the node has such a hope. Like Hopeful, it sets only the pace of draws.
+func (g *Gate) Ample() bool { return g.Meter.seemsEnough(ampleFloors * g.Needed()) }
+
+// Shown returns the latest time such that the tries from the proof's first until then have had so
+// long, and their answers so far show the required prefixes. It returns the proof's start if none do.
+func (g *Gate) Shown(age time.Duration) time.Duration {
+	m := &g.Meter
+	var run tally
+	until := m.first()
+	for t := until; t <= m.newest-int64(age/tick); t++ {
+		if run = run.plus(*m.at(t), 1); run.live() >= g.Needed() {
+			until = t + 1
+		}
+	}
+	return time.Duration(until) * tick
+}

@@ -16,22 +16,14 @@ func TestPollVectorsAndSizes(t *testing.T) {
 	shown := vectorsIn(t, section)
 
 	const cookie = 0x0102030405060708
-	nonce, signer := wire.Nonce(bytes.Repeat([]byte{0xaa}, 16)), sign.Ed25519{}.Signer([32]byte{})
-	query := wire.PollPacket{Kind: wire.Query, Cookie: cookie, Nonce: nonce, Target: responder, Data: []byte("colour?")}
-	retry := wire.PollPacket{Kind: wire.Retry, Cookie: cookie, Nonce: nonce}
-	reply := wire.PollPacket{Kind: wire.Reply, Nonce: nonce, Data: []byte("blue")}
-	declined := wire.PollPacket{Kind: wire.Reply, Flags: wire.Declined, Nonce: nonce}
-	signed := example.AppendReplyTranscript(nil, &query, &reply)
-	reply.Signature = signer.Sign(signed)
-	declined.Signature = signer.Sign(example.AppendReplyTranscript(nil, &query, &declined))
+	nonce, signer, query, reply := nonceOf(0xaa).Short(), sign.Ed25519{}.Signer([32]byte{}), []byte("colour?"), []byte("blue")
 	encode := func(p wire.PollPacket) []byte { return example.AppendPoll(nil, &p) }
 
-	share, opener, sealer := seal.NewShare([32]byte(bytes.Repeat([]byte{0xcc}, 32))), seal.NewCaller(example), seal.NewResponder(example, [32]byte{})
+	share, opener, sealer := exampleShare, seal.NewCaller(example), seal.NewResponder(example, [32]byte{})
 	agreed, _ := opener.Agree(&share, signer.Key(), responder)
-	first := wire.PollPacket{Kind: wire.ShareQuery, Cookie: cookie, Target: responder, Share: share.Public, Ticket: agreed.Ticket, Data: query.Data}
-	copy(first.Nonce[:wire.ShortNonce], nonce[:])
-	later := first
-	later.Kind = wire.TicketQuery
+	first := wire.PollPacket{Kind: wire.ShareQuery, Cookie: cookie, Nonce: nonce, Target: responder, Share: share.Public, Ticket: agreed.Ticket, Data: query}
+	later, kept := first, first
+	later.Kind, kept.Kind, kept.Ticket = wire.TicketQuery, wire.KeptQuery, seal.TicketOf(share.Public)
 	sealed := func(query wire.PollPacket, flags wire.Flags, text []byte) []byte {
 		reply, _ := sealer.Seal(&query, flags, text)
 		return encode(reply)
@@ -40,9 +32,9 @@ func TestPollVectorsAndSizes(t *testing.T) {
 	opened, _ := opener.Open(agreed, &first, &box)
 
 	for name, want := range map[string][]byte{
-		"Query": encode(query), "Retry": encode(retry), "Reply": encode(reply), "Declined": encode(declined), "Transcript": signed,
+		"Retry": encode(wire.PollPacket{Kind: wire.Retry, Cookie: cookie, Nonce: nonce}), "KeptQuery": encode(kept), "KeptReply": sealed(kept, 0, reply),
 		"ShareQuery": encode(first), "TicketQuery": encode(later), "Agreed": append(agreed.Key[:], agreed.Ticket[:]...), "TicketKey": opened.Next.Key[:],
-		"FirstReply": sealed(first, 0, reply.Data), "LaterReply": sealed(later, 0, reply.Data), "NoReply": sealed(later, wire.Declined, nil),
+		"FirstReply": sealed(first, 0, reply), "LaterReply": sealed(later, 0, reply), "NoReply": sealed(later, wire.Declined, nil),
 	} {
 		if !bytes.Equal(shown[name], want) {
 			t.Errorf("the document should show\n%s %x", name, want)
@@ -51,7 +43,7 @@ func TestPollVectorsAndSizes(t *testing.T) {
 
 	longest := make([]byte, wire.MaxPollData)
 	sizes := [][2]int{{len(sealed(later, 0, nil)), len(sealed(first, 0, longest))}}
-	for _, kind := range []wire.Kind{wire.Query, wire.Reply, wire.ShareQuery, wire.TicketQuery} {
+	for _, kind := range []wire.Kind{wire.ShareQuery, wire.TicketQuery, wire.KeptQuery} {
 		sizes = append(sizes, [2]int{len(encode(wire.PollPacket{Kind: kind})), len(encode(wire.PollPacket{Kind: kind, Data: longest}))})
 	}
 	for _, size := range sizes {

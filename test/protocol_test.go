@@ -69,63 +69,56 @@ func transcript(answer *wire.Packet) []byte { return example.AppendTranscript(ni
 // examples makes each vector from what the document says of it.
 func examples(t *testing.T) map[string][]byte {
 	const cookie = 0x0102030405060708
-	nonce, wide := wire.Nonce(bytes.Repeat([]byte{0xaa}, 16)), hostOf("2001:db8::3")
+	nonce, wide := nonceOf(0xaa), hostOf("2001:db8::3")
 	signer := sign.Ed25519{}.Signer([32]byte{})
 	plain := wire.Packet{Kind: wire.Answer, Flags: wire.NotServing, Cookie: cookie, Nonce: nonce, Host: caller, Key: signer.Key()}
 	answer, cofactored, weak := plain, plain, plain
-	answer.Flags, answer.ServicePort, answer.ServiceKey, answer.Path = 0, 9651, []byte{0xca, 0xfe}, bytes.Repeat([]byte{0xbb}, 16)
-	answer.Signature, plain.Signature = signer.Sign(transcript(&answer)), signer.Sign(transcript(&plain))
-	cofactored.Signature = withTorsion(t, &plain)
+	plain.Signature, cofactored.Signature = signer.Sign(transcript(&plain)), withTorsion(t, &plain)
 	// With the identity as both the key and R, zero is a signature of anything.
 	weak.Key, weak.Signature = sign.Key{1}, sign.Signature{1}
-
-	var tree wire.Tree
-	var leaves []wire.Leaf
-	for _, b := range []byte{0xbb, 0xcc, 0xdd} {
-		leaves = append(leaves, wire.Leaf{Token: wire.Nonce(bytes.Repeat([]byte{b}, 16)), Brief: true})
-	}
-	brief, token := answer, leaves[0].Token
-	tree.Build(leaves)
-	tree.Address(&brief, 0)
-	brief.Signature = signer.Sign(transcript(&brief))
-
 	facts := plain
 	facts.Facts = wire.Facts{Clock: 0x01020304, Size: 900}
 
-	vectors := map[string][]byte{"Transcript": transcript(&answer)}
+	answer.Flags, answer.Nonce, answer.ServicePort, answer.ServiceKey = wire.Seals, nonceOf(0xbb), 9651, []byte{0xca, 0xfe}
+	boxed, short := answer, answer
+	secret, ticket := keep(t, &boxed)
+	short.Short, short.Nonce = true, short.Nonce.Short()
+	seal.NewResponder(example, [32]byte{}).Tag(&short, ticket, responder)
+	var tree wire.Tree
+	tree.Build([]wire.Nonce{answer.Nonce, nonceOf(0xcc), nonceOf(0xdd)})
+	tree.Address(&answer, 0)
+	answer.Signature = signer.Sign(transcript(&answer))
+
+	vectors := map[string][]byte{"Transcript": transcript(&answer), "Kept": append(secret[:], ticket[:]...)}
 	for name, p := range map[string]wire.Packet{
 		"Ping":      {Kind: wire.Ping, Nonce: nonce},
 		"Cookie":    {Kind: wire.Cookie, Cookie: cookie, Nonce: nonce, Host: caller},
-		"Challenge": {Kind: wire.Challenge, Flags: wire.Seat, Nonce: nonce, Token: wire.Nonce(answer.Path), Host: responder},
-		"AskBrief":  {Kind: wire.Challenge, Flags: wire.Seat, Nonce: wire.NonceOf(token), Token: token, Host: responder},
+		"Challenge": {Kind: wire.Challenge, Flags: wire.Seat, Nonce: answer.Nonce, Host: responder},
+		"Offer":     {Kind: wire.Challenge, Nonce: answer.Nonce, Host: responder, Share: exampleShare.Public},
+		"AskShort":  {Kind: wire.Challenge, Short: true, Nonce: answer.Nonce, Host: responder, Ticket: ticket},
 		"BriefPull": {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce, Brief: true},
-		"Answer":    answer, "Brief": brief, "Plain": plain, "Facts": facts, "Cofactored": cofactored, "WeakKey": weak,
+		"Answer":    answer, "Boxed": boxed, "Short": short, "Plain": plain, "Facts": facts, "Cofactored": cofactored, "WeakKey": weak,
 		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
 		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
 		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
 	} {
 		vectors[name] = example.AppendMarshal(nil, &p)
 	}
-	plain.Flags, plain.Token, plain.Brief = wire.Seals, token, true
-	addBoxedExamples(t, vectors, &plain)
 	return vectors
 }
 
-func addBoxedExamples(t *testing.T, vectors map[string][]byte, answer *wire.Packet) {
-	network, share := example, seal.NewShare([32]byte(bytes.Repeat([]byte{0xcc}, 32)))
-	session, _ := seal.NewCaller(network).Agree(&share, answer.Key, responder)
-	for name, kind := range map[string]wire.Kind{"Share": wire.ShareQuery, "Ticket": wire.TicketQuery} {
-		query := wire.PollPacket{Kind: kind, Nonce: wire.NonceOf(answer.Token), Target: responder, Share: share.Public, Ticket: session.Ticket, ForAnswer: true, Data: transcript(answer)}
-		reply, ok := seal.NewResponder(network, [32]byte{}).Seal(&query, 0, nil)
-		if !ok {
-			t.Fatal("the share is refused")
-		}
-		answer.SetBox(&reply)
-		vectors[name+"Box"] = example.AppendMarshal(nil, answer)
-		vectors["Ask"+name] = example.AppendMarshal(nil, &wire.Packet{
-			Kind: wire.Challenge, Nonce: query.Nonce, Token: answer.Token, Host: responder, Offer: wire.AppendOffer(nil, answer.Key, &query),
-		})
+func nonceOf(b byte) wire.Nonce { return wire.Nonce(bytes.Repeat([]byte{b}, 16)) }
+
+var exampleShare = seal.NewShare([32]byte(bytes.Repeat([]byte{0xcc}, 32)))
+
+// keep boxes an answer, and returns what its challenger keeps.
+func keep(t *testing.T, answer *wire.Packet) (seal.Secret, wire.Ticket) {
+	seal.NewResponder(example, [32]byte{}).Box(answer, exampleShare.Public, responder)
+	secret, opens := seal.NewCaller(example).Unbox(answer, &exampleShare, responder)
+	if !opens {
+		t.Fatal("the box does not open")
 	}
+	return secret, seal.TicketOf(exampleShare.Public)
 }
 
 // withTorsion signs an answer again with the zero seed, after adding a point of order 8 to R.
@@ -201,7 +194,7 @@ func acceptedSizes(packets ...wire.Packet) string {
 	for _, p := range packets {
 		padded := append(example.AppendMarshal(nil, &p), make([]byte, wire.MaxPacket)...)
 		for size := range len(padded) {
-			if example.Parse(padded[:size], new(wire.Packet)) == nil {
+			if read := new(wire.Packet); example.Parse(padded[:size], read) == nil && read.Short == p.Short {
 				sizes = append(sizes, size)
 			}
 		}
@@ -254,8 +247,8 @@ func TestProtocolSizes(t *testing.T) {
 		fmt.Sprintf("*receipt*, which is the first %d bytes", cookie),
 		row(wire.Ping, "Ping", fmt.Sprintf("%s, target host (%d)", nonce, host)),
 		row(wire.Cookie, "Cookie", fmt.Sprintf("%s, observed host (%d)", nonce, host)),
-		row(wire.Challenge, "Challenge", fmt.Sprintf("%s, target host (%d), token (%d), [offer](#boxed-answers), padding, [terms](#facts) (%d), [version](#signed-files) (%d)",
-			nonce, host, len(p.Token), binary.Size(p.Terms), binary.Size(p.Edition))),
+		row(wire.Challenge, "Challenge", fmt.Sprintf("echo (%d), target host (%d), %s, [offer](#kept-keys), padding, [terms](#facts) (%d), [version](#signed-files) (%d)",
+			len(p.Echo()), host, nonce, binary.Size(p.Terms), binary.Size(p.Edition))),
 		fmt.Sprintf("| clock (%d) |", binary.Size(p.Facts.Clock)),
 		fmt.Sprintf("| size (%d) |", binary.Size(p.Facts.Size)),
 		row(wire.Answer, "Answer", fmt.Sprintf("%s, observed host (%d), key (%d), signature (%d), %s, length (%d), service key, path", nonce, host, len(p.Key), len(p.Signature), service, length)),
@@ -263,10 +256,14 @@ func TestProtocolSizes(t *testing.T) {
 		row(wire.Peers, "Peers", nonce+", a [list](#lists)", wire.Packet{Kind: wire.Peers, Tips: fullest}),
 		row(wire.Push, "Push", fmt.Sprintf("subject host (%d)", host)),
 		fmt.Sprintf("up to %d bytes that are opaque", wire.MaxServiceKey),
-		fmt.Sprintf("the service key has at most %d bytes", wire.MaxServiceKey-len(p.Token)),
-		fmt.Sprintf("a *brief* Pull has %d bytes", size(wire.Packet{Kind: wire.Pull, Brief: true})),
-		fmt.Sprintf("a service key of over %d bytes", wire.MaxServiceKey-len(p.Token)),
-		fmt.Sprintf("kind (%d), ID (%d), share (%d) or ticket (%d)", binary.Size(p.Kind), len(p.Key), len(wire.Share{}), len(wire.Ticket{})),
+		fmt.Sprintf("A *brief* Pull has %d bytes", size(wire.Packet{Kind: wire.Pull, Brief: true})),
+		fmt.Sprintf("the mark %d (%d) and a [share](#polls) (%d)", wire.OfferQuery, binary.Size(p.Kind), len(p.Share)),
+		fmt.Sprintf("the secret (%d)", len(seal.Secret{})),
+		fmt.Sprintf("its size (1), and then an IPv4 address and a port (%d), or else the whole (%d)", wire.TipSize(caller), host),
+		fmt.Sprintf("| nonce (%d), ticket (%d), terms (%d), the version's first and last four bytes (8), target host, padding | %s |",
+			wire.ShortNonce, len(p.Ticket), binary.Size(p.Terms), acceptedSizes(wire.Packet{Kind: wire.Challenge, Short: true, Host: caller})),
+		fmt.Sprintf("| nonce (%d), tag (%d), %s, observed host, service key | %s |",
+			wire.ShortNonce, len(p.Tag), service, acceptedSizes(wire.Packet{Kind: wire.Answer, Short: true, Host: caller}, wire.Packet{Kind: wire.Answer, Short: true})),
 		fmt.Sprintf("hashes of %d bytes", len(p.Nonce)),
 		fmt.Sprintf("the first %d bytes of", len(p.Nonce)),
 		fmt.Sprintf("a zero (1), digest (%d), root (%d), target host (%d), the Answer's flags (%d), %s, service key", digest, len(p.Nonce), host, flags, service),
@@ -280,7 +277,7 @@ func TestProtocolSizes(t *testing.T) {
 	for name, bit := range map[string]wire.Flags{
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
-		"Sector": wire.Sector, "Votes": wire.Votes, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
+		"Sector": wire.Sector, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
 		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))

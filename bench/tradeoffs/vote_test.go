@@ -3,17 +3,11 @@ package tradeoffs
 import (
 	"bytes"
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/protocol/poll"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// These time both ends of a vote, without the network: signed as shipped, and sealed.
+// These time both ends of a vote, without the network, as it was first sealed.
 
 var pollQuery, pollReply = make([]byte, 40), make([]byte, 200)
 
@@ -67,58 +61,4 @@ func (c *voteCost) addSealed(b *testing.B, s *session, responder *sealedResponde
 	}
 	c.votes++
 	c.bytes += len(query) + len(sealed)
-}
-
-// trusting is a sampler that takes every source for proven, and an outbox.
-type trusting struct{ sent [][]byte }
-
-func (*trusting) Vet(_, _ prefix.Host, _ *wire.PollPacket) poll.Source {
-	return poll.Source{Admitted: true, Proven: true}
-}
-
-func (*trusting) KeepCookie(prefix.Host, uint64) {}
-
-func (t *trusting) Send(_, _ prefix.Host, packet []byte) {
-	t.sent = append(t.sent, bytes.Clone(packet))
-}
-
-func (t *trusting) take() (sent [][]byte) {
-	sent, t.sent = t.sent, nil
-	return sent
-}
-
-// BenchmarkVoteSigned checks a round's replies together, or each as it comes.
-func BenchmarkVoteSigned(b *testing.B) {
-	for _, eager := range []bool{false, true} {
-		b.Run(fmt.Sprintf("each-vote=%v", eager), func(b *testing.B) {
-			network, host, signer := new(trusting), prefix.V4(1, 1), sign.Ed25519{}.Signer([32]byte{})
-			core := poll.New(poll.Config{Scheme: sign.Ed25519{}, Signer: signer, Random: rand.New(rand.NewChaCha8([32]byte{})), Sampler: network, Outbox: network}, 0)
-			core.SetReply(pollReply, poll.Never)
-			request := poll.Request{Query: pollQuery, Timeout: time.Second, Eager: eager, Changed: func() {}}
-			for range 20 {
-				request.Peers = append(request.Peers, poll.Peer{Host: host, Key: signer.Key(), Signs: true})
-			}
-			var cost voteCost
-			for now := time.Second; b.Loop(); now += time.Second {
-				deliver := func() {
-					for _, packet := range network.take() {
-						core.Receive(now, host, host, packet)
-						core.Advance(now)
-					}
-				}
-				timed(&cost.caller, func() {
-					_, err := core.Start(now, request)
-					must(b, err)
-				})
-				timed(&cost.responder, deliver)
-				timed(&cost.caller, deliver)
-				cost.votes += len(request.Peers)
-			}
-			if core.Counters.Votes != uint64(cost.votes) {
-				b.Fatalf("%d votes of %d", core.Counters.Votes, cost.votes)
-			}
-			cost.bytes = int(core.Counters.SentBytes)
-			cost.report(b)
-		})
-	}
 }

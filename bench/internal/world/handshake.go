@@ -96,7 +96,7 @@ func (w *world) meet(at prefix.Host) *nodeKeys {
 	return keys
 }
 
-// answer takes up any offer that it can. A signed, brief Answer gets the longest path, since most draws go to the busiest nodes.
+// answer takes up any offer that it can. A signed Answer gets the longest path, since most draws go to the busiest nodes.
 // It returns what the challenge asked for, and what it got.
 func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) (_ []byte, asked, given form) {
 	keys := w.meet(at)
@@ -107,17 +107,14 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) (_
 	if challenge.Flags&wire.WantsFacts != 0 {
 		answer.Facts = wire.Facts{Clock: uint32((time.Duration(w.born.UnixNano()) + w.now) / (time.Second / wire.ClockTicks)), Size: uint16(w.Prefixes)}
 	}
-	answer.ReturnToken(challenge)
 	old := former.Challenge(packet)
 	w.offers = w.offers || old.IsFor(sign.Key{})
 	if asked = map[wire.Kind]form{wire.ShareQuery: withShare, wire.TicketQuery: withTicket}[old.Kind()]; old.IsFor(answer.Key) {
 		answer.Signature = old.Box(w.network, w.polls.seedOf(at), at, w.network.AppendTranscript(nil, &answer, at))
 		return w.network.AppendMarshal(nil, &answer), asked, asked
 	}
-	if answer.Brief {
-		w.tree.Build(slices.Repeat([]wire.Leaf{challenge.Leaf()}, wire.Leaves(answer.ServiceKey, true)))
-		w.tree.Address(&answer, 0)
-	}
+	w.tree.Build(slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey)))
+	w.tree.Address(&answer, 0)
 	answer.Signature = keys.Sign(w.network.AppendTranscript(nil, &answer, at))
 	return w.network.AppendMarshal(nil, &answer), asked, signed
 }
@@ -152,8 +149,7 @@ func freshOffer(f form) offer {
 
 // challenge returns a request's packet and its nonce.
 func (w *world) challenge(cookie uint64, o *offer) ([]byte, wire.Nonce) {
-	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat | wire.WantsFacts, Cookie: cookie, Host: w.daemon}
-	p.Token, p.Nonce = w.briefNonce()
+	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat | wire.WantsFacts, Cookie: cookie, Nonce: w.nonce(), Host: w.daemon}
 	o.sent = w.network.AppendMarshal(nil, &p)
 	switch o.form {
 	case withTicket:
@@ -174,11 +170,6 @@ func (w *world) hostileChallenge(from caller) []byte {
 	}
 	packet, _ := w.challenge(from.cookie, &o)
 	return packet
-}
-
-func (w *world) briefNonce() (token, nonce wire.Nonce) {
-	token = w.nonce()
-	return token, wire.NonceOf(token)
 }
 
 // verifies reports whether the daemon's Answer proves its key, and leaves any session to the caller's polls.

@@ -20,6 +20,7 @@ func (c *Core) voidProofs(tell func()) {
 	c.validFrom = c.x.Now()
 	c.gate.Restart(c.validFrom)
 	c.view.Void()
+	c.x.ForgetKeys()
 	if tell != nil {
 		tell()
 	}

@@ -1,11 +1,13 @@
 package exchange
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -63,15 +65,25 @@ func (x *Exchange) KeepKeys(ring *keyring.Ring) {
 	}
 }
 
+// ForgetKeys is for a machine whose clock has stood still, so that no key outlasts its day.
+func (x *Exchange) ForgetKeys() {
+	if x.keys.ring != nil {
+		x.keys.ring.Expire()
+	}
+}
+
 // SetUse says how the node is used.
 func (x *Exchange) SetUse(use Use) { x.keys.use = use }
 
 // NewSealer returns what seals the node's Answers or votes.
 func (x *Exchange) NewSealer() *seal.Responder { return seal.NewResponder(x.network, x.KeySeed) }
 
-func (x *Exchange) isOld() bool {
-	return x.Counters.Challenges >= uint64(max(firstChallenges, oldChallenges*(x.keys.use.Prefixes-fewPrefixes)))
+// OldAfter returns how many challenges a sampler among so many prefixes sends before it agrees keys.
+func OldAfter(prefixes int) uint64 {
+	return uint64(max(firstChallenges, oldChallenges*(prefixes-fewPrefixes)))
 }
+
+func (x *Exchange) isOld() bool { return x.Counters.Challenges >= OldAfter(x.keys.use.Prefixes) }
 
 // chooseProof finds a challenge the host's key, and a share to offer in the long form.
 func (x *Exchange) chooseProof(r *request) {
@@ -97,6 +109,13 @@ func (x *Exchange) addProof(r *request, p *wire.Packet) {
 	}
 	if r.share != nil {
 		p.Share = r.share.Public
+	}
+}
+
+// dropKey is for a host whose key has not served, as when it has gone back to an earlier release.
+func (x *Exchange) dropKey(r *request, proved sign.Key) {
+	if r.kept != nil {
+		x.keys.ring.Replace(x.now, x.Rules.Of(r.To), r.To, keyring.Key{ID: cmp.Or(proved, r.kept.ID)}, nil)
 	}
 }
 

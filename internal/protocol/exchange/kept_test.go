@@ -111,6 +111,7 @@ func TestAKeptKeyServesUntilEitherEndChanges(t *testing.T) {
 		"a shorter service key": {func(_, peer *end) *end { peer.ServiceKey = []byte("new"); return peer }, "ttt"},
 		"nearly a day":          {func(asker, peer *end) *end { asker.pass(keyring.KeyTime - time.Minute); return peer }, "ttt"},
 		"a day":                 {func(asker, peer *end) *end { asker.Begin(24*time.Hour, outbox{asker}); return peer }, "btt"},
+		"a freeze":              {func(asker, peer *end) *end { asker.ForgetKeys(); return peer }, "btt"},
 		"leaving the memory": {func(asker, peer *end) *end {
 			asker.memory.Forget(asker.Rules.Of(peer.host), peer.host, false)
 			return peer
@@ -332,6 +333,19 @@ func TestABusyNodeGetsAShortChallengeAgainWithItsCookie(t *testing.T) {
 	answer := peer.receive(asker.receive(cookie)...)[0]
 	if asker.receive(answer); len(cookie.bytes) > len(challenge.bytes) || formOf(t, answer) != "t" || got.reply == nil {
 		t.Errorf("%d bytes drew %d, and then %+v", len(challenge.bytes), len(cookie.bytes), got.reply)
+	}
+}
+
+func TestAHostThatReadsNoShortChallengeIsMissedOnceAtMost(t *testing.T) {
+	for _, ask := range []Request{{Tries: Once}, {Tries: Once, Unchecked: true}, {Unchecked: true}} {
+		asker, peer := haveMet(t)
+		ask.Kind, ask.To, peer = wire.Challenge, peer.host, former(2, 2)
+		for first := asker.ask(ask); first.calls == 0; asker.pass(step) {
+			asker.receive(peer.receive(asker.take()...)...)
+		}
+		if forms := meet(t, asker, peer, 1); forms != "s" {
+			t.Errorf("after %+v: %s", ask, forms)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -285,6 +286,8 @@ func (x *Exchange) retryRequests() {
 		case int(r.tries) == len(waits):
 			if r.Kind == wire.Pull {
 				x.Counters.PullsLost++
+			} else if r.short {
+				x.dropKey(r, sign.Key{}) // no long try has followed
 			}
 			q.close(i).Done(nil)
 		default:

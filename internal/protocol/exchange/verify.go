@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
@@ -81,6 +80,7 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) {
 	case r.Unchecked && p.Short:
 		a.Peer.Key = r.kept.ID
 	case r.Unchecked:
+		x.dropKey(r, sign.Key{})
 	case p.Short && !x.checkTag(r, p, &a.Peer), boxed && !x.checkBox(r, p, &a.Peer):
 		x.Counters.BadSignatures++
 		return
@@ -151,9 +151,8 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 		a.Peer.Key = sign.Key{}
 	}
 	a.Peer.Prefix, a.Peer.AS = x.Rules.Of(a.Host), x.Rules.ASOf(a.Host)
-	if a.signed && r.kept != nil {
-		// Its key has not served, as when the host has gone back to an earlier release.
-		x.keys.ring.Replace(x.now, a.Peer.Prefix, a.Host, keyring.Key{ID: a.Peer.Key}, nil)
+	if a.signed {
+		x.dropKey(r, a.Peer.Key)
 	}
 	x.settle(i, &a.Reply)
 }

@@ -186,6 +186,14 @@ func (r *Ring) prune(now time.Duration, cell memory.Cell, without prefix.Host) {
 	}
 }
 
+// Expire ends every secret now.
+func (r *Ring) Expire() {
+	if r.table != nil {
+		clear(r.batches[:])
+		r.share, r.sweepAt = nil, math.MinInt64
+	}
+}
+
 // Advance drops the secrets that are no longer of use.
 func (r *Ring) Advance(now time.Duration) {
 	if now >= r.shareUntil {

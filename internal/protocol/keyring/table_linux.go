@@ -13,7 +13,8 @@ func newTable(r *Ring) *table {
 	if err != nil {
 		panic(err) // out of memory, as new would be
 	}
-	_ = unix.Madvise(room, unix.MADV_NOHUGEPAGE)                             // it fails only where there are none
+	// Huge pages would fill its unused part, and a core dump would put its secrets on a disk. It works without either advice.
+	_, _ = unix.Madvise(room, unix.MADV_NOHUGEPAGE), unix.Madvise(room, unix.MADV_DONTDUMP)
 	runtime.AddCleanup(r, func(room []byte) { _ = unix.Munmap(room) }, room) // it was mapped
 	return (*table)(unsafe.Pointer(&room[0]))
 }

@@ -58,7 +58,7 @@ func TestTheAgreementIsWhatTheStandardLibraryComputes(t *testing.T) {
 		reply, _ := NewResponder(network, seed).Seal(query, 0, nil)
 		got, _ := caller.Agree(&share, id, target)
 		if _, opens := caller.Open(want, query, &reply); got != want || !opens {
-			t.Fatalf("the caller has %x, and the library %x, which opens the reply: %t", got, want, opens)
+			t.Fatalf("the caller has %v, and the library %v, which opens the reply: %t", got, want, opens)
 		}
 	}
 }

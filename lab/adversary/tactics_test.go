@@ -159,7 +159,7 @@ func TestReplayCheatsFirstAndAnswersTrulyAfter(t *testing.T) {
 		if last.from != fake || !signedBy(&last, fake) || last.delay > cheatLead {
 			t.Fatalf("no true answer in %+v", got)
 		}
-		_, boxed := first.Box(wire.ShareQuery)
+		_, boxed := first.Box()
 		switch {
 		case len(got) == 1:
 			seen["no cheat"] = true

@@ -19,6 +19,8 @@ const (
 	mostlyLate = 0.8
 	// The earlier ones are those from BeforeFrom to BeforeTo ago. Routers keep a flow for longer, and a collapse shows sooner.
 	BeforeFrom, BeforeTo = 15 * time.Second, 5 * time.Second
+	// A node that counts under hopeless of its floor is in a cut, whatever its router does.
+	hopeless = 0.75
 	// An answer is prompt if the first host gives it within PromptTime, and without a repeat. At promptAge ticks, it has been checked too.
 	PromptTime, promptAge = 1750 * time.Millisecond, 9
 	// latestTicks have the tries of two rests.
@@ -101,12 +103,10 @@ func (t tally) promptly() tally { return tally{tries: t.tries, tried: t.tried, a
 // Choke holds the node to its usual draws for a time.
 func (g *Gate) Choke(lasts time.Duration) {
 	if g.chokedUntil = g.advanced + lasts; lasts > 0 {
-		// It may now draw with its soundings' seeds, which must not count twice in a proof.
-		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
-		// If the router is still small, its haste is to show that before it serves.
-		g.need.learning = g.chokedUntil + joinTime
+		// If the router is still small, its soundings are to show that before it serves.
+		g.learning = g.chokedUntil + joinTime
 	} else {
-		g.need.learning = min(g.need.learning, g.advanced+joinTime)
+		g.learning = min(g.learning, g.advanced+joinTime)
 	}
 }
 

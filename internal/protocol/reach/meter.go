@@ -25,8 +25,6 @@ type Meter struct {
 	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
 	sounded   [soundedTicks]tally
 	withdrawn int64
-	// lastSounded is the tick of the latest.
-	lastSounded int64
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -45,11 +43,9 @@ type Meter struct {
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
 	judged int64
-	// shortfall is how many answers the tries from the tick shortSince on have lacked.
-	shortfall  float64
-	shortSince int64
-	// lapShortfall leaves the soundings out. A cut that hides only the rest of a lap shows less in those.
-	lapShortfall float64
+	// The tries are held to the floor and to the line. So are those for seats by themselves, since
+	// soundings would mask a cut that hides only the rest of a lap.
+	behindFloor, behindLine, seatsBehind shortfall
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64
@@ -122,7 +118,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	}
 	made := tally{tries: 1, tried: try.population}
 	if try.sounding {
-		made.unseated, m.lastSounded = 1, try.tick
+		made.unseated = 1
 	}
 	m.enter(try, made)
 	return try
@@ -150,9 +146,8 @@ func (m *Meter) Answered(try Try) {
 		m.answers++
 	}
 	m.enter(try, tally{answered: try.population})
-	if m.shortSince <= try.tick && try.tick <= m.settled {
-		// The answer is late, and has been counted as lacking.
-		m.fallBehind(-1)
+	if try.tick <= m.settled {
+		m.forgive(try)
 	}
 }
 

@@ -2,19 +2,27 @@ package reach
 
 import "time"
 
-// The usual draws can take 40 s to tell a cut of 30% from bad luck. So a node that falls behind makes
-// more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
+// The usual draws can take minutes to tell a reach just over the line from one just under it. So a node that is in doubt
+// makes more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
+//
+// A node that serves is in doubt while it falls behind, and one that refuses until its tries rule out a start. All nodes
+// are in doubt together, so one budget of packets pays for every sounding.
+
 const (
+	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
+	// and pays for its draws too. One that serves earns only servingEarns a second, so it is soon calm again near its floor.
+	mostSaved      = 2400
+	packetsPerDraw = 2.2
+	servingEarns   = 4
+	// A sounding takes about soundingCost packets.
+	soundingCost = 2
+
 	soundingsPerSecond = 80
 	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
 	soundingBeat = 50 * time.Millisecond
-	// Among the dead it makes up to fastestPace times as many, and may be that much further ahead.
+	// Among the dead a node that serves makes up to fastestPace times as many, for the same part of its budget.
 	fastestPace = 4
-	// A node may be mostSoundings ahead of the few that it earns each second. So one that stays
-	// near its floor, or whose own load loses its answers, soon works little harder than usual.
-	mostSoundings   = 1600
-	soundingsEarned = 2
-	// The shortfall that sets them off rises from the first number to the second as they are spent.
+	// The shortfall that sets them off rises from the first number to the second as the budget is spent.
 	// So chance, among many dead or near the floor, never uses up those that a cut would need.
 	leastSuspicion, mostSuspicion = 1.0, 16
 	// Beyond urgentLack they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
@@ -23,39 +31,75 @@ const (
 	earlyAge, lateAnswers = 6, 2
 	// A shortfall that ends within suspicionLasts was only a few late answers.
 	suspicionLasts = time.Second
+	// A start is ruled out while the tries of hopeTicks lie vainDoubt under the line, which is two standard errors.
+	hopeTicks, vainDoubt = 60, 2.0 * 2.0 / 2
 	// Soundings that may have filled the link are not tried again for soundingBreak.
 	soundingBreak = 30 * time.Second
 	// soundedTicks outlast every try that is open.
 	soundedTicks = 32
 )
 
+// Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
+func (g *Gate) Spend(sounded, drawn int) {
+	if g.Open() {
+		g.spent += float64(sounded) / g.soundingPace()
+	} else {
+		g.spent = min(g.spent+float64(sounded+drawn), mostSaved)
+	}
+}
+
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	pace := g.soundingPace()
-	g.soundings, g.spent = 0, max(0, g.spent-soundingsEarned/pace*elapsed.Seconds())
-	lack := g.likelyLack()
-	suspects := g.Open() && !g.Choked() && lack > leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSoundings
-	if !suspects && !g.Close() {
+	earns, pace, rate := packetsPerDraw*g.laps().draws(), 1.0, 0.0
+	if g.Open() {
+		pace = g.soundingPace()
+		earns = servingEarns / pace
+	}
+	g.soundings, g.spent = 0, max(0, g.spent-earns*elapsed.Seconds())
+	switch lack := g.likelyLack(); {
+	case g.close:
+		rate = 2 * soundingsPerSecond
+	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
 		g.calm = max(g.calm, g.advanced)
+	case lack > urgentLack:
+		rate = urgency * soundingsPerSecond
+	default:
+		rate = soundingsPerSecond
 	}
-	if g.advanced-g.calm < suspicionLasts {
-		return
+	if g.advanced-g.calm >= suspicionLasts {
+		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
+		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-g.spent)/soundingCost), 0))
 	}
-	seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-	if !g.Open() {
-		g.soundings = int(hastySoundings * seconds)
-		return
+}
+
+// Close reports whether a node that refuses may lack only tries for a start under its floor.
+func (g *Gate) Close() bool { return g.close }
+
+// isClose rests only on the latest tries, so it plays no part how long a fault has lasted, or how often it has come.
+func (g *Gate) isClose() bool {
+	m, line := &g.Meter, g.neededToStart()
+	if g.Open() || line >= g.Needed() || line > m.population {
+		return false
 	}
-	if lack > urgentLack {
-		seconds *= urgency
-	}
-	g.soundings = int(pace * min(soundingsPerSecond*seconds, mostSoundings-g.spent))
-	g.spent += float64(g.soundings) / pace
+	run := m.latest(m.patience, hopeTicks)
+	return run.tries >= hopeTries && !run.isVain(line)
+}
+
+// ClearlyLacks reports whether the settled tries since a time leave no hope of a start.
+func (g *Gate) ClearlyLacks(since time.Duration) bool {
+	return g.Meter.since(int64(since/tick), g.Meter.patience).isVain(g.neededToStart())
+}
+
+func (t tally) isVain(needed float64) bool {
+	return t.live() < needed && t.surprise(needed) >= vainDoubt
 }
 
 // likelyLack is the shortfall that the open tries foretell. It only sets soundings off, so it need not wait until it is sure.
 // A pressed node has so many open that their late answers would always seem one.
 func (g *Gate) likelyLack() float64 {
 	m := &g.Meter
+	if g.Pressed() {
+		return m.behindLine.answers
+	}
 	var open tally
 	for t := max(m.newest-patience+1, m.first()); t <= m.newest-earlyAge; t++ {
 		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
@@ -63,10 +107,10 @@ func (g *Gate) likelyLack() float64 {
 			open = open.plus(*m.at(t), 1)
 		}
 	}
-	if open.tries == 0 || m.patience != patience || g.Pressed() {
-		return m.shortfall
+	if open.tries == 0 || m.patience != patience {
+		return m.behindFloor.answers
 	}
-	return m.shortfall + max(open.lacks(g.Needed())-lateAnswers, 0)
+	return m.behindFloor.answers + max(open.lacks(g.Needed())-lateAnswers, 0)
 }
 
 // soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a
@@ -82,9 +126,6 @@ func (g *Gate) Soundings() int { return g.soundings }
 // are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
-	if g.Open() {
-		g.spent -= float64(g.soundings) / g.soundingPace()
-	}
 	g.soundings, g.calm = 0, max(g.calm, g.advanced)
 	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {

@@ -119,7 +119,7 @@ func (g *Gate) Warns(braced bool) bool {
 		return false
 	}
 	if braced {
-		return g.cutOff && (g.far == g.advanced || g.Meter.Live() < g.least())
+		return g.cutOff && g.Meter.Live() < g.lineWith(1)
 	}
 	return g.cutOff || g.Pressed() && g.Meter.Live() < own
 }

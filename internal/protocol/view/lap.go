@@ -105,10 +105,17 @@ func (l *lap) search(now time.Duration, m *memory.Memory, random *rand.Rand) {
 
 // nextPrefix draws for a slot, and returns how many prefixes the draw is from.
 func (v *View) nextPrefix(ranking *Ranking, hosts []prefix.Host) (_ prefix.Key, _ []prefix.Host, population float64) {
-	if !v.gate.Pressed() {
-		key, found := ranking.Next(v.memory, hosts)
-		return key, found, v.memory.Population()
+	switch {
+	case v.gate.Pressed():
+		return v.nextOf(&v.lap, ranking.seed, hosts)
+	case v.gate.Close():
+		return v.nextOf(&v.sounded.lap, ranking.seed, hosts)
 	}
-	key, found := v.lap.draw(v.x.Now(), v.memory, v.x.Random, ranking.seed, hosts)
-	return key, found, v.lap.whole / v.memory.Held()
+	key, found := ranking.Next(v.memory, hosts)
+	return key, found, v.memory.Population()
+}
+
+func (v *View) nextOf(l *lap, seed keyed.Hash, hosts []prefix.Host) (_ prefix.Key, _ []prefix.Host, population float64) {
+	key, found := l.draw(v.x.Now(), v.memory, v.x.Random, seed, hosts)
+	return key, found, l.whole / v.memory.Held()
 }

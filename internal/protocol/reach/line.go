@@ -1,0 +1,102 @@
+package reach
+
+import (
+	"math"
+	"time"
+)
+
+// The floor and the line are not where attackers are due 15%, but where luck could take them there.
+//
+// At a reach r, attackers in a tenth of the network are due the share p = 0.1/r. Their share of a window
+// of n samples has the variance p(1−p)·v/n, where v is 1 for independent draws. So 15% is
+//
+//	z = (0.15 − p) / √(p(1−p)·v/n)
+//
+// standard errors away. A sliding window passes 15% about z·φ(z) times in 5 minutes, where φ is the normal density, and
+// the skew of the draws makes that up to 3.4 times more. So with z = 6.7, one of 50,000 nodes does with a chance of under
+// one in 10,000. That takes 20 independent samples a second at 82%, 26 at the floor, and all of a usual caller's 80 at 74%.
+//
+// A pressed node draws in laps, in which each prefix has one turn: see view/lap.go. Whole laps leave nothing to luck, so v is
+// far under 1. It comes from the parts of laps at a window's two ends, from seats that a caller is dealt once more than others,
+// and from the lots of capped ASes. The line is the least reach that then has the margin.
+
+// LeastShare is the highest that the line lies, unless the network has over 12,000 prefixes or many in capped ASes.
+const LeastShare = 0.705
+
+const (
+	attackerShare, promisedShare = 0.1, 0.15
+	// margin is z.
+	margin = 6.7
+	// window is that of the promise.
+	window = 5 * time.Minute
+	// The usual draws give usualDraws seats a second, and the usual caller takes usualSamples.
+	usualDraws, usualSamples = 20, 80
+	// A caller is never held to over mostPace, which leaves the usual one room for an uneven clock.
+	mostPace = 0.95 * usualSamples
+	// A node that uses up its allowance serves a window at lineUnder beneath its line.
+	lineUnder = 0.003
+)
+
+// bearableNoise returns the largest v/n with which a reach has its margin.
+func bearableNoise(reach float64) float64 {
+	p := attackerShare / reach
+	left := max(promisedShare-p, 0) / margin
+	return left * left / (p * (1 - p))
+}
+
+// reachFor is the inverse of bearableNoise, by the smaller root of (0.15 − p)² = k·p(1−p).
+func reachFor(noise float64) float64 {
+	k := margin * margin * noise
+	return attackerShare * (2 + 2*k) / (2*promisedShare + k - math.Sqrt(k*k+4*k*promisedShare*(1-promisedShare)))
+}
+
+// samplesFor returns the independent samples a second that give a reach its margin.
+func samplesFor(reach float64) float64 { return 1 / bearableNoise(reach) / window.Seconds() }
+
+// laps describes the network in which a pressed node draws.
+type laps struct {
+	// size counts its prefixes, and lots is as in [Gate.SetLots].
+	size, lots float64
+}
+
+// spread returns v for a caller that is dealt each of so many seats a second equally often. The worst window has two equal parts of laps.
+func (l laps) spread(draws float64) float64 {
+	n, live := draws*window.Seconds(), LeastShare*l.size
+	part := min(n, live) / 2
+	// Attackers add most to the noise of a capped AS's lots if they have half of its prefixes.
+	const p = attackerShare / LeastShare
+	return 2*part*(1-part/live)/n + min(l.lots/live/4, p/2)/(p*(1-p))
+}
+
+// uneven returns the most that it adds to v if a caller is dealt each seat so many times, or once more.
+func uneven(times float64) float64 { return 1 / (4 * times * (times + 1)) }
+
+// leastReach returns that which has the margin with so many draws a second, for every caller as fast as the usual one.
+func (l laps) leastReach(draws float64) float64 {
+	return reachFor((l.spread(draws) + uneven(math.Floor(usualSamples/draws))) / (draws * window.Seconds()))
+}
+
+// line is leastReach with room for the allowance, as far as that fits under LeastShare.
+func (l laps) line(draws float64) float64 {
+	least := l.leastReach(draws)
+	return max(min(least+lineUnder, LeastShare), least)
+}
+
+// draws returns how many a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
+func (l laps) draws() float64 {
+	if l.leastReach(usualSamples/2) <= LeastShare {
+		return usualSamples / 2
+	}
+	return usualSamples
+}
+
+// pace returns the fewest samples a second that have the margin at a reach. A caller
+// that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
+func (l laps) pace(reach float64) float64 {
+	draws := l.draws()
+	spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
+	if spare < uneven(1) {
+		return mostPace
+	}
+	return max(draws/(1+spare), samplesFor(FloorShare))
+}

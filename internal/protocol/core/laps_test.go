@@ -223,6 +223,14 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 	},
 }
 
+// peak returns the highest rate of any span, from the totals after each step.
+func peak(totals []float64, span time.Duration) (most float64) {
+	for i, total := range totals[span/Step:] {
+		most = max(most, (total-totals[i])/span.Seconds())
+	}
+	return most
+}
+
 func choose(first bool, a, b float64) float64 {
 	if first {
 		return a
@@ -259,6 +267,8 @@ func TestLapsMargins(t *testing.T) {
 				lock                         sync.Mutex
 				served                       odds
 				packets, flows, worst, stops float64
+				// peaks has the most packets a second that any node sent for a minute, and for 10 s.
+				peaks [2]float64
 				n, sum, squares, predicted   float64
 				// These have each node's least margin in a full window, and in a half-filled one.
 				full, half []float64
@@ -268,12 +278,14 @@ func TestLapsMargins(t *testing.T) {
 					r.idle(3 * time.Minute)
 					began, stopped := len(r.taken), 0.0
 					r.packets = 0
+					sent := []float64{0}
 					for since := time.Duration(0); since < lossTime; since += Step {
 						kinds[kind](r, depth, since)
 						was := r.serving()
 						if r.step(); was && !r.serving() {
 							stopped++
 						}
+						sent = append(sent, r.packets)
 					}
 					spreads := r.spreads(max(r.first, began-int(4*time.Minute/Step)))
 					lock.Lock()
@@ -287,6 +299,7 @@ func TestLapsMargins(t *testing.T) {
 						}
 					}
 					packets, stops = packets+r.packets, stops+stopped
+					peaks = [2]float64{max(peaks[0], peak(sent, time.Minute)), max(peaks[1], peak(sent, 10*time.Second))}
 					least := [2]float64{99, 99}
 					for k, s := range spreads {
 						if s.filled >= 0.95 {
@@ -303,8 +316,8 @@ func TestLapsMargins(t *testing.T) {
 					nodes := float64(*lapNodes)
 					slices.Sort(full)
 					slices.Sort(half)
-					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets, %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
-						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
+					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets (a minute %3.0f, 10 s %3.0f), %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
+						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), peaks[0], peaks[1], flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
 						full[len(full)/2], full[0], half[len(half)/2], half[0], worst)
 				}
 		})

@@ -45,15 +45,15 @@ type Gate struct {
 	advanced time.Duration
 	// opened is the meter's count of answers when the node last began to serve.
 	opened uint64
-	// began is the tick of that start.
-	began int64
-	// far is the last step at which the node served, or had no hope of a start under its floor.
-	far time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
+	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
+	learning time.Duration
+	// falling is when the latest fallTime ends.
+	falling time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
 	chokedUntil time.Duration
-	// soundings are due at this step, and spent is how many have yet to be earned back.
+	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
 	// calm is the last step without cause for any, or the end of a break from them.
@@ -61,15 +61,16 @@ type Gate struct {
 	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
 	hopeful bool
+	close   bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now}
 	g.Meter.moveTo(now)
-	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
+	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -98,14 +99,12 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
+		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
-	g.aim()
-	g.planSoundings(elapsed)
+	g.aim(elapsed)
 	m.estimate(g.Needed())
-	if !g.isNear() {
-		g.far = now
-	}
+	g.close = g.isClose()
+	g.planSoundings(elapsed)
 	g.hopeful = g.Open() || m.seemsEnough(g.neededToStart())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)

@@ -124,7 +124,7 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	const mostTries = 120
 	pace, extra := 10.0, 0.0
 	if n.Open() {
-		pace, extra = 20/n.Meter.Share(), max(n.Wanted()-20, 0)/n.Meter.Share()
+		pace, extra = 20/n.Meter.Share(), max(n.Wanted(0)-20, 0)/n.Meter.Share()
 	} else if n.Close() {
 		pace = mostTries
 	} else if n.Hopeful() {

@@ -16,8 +16,8 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 	}
 	stopped := false
 	for range 2 * time.Minute / step {
-		if r.SetDrawn(0.2); r.Open() && r.Meter.shortfall > 1.1*allowance {
-			t.Fatalf("it serves while it lacks %.0f answers", r.Meter.shortfall)
+		if r.SetDrawn(0.2); r.Open() && r.Meter.behindLine.answers > 1.1*allowance {
+			t.Fatalf("it serves while it lacks %.0f answers", r.Meter.behindLine.answers)
 		}
 		r.step()
 		stopped = stopped || !r.Open()

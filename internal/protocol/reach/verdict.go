@@ -11,18 +11,10 @@ const (
 	// long because a node that refuses tests every run of its latest tries, at every step.
 	nearMiss  = 15.0 / 16
 	proofOdds = 1e5
-	// Tries disprove it if they fall short of the requirement, and a network with bearable of it would answer
-	// so badly less often than once in disproofOdds. The loss of an eighth leaves 1.09, and must stop
-	// none of 50,000 nodes that each test four times a second.
-	bearable     = 1.08
-	disproofOdds = 1e9
-	// A proof also lapses when the draws fall allowance answers behind the requirement. That is
-	// 0.8% of the draws of 5 minutes, and so a tenth of a point on the attackers' share.
-	allowance = 48
+	// There is less room under the line, so its proof must also lie lineDoubt over it, which is one standard error.
+	lineDoubt = 1.0 / 2
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
-	// A shortfall begins with bad luck, so a count of it begins leadTicks earlier.
-	leadTicks = 2
 )
 
 // verdict is what the tries have last shown, and the gate's one state:
@@ -49,23 +41,11 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// bar is what tries are held to. They fall short if they lack over mayLack answers, or if fewest or more show
-// under least prefixes and a network with bearable times that would answer so badly less often than once in odds.
-type bar struct{ least, bearable, odds, mayLack, fewest float64 }
-
 // claim is what tries must prove: so many prefixes, and that a network with ruledOut would seldom answer
 // so well. Doubt is the least surprise that they must be in one with just those needed.
 type claim struct {
 	needed, ruledOut, doubt float64
 	gives                   verdict
-}
-
-// finding is the count of live prefixes that has fallen short, from the tick first on.
-type finding struct {
-	first int64
-	live  float64
-	// ofMemory is set if that is all that the memory holds.
-	ofMemory bool
 }
 
 // observe begins a step.
@@ -77,50 +57,22 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 	}
 }
 
-// findShortfall goes by the shortest run of recent tries that is strong enough, so that a deep cut shows in seconds.
-func (m *Meter) findShortfall(b bar) (found finding, short bool) {
-	if m.population > 0 && m.population < b.least {
-		// A small memory forgets the lost before the tries show it. Those from before the loss would inflate the count.
-		return finding{max(m.first(), m.shortSince-leadTicks), m.population, true}, true
-	}
-	if m.verdict == tooFew {
-		return finding{}, false
-	}
-	found = finding{first: m.shortSince, live: math.Floor(b.least)}
-	for first, run := range m.runs(m.patience) {
-		if run.disproves(b) {
-			return finding{first: first, live: run.live()}, true
-		}
-		if first >= m.shortSince {
-			// A shortfall may have built up over more tries than are kept.
-			found.live = min(run.live(), math.Floor(b.least))
-		}
-	}
-	return found, max(m.shortfall, m.lapShortfall) > b.mayLack
-}
-
-// stop accepts a shortfall. A memory that is still too small says nothing against the tries so far.
-func (m *Meter) stop(found finding) {
-	if m.verdict.serves() || !found.ofMemory {
-		m.decide(tooFew, found.first)
-	}
-	m.verdict, m.short = tooFew, found.live
+// seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
+func (g *Gate) seekStart(stock Stock) (found bool) {
+	m, floor, line := &g.Meter, g.Needed(), g.neededToStart()
+	return m.seekProof(claim{floor, nearMiss * floor, 0, enough}, stock) ||
+		g.close && m.seekProof(claim{line, nearMiss * line, lineDoubt, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
 	m.verdict, m.oldest, m.judged = v, first, m.settled
-	m.shortfall, m.lapShortfall, m.shortSince = 0, 0, max(first, m.settled+1)
+	none := shortfall{since: max(first, m.settled+1)}
+	m.behindFloor, m.behindLine, m.seatsBehind = none, none, none
 }
 
 func (t tally) proves(c claim) bool {
 	return t.live() >= c.needed && t.surprise(c.ruledOut) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
-}
-
-func (t tally) disproves(b bar) bool {
-	// A memory with little to spare would otherwise be expected never to miss.
-	halfOfSpare := (b.least + t.population()) / 2
-	return float64(t.tries) >= b.fewest && t.live() < b.least && t.surprise(min(b.bearable*b.least, halfOfSpare)) >= math.Log(b.odds)
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many
@@ -140,32 +92,4 @@ func divergence(seen, expected float64) float64 {
 		return 0
 	}
 	return seen * math.Log(seen/expected)
-}
-
-// settle adds the draws that have had their time to the shortfall.
-func (m *Meter) settle(needed float64) {
-	for t := max(m.settled+1, m.first()); t <= m.newest-m.patience; t++ {
-		m.settled = t
-		if r := m.at(t); r.tries > 0 {
-			m.fallBehind(r.lacks(needed))
-		}
-		if m.verdict != pressed {
-			m.lapShortfall = 0
-		} else if r := m.at(t).plus(*m.soundedAt(t), -1); r.tries > 0 {
-			m.lapShortfall = max(m.lapShortfall+r.lacks(needed), 0)
-		}
-	}
-}
-
-// lacks returns how many more answers so many live prefixes would have given.
-func (t tally) lacks(needed float64) float64 {
-	return float64(t.tries) * (needed/t.population() - t.share())
-}
-
-// fallBehind keeps Page's cumulative sum. No surplus is saved up, so a good past hides no cut.
-func (m *Meter) fallBehind(answers float64) {
-	m.shortfall += answers
-	if m.shortfall <= 0 {
-		m.shortfall, m.shortSince = 0, m.settled+1
-	}
 }

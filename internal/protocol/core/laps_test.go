@@ -180,6 +180,9 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 		}
 		r.cut(choose(since-r.flipped < 20*time.Second, percent, 17))
 	},
+	"half": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 2*time.Minute, 50, percent))
+	},
 	"dips": func(r *trial, percent float64, since time.Duration) {
 		r.cut(choose(since%time.Minute < 20*time.Second, percent, 18))
 	},
@@ -344,6 +347,7 @@ func TestLapsTimes(t *testing.T) {
 		"then34": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 34); return until(r, false) },
 		"then40": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 40); return until(r, false) },
 		"from50": func(r *trial, depth float64) float64 { after(r, 50, 2*time.Minute, depth); return until(r, true) },
+		"from33": func(r *trial, depth float64) float64 { after(r, 33, 2*time.Minute, depth); return until(r, true) },
 		"newcomer": func(r *trial, depth float64) float64 {
 			r.cut(depth)
 			r.boot(r.cfg)

@@ -105,7 +105,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	m.estimate(g.Needed())
 	g.close = g.isClose()
 	g.planSoundings(elapsed)
-	g.hopeful = g.Open() || m.seemsEnough(g.neededToStart())
+	g.hopeful = g.Open() || g.close || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 

@@ -49,7 +49,7 @@ func (g *Gate) Spend(sounded, drawn int) {
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	earns, pace, rate := packetsPerDraw*g.laps().draws(), 1.0, 0.0
+	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/2), 1.0, 0.0
 	if g.Open() {
 		pace = g.soundingPace()
 		earns = servingEarns / pace

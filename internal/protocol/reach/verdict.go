@@ -12,7 +12,10 @@ const (
 	nearMiss  = 15.0 / 16
 	proofOdds = 1e5
 	// There is less room under the line, so its proof must also lie lineDoubt over it, which is one standard error.
-	lineDoubt = 1.0 / 2
+	lineDoubt = 0
+	// Just under the line, luck would still give a proof every few minutes, and short spells are less fair. So a node that refuses goes on
+	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
+	mostOwed, mayOwe = 2 * allowance, allowance / 2
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -60,15 +63,21 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 // seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, floor, line := &g.Meter, g.Needed(), g.neededToStart()
+	m.behindLine.answers = min(m.behindLine.answers, mostOwed)
+	if line > m.population || m.latest(m.patience, hopeTicks).isVain(nearMiss*line) {
+		m.behindLine.answers = 0
+	}
 	return m.seekProof(claim{floor, nearMiss * floor, 0, enough}, stock) ||
-		g.close && m.seekProof(claim{line, nearMiss * line, lineDoubt, pressed}, stock)
+		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, nearMiss * line, lineDoubt, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
 	m.verdict, m.oldest, m.judged = v, first, m.settled
 	none := shortfall{since: max(first, m.settled+1)}
-	m.behindFloor, m.behindLine, m.seatsBehind = none, none, none
+	if m.behindFloor, m.seatsBehind = none, none; v != tooFew {
+		m.behindLine = none
+	}
 }
 
 func (t tally) proves(c claim) bool {

@@ -16,7 +16,7 @@ const (
 var usualStock = Stock{Draws: 367, Slots: 420, Keeps: 23500 * time.Millisecond}
 
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
-// otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second.
+// otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second, or wholly if it is pressed.
 // It also makes the soundings that the gate asks for.
 type rig struct {
 	*Gate
@@ -44,6 +44,8 @@ func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig
 
 func (r *rig) pace() float64 {
 	switch {
+	case r.Pressed():
+		return r.Wanted(0) * r.population / r.live
 	case r.Open():
 		return 20 + min(r.missed[r.now/step%patience]/step.Seconds(), 20)
 	case r.Hopeful():
@@ -72,6 +74,7 @@ func (r *rig) step() {
 			*missed++
 		}
 	}
+	r.Spend(soundingCost*r.Soundings(), 0)
 	for range r.Soundings() {
 		r.sounded++
 		if try := r.Meter.Sound(r.now, r.population); r.random.Float64() < r.live/r.population {

@@ -125,8 +125,6 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	pace, extra := 10.0, 0.0
 	if n.Open() {
 		pace, extra = 20/n.Meter.Share(), max(n.Wanted(0)-20, 0)/n.Meter.Share()
-	} else if n.Close() {
-		pace = mostTries
 	} else if n.Hopeful() {
 		pace = max(60, 20/n.HopedShare())
 	}
@@ -136,6 +134,7 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	for range int(min(extra, 200) * step.Seconds()) {
 		ask(n.Meter.Extra(h.now, population))
 	}
+	n.Spend(soundingCost*n.Soundings(), 0)
 	for range n.Soundings() {
 		ask(n.Meter.Sound(h.now, population))
 	}

@@ -16,7 +16,7 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 	}
 	stopped := false
 	for range 2 * time.Minute / step {
-		if r.SetDrawn(0.2); r.Open() && r.Meter.behindLine.answers > 1.1*allowance {
+		if r.SetDrawn(0.1); r.Open() && r.Meter.behindLine.answers > 1.1*allowance {
 			t.Fatalf("it serves while it lacks %.0f answers", r.Meter.behindLine.answers)
 		}
 		r.step()
@@ -28,23 +28,54 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 }
 
 // The tries that first show a loss are those with the worst luck, so they alone can't say how deep it is.
-func TestLossThatCanBeBorneIsSeldomTakenForAHopelessOne(t *testing.T) {
-	const nodes = 1000
-	for live, want := range map[float64][2]int{740: {0, 3}, 500: {nodes * 9 / 10, nodes}} {
+func TestLossThatCanBeBorneIsSeldomTakenForACut(t *testing.T) {
+	t.Parallel()
+	const nodes = 400
+	for live, want := range map[float64][2]int{7400: {0, 1}, 7200: {0, nodes / 50}, 5000: {nodes, nodes}} {
 		stopped := 0
 		for seed := range uint64(nodes) {
-			r := newRig(t, seed, 800, 1000, 1000)
+			r := newRig(t, seed, rightFloor, 10_000, 10_000)
+			r.SetDrawn(1)
 			r.until(true, ordinaryJoin)
 			r.while(true, 35*time.Second)
-			for r.live = live; r.Open() && !r.Pressed(); r.step() {
-				r.SetDrawn(1)
+			end := r.now + choose(live > 5000, 30*time.Second, 10*time.Second)
+			for r.live = live; r.Open() && r.now < end; {
+				r.step()
 			}
 			if !r.Open() {
 				stopped++
 			}
 		}
 		if stopped < want[0] || stopped > want[1] {
-			t.Errorf("with %v of 1000 live, %d of %d nodes stop without trying more draws, want %d to %d", live, stopped, nodes, want[0], want[1])
+			t.Errorf("with %v of 10,000 live, %d of %d nodes stop, want %d to %d", live, stopped, nodes, want[0], want[1])
 		}
+	}
+}
+
+func choose[T any](first bool, a, b T) T {
+	if first {
+		return a
+	}
+	return b
+}
+
+// Luck would give such a node a proof every few minutes, and its short spells would have little margin.
+func TestNodeThatStopsJustUnderItsLineSeldomStartsAgain(t *testing.T) {
+	t.Parallel()
+	starts := 0
+	for seed := range uint64(20) {
+		r := serving(t, seed, 10_000)
+		r.SetDrawn(1)
+		r.live = 6930
+		r.until(false, 10*time.Minute)
+		for range 10 * time.Minute / step {
+			r.step()
+		}
+		starts += r.proofs - 1
+		r.live = 7500
+		r.until(true, time.Minute)
+	}
+	if starts > 2 {
+		t.Errorf("20 nodes start %d times in 10 minutes", starts)
 	}
 }

@@ -12,7 +12,7 @@ const (
 	nearMiss  = 15.0 / 16
 	proofOdds = 1e5
 	// There is less room under the line, so its proof must also lie lineDoubt over it, which is one standard error.
-	lineDoubt = 0
+	lineDoubt = 1.0 / 2
 	// Just under the line, luck would still give a proof every few minutes, and short spells are less fair. So a node that refuses goes on
 	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
 	mostOwed, mayOwe = 2 * allowance, allowance / 2
@@ -44,11 +44,10 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// claim is what tries must prove: so many prefixes, and that a network with ruledOut would seldom answer
-// so well. Doubt is the least surprise that they must be in one with just those needed.
+// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those.
 type claim struct {
-	needed, ruledOut, doubt float64
-	gives                   verdict
+	needed, doubt float64
+	gives         verdict
 }
 
 // observe begins a step.
@@ -62,13 +61,13 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 
 // seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
 func (g *Gate) seekStart(stock Stock) (found bool) {
-	m, floor, line := &g.Meter, g.Needed(), g.neededToStart()
+	m, floor, line := &g.Meter, g.Needed(), g.lineWith(g.need.drawn)
 	m.behindLine.answers = min(m.behindLine.answers, mostOwed)
 	if line > m.population || m.latest(m.patience, hopeTicks).isVain(nearMiss*line) {
 		m.behindLine.answers = 0
 	}
-	return m.seekProof(claim{floor, nearMiss * floor, 0, enough}, stock) ||
-		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, nearMiss * line, lineDoubt, pressed}, stock)
+	return m.seekProof(claim{floor, 0, enough}, stock) ||
+		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
@@ -81,7 +80,7 @@ func (m *Meter) decide(v verdict, first int64) {
 }
 
 func (t tally) proves(c claim) bool {
-	return t.live() >= c.needed && t.surprise(c.ruledOut) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
+	return t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many

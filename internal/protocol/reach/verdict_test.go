@@ -40,11 +40,11 @@ func TestLuckAmongGhostsDoesNotServe(t *testing.T) {
 func TestHandfulOfAnswersIsNoProof(t *testing.T) {
 	const population, tries = 100 * rightFloor, 40
 	lucky := tally{tries: tries, tried: tries * population, answered: 3 * population}
-	if lucky.proves(claim{rightFloor, nearMiss * rightFloor, 0, enough}) {
+	if lucky.proves(claim{rightFloor, 0, enough}) {
 		t.Error("3 answers, where 0.4 were due, are a proof")
 	}
 	lucky.answered = 9 * population
-	if !lucky.proves(claim{rightFloor, nearMiss * rightFloor, 0, enough}) {
+	if !lucky.proves(claim{rightFloor, 0, enough}) {
 		t.Error("9 answers are no proof")
 	}
 }
@@ -78,11 +78,12 @@ func TestLateAnswersAreNoShortfall(t *testing.T) {
 
 func TestSmallMemoryPressesOrStopsANodeAtOnce(t *testing.T) {
 	r := serving(t, 1, 10_000)
+	r.SetDrawn(1)
 	r.population, r.live = rightFloor-1, rightFloor-1
 	if r.step(); !r.Pressed() {
 		t.Error("it is not pressed under its floor")
 	}
-	r.population, r.live = LeastShare*10_000-1, LeastShare*10_000-1
+	r.population, r.live = 7000, 7000
 	r.until(false, 2*step)
 }
 

@@ -20,14 +20,17 @@ func shallowTrial() *trial {
 	t.mark(between(10, 20)...)
 	t.launch(0, between(0, all)...)
 	hidden := map[int][]int{}
-	// Of their 99 peers these leave 87, 82, 80, 78, 75 and 68.
-	for g, depth := range []int{12, 17, 19, 21, 24, 31} {
+	// Of their 99 peers these leave 87, 80, 75, 72, 70 and 67.
+	for g, depth := range []int{12, 19, 24, 27, 29, 32} {
 		group := between(firstGroup+g*size, firstGroup+(g+1)*size)
 		for _, i := range group {
 			hidden[i] = between(all-depth, all)
 		}
 		t.restart(100+20*float64(g), syscall.SIGKILL, "empty", group[0])
 		t.restart(110+20*float64(g), syscall.SIGKILL, "good", group[1])
+		if depth < all/4 {
+			t.during(from, to, record.Outage, group[2:]...)
+		}
 	}
 	t.cut(from, to, hidden)
 	return t

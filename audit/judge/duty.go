@@ -15,13 +15,21 @@ const (
 	learningTime = 55
 	// Live prefixes are an estimate, so a count within this share over the required ones is not judged.
 	requiredMargin = 0.075
-	// A node may serve down to 74% of the network, and must refuse at deepShare of what it requires, which is 70%.
-	deepShare = 0.875
 	// A shorter trouble, such as a mass restart, excuses only those who were up to see it begin.
 	shortestExcuse = 10.0
 	// Peers still call a node that ran for knownAfter, and has been down for under knownFor.
 	knownAfter, knownFor = 60.0, 120.0
 )
+
+// deepCuts are the shares of the network at which a node must refuse, and the seconds in which it must notice.
+// At the first, attackers in a tenth are due 14.7%.
+var deepCuts = []struct{ reach, notice float64 }{{0.68, 120}, {2.0 / 3, 40}, {0.6, 20}}
+
+// bar is a time in which a node must refuse, once it has had so many seconds of notice.
+type bar struct {
+	span
+	notice float64
+}
 
 // second is what a node should find in one second.
 type second struct {
@@ -34,7 +42,9 @@ func (s second) required(usual float64) float64 { return max(s.floor, minReach*u
 
 func (s second) reach(usual float64) float64 { return min(1, s.live/max(1, s.floor/floorShare, usual)) }
 
-func (s second) mustRefuse() bool { return s.live <= deepShare*s.required(s.leastUsual) }
+func (s second) under(reach float64) bool { return s.live <= reach*s.required(s.leastUsual)/floorShare }
+
+func (s second) mustRefuse() bool { return s.under(deepCuts[0].reach) }
 
 func (s second) mayRefuse() bool { return s.live < (1+requiredMargin)*s.required(s.mostUsual) }
 
@@ -96,7 +106,11 @@ func (r *run) findDuties() {
 	}
 	r.hearPeers()
 	for _, n := range r.nodes {
-		n.bars = inner(r.seconds(func(s int) bool { return n.seconds[s].mustRefuse() }))
+		for _, cut := range deepCuts {
+			for _, s := range inner(r.seconds(func(s int) bool { return n.seconds[s].under(cut.reach) })) {
+				n.bars = append(n.bars, bar{s, cut.notice})
+			}
+		}
 		n.excuse(r.seconds(func(s int) bool { return n.seconds[s].mayRefuse() })...)
 		n.excuse(n.conditions[record.Congested]...) // linksRecover allows half of the usual time
 		for i, l := range n.lives {

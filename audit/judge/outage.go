@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/tessellate/peersample/audit/record"
@@ -11,10 +12,7 @@ func (r *run) servesThroughLoss() *Verdict {
 	v := newVerdict("serves through a loss")
 	for _, n := range r.nodes {
 		for _, loss := range n.conditions[record.Outage] {
-			for _, e := range n.eventsFrom(loss.from) {
-				if !loss.has(e.T) || e.Kind != record.Round && e.Kind != record.Refusal && e.Kind != record.Poll {
-					continue
-				}
+			for _, e := range n.requests(loss) {
 				if v.Checked++; len(peersOf(e)) == 0 {
 					v.fail(n, e.T, "refused %.1f s into the loss: %s", e.T-loss.from, e.Call.Answer.Message)
 				}
@@ -22,6 +20,44 @@ func (r *run) servesThroughLoss() *Verdict {
 		}
 	}
 	return v
+}
+
+// servesThroughDeepLoss lets single nodes refuse, but demands 95% of the network's rounds and polls, and 90% in every 5 s.
+func (r *run) servesThroughDeepLoss() *Verdict {
+	const brief = 5
+	v := newVerdict("serves through a deep loss")
+	asked, served := make([]float64, int(r.end)+brief), make([]float64, int(r.end)+brief)
+	for _, n := range r.nodes {
+		for _, loss := range n.conditions[record.DeepLoss] {
+			for _, e := range n.requests(loss) {
+				v.Checked++
+				if asked[int(e.T)]++; len(peersOf(e)) > 0 {
+					served[int(e.T)]++
+				}
+			}
+		}
+	}
+	demand := func(from, to int, need float64) {
+		var all, got float64
+		for s := from; s < to; s++ {
+			all, got = all+asked[s], got+served[s]
+		}
+		if got < need*all {
+			v.fail(r.nodes[0], float64(from), "and the others served %.0f of %.0f rounds in the next %d s (need %.0f%%)", got, all, to-from, 100*need)
+		}
+	}
+	demand(0, len(asked), 0.95)
+	for from := range int(r.end) + 1 {
+		demand(from, from+brief, 0.9)
+	}
+	return v
+}
+
+// requests gives the node's rounds, polls and refusals in a span.
+func (n *node) requests(s span) []*record.Event {
+	return slices.DeleteFunc(slices.Clone(n.eventsFrom(s.from)), func(e *record.Event) bool {
+		return !s.has(e.T) || e.Kind != record.Round && e.Kind != record.Refusal && e.Kind != record.Poll
+	})
 }
 
 // refusesSlowCallers leaves a node the 30 s in which it is to notice a loss. The caller states its pace of one round a second.

@@ -87,7 +87,7 @@ type node struct {
 	resets     []float64
 	settings   []settings
 	seconds    []second
-	bars       []span            // the times at which it must refuse
+	bars       []bar             // the times at which it must refuse
 	severed    map[string][]span // the times at which no packet passed between it and an address
 	conditions map[string][]span
 	dropped    []float64 // the least share of its packets that its modem drops, in each congestion

@@ -8,12 +8,8 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-const (
-	// A side that keeps this much of the network is excused from nothing.
-	wholeReach = 7.0 / 8
-	// The time to refuse. The manual allows 40 s for a cut of three tenths, which only a network of thousands of prefixes needs.
-	cutOffTime = 20.0
-)
+// A side that keeps wholeReach of the network is excused from nothing.
+const wholeReach = 7.0 / 8
 
 type split struct {
 	span
@@ -88,21 +84,27 @@ func (r *run) reach(s span) map[*node]float64 {
 	return reach
 }
 
-// cutOff checks that every node refuses in a split that hides three tenths of the network,
+// cutOff checks that every node refuses in a split that hides 32% of the network,
 // which no draws make up for. A process that starts inside it may serve no round at all.
 func (r *run) cutOff() *Verdict {
 	v := newVerdict("cut off")
 	slowest, reasons := 0.0, map[string]int{}
 	for _, s := range r.splits {
 		for _, n := range r.nodes {
-			if s.reach[n] > deepShare*floorShare {
+			notice := forever
+			for _, cut := range deepCuts {
+				if s.reach[n] <= cut.reach {
+					notice = cut.notice
+				}
+			}
+			if notice == forever {
 				continue
 			}
 			for _, e := range n.answers(s.span) {
 				if e.Kind == record.Round {
 					slowest = max(slowest, e.T-s.from)
 				}
-				if e.T < s.from+cutOffTime && !slices.ContainsFunc(n.lives, func(l *life) bool { return l.has(e.T) && l.from > s.from }) {
+				if e.T < s.from+notice && !slices.ContainsFunc(n.lives, func(l *life) bool { return l.has(e.T) && l.from > s.from }) {
 					continue
 				}
 				if v.Checked++; e.Kind == record.Refusal {

@@ -18,7 +18,7 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 	verdicts = append(verdicts, r.ages(), r.fields(), r.streams(), r.lookAhead(), r.allowPartial(), r.minDistinct(), r.health(), r.statedReach())
 	switch name {
 	case record.ShallowTrial:
-		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.acrossCuts()), nil
+		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.acrossCuts(), r.servesThroughLoss()), nil
 	case record.KeysTrial:
 		return append(verdicts, r.fair(), r.fairAtOnce(), r.servingRule(), r.clones()), nil
 	case record.PollsTrial:
@@ -34,7 +34,7 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 	case record.OutageTrial:
 		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.refusesSlowCallers(), r.everyForm()), nil
 	case record.FourTrial, record.TwentyTrial:
-		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.keepsPace(), r.nothingTooSoon(), r.independentUsers(), r.quorums(),
+		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.servesThroughDeepLoss(), r.keepsPace(), r.nothingTooSoon(), r.independentUsers(), r.quorums(),
 			r.verifiedNeighbours(), r.neighboursFollowService(), r.neighboursLast(), r.fairNeighbours()), nil
 	case record.IdleTrial:
 		return r.voting(verdicts, r.passedOver(), r.saysStandby(), r.notLured()), nil
@@ -93,13 +93,13 @@ func (r *run) servingRule() *Verdict {
 	for _, n := range r.nodes {
 		for _, s := range n.bars {
 			began := s.from - 1
-			for _, e := range n.answers(s) {
+			for _, e := range n.answers(s.span) {
 				up, _ := find(n.running(), e.T)
 				now := n.seconds[int(e.T)]
 				if e.Kind == record.Round {
 					slowest = max(slowest, e.T-began)
 				}
-				if up.from < began && e.T < began+cutOffTime {
+				if up.from < began && e.T < began+s.notice {
 					continue
 				}
 				v.Checked++

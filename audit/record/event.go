@@ -82,6 +82,7 @@ const (
 	Slow      = "slow"      // its application answers only Rate queries a second
 	Unread    = "unread"    // another process has opened streams of polls, and never reads them
 	Outage    = "outage"    // the network is under its floor, but has lost at most a quarter
+	DeepLoss  = "deep loss" // it has lost more, but at most 28%
 	Paced     = "paced"     // one name asks it for Rate rounds a second
 )
 

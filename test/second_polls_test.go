@@ -39,7 +39,6 @@ func TestSecondNodeVotesAmongDaemons(t *testing.T) {
 	l.host.Start(cmd)
 	deadline := time.Now().Add(rig.Exposure)
 
-	// Its first vote answers a share, and the next a ticket.
 	votes := 0
 	rig.Await(t, deadline, func() error {
 		var result struct {
@@ -55,7 +54,7 @@ func TestSecondNodeVotesAmongDaemons(t *testing.T) {
 				break
 			}
 		}
-		if votes == 2 {
+		if votes >= 2 {
 			return nil
 		}
 		return fmt.Errorf("the second node has not voted: %+v, error %w", result, err)
@@ -64,12 +63,14 @@ func TestSecondNodeVotesAmongDaemons(t *testing.T) {
 		readEvents(t, log.Name()) // it fails on a fault
 		events, err := os.ReadFile(log.Name())
 		rig.Must(t, err)
-		if !strings.Contains(string(events), `"asked": "TICKET_QUERY"`) || strings.Contains(string(events), `"asked": "QUERY"`) {
-			return errors.New("the second node has not been asked by a ticket, or has been asked to sign")
+		if !strings.Contains(string(events), `"asked": "KEPT_QUERY"`) {
+			return errors.New("the second node has not been asked under a kept key")
 		}
 		name := l.nodes[0].Name
-		if want := fmt.Sprintf(`"peer": %q, "vote": "%x", "by": "TICKET_QUERY"`, name, name); !strings.Contains(string(events), want) {
-			return fmt.Errorf("the second node has not read %s", want)
+		for _, kind := range []string{"TICKET_QUERY", "KEPT_QUERY"} {
+			if want := fmt.Sprintf(`"peer": %q, "vote": "%x", "by": %q`, name, name, kind); !strings.Contains(string(events), want) {
+				return fmt.Errorf("the second node has not read %s", want)
+			}
 		}
 		return nil
 	})

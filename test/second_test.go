@@ -35,10 +35,10 @@ func python(t *testing.T, args ...string) *exec.Cmd {
 // event is a line that the second node prints.
 type event struct {
 	Event, Peer, ID string
-	// By is the kind of query that it sent, and Asked the kind that it was sent.
-	By, Asked string
-	// Token says that an answer's path was the challenge's, and Brief that the answer or the pull was brief.
-	Token, Brief bool
+	// By is how it has proved itself.
+	By string
+	// Brief says that a pull was.
+	Brief bool
 	// Buckets counts those of a list that is Sliced.
 	Buckets       int
 	Packed, Plain []string
@@ -86,13 +86,9 @@ func TestSecondNodeAmongDaemons(t *testing.T) {
 		wanted[d.Name+" in plain gossip"] = func(e event) bool { return e.Buckets == 0 && slices.Contains(e.Plain, d.Name) }
 		wanted[d.Name+" in a packed part"] = func(e event) bool { return slices.Contains(e.Packed, d.Name) }
 	}
-	wanted["an answer whose path is the token"] = func(e event) bool { return e.Token }
-	wanted["a brief answer"] = func(e event) bool { return e.Brief && e.Event == "answer" }
 	wanted["the list for a brief pull"] = func(e event) bool { return e.Brief && e.Event == "list" }
-	for _, kind := range []string{"SHARE_QUERY", "TICKET_QUERY"} {
-		wanted["a box for its "+kind] = func(e event) bool { return e.Event == "boxed" && e.By == kind }
-		wanted["an offer of a "+kind] = func(e event) bool { return e.Event == "offered" && e.Asked == kind }
-	}
+	wanted["a box and then a tag"] = func(e event) bool { return e.Event == "kept" }
+	wanted["a short challenge"] = func(e event) bool { return e.Event == "proved" && e.By == "tag" }
 	rig.Await(t, started.Add(rig.Exposure), func() (missing error) {
 		events := readEvents(t, log.Name())
 		for what, is := range wanted {

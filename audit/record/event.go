@@ -61,13 +61,13 @@ const (
 
 // The forms of packet that a link counts.
 const (
-	PlainAnswer, BriefAnswer, BoxedAnswer = "plain answer", "brief answer", "boxed answer"
-	ShareQuery, TicketQuery               = "query with a share", "query with a ticket"
-	SignedVote, SealedVote, Forgery       = "signed vote", "sealed vote", "forgery"
+	SignedAnswer, BoxedAnswer, ShortAnswer = "signed answer", "boxed answer", "short answer"
+	ShareQuery, TicketQuery, KeptQuery     = "query with a share", "query with a ticket", "query under a kept key"
+	SealedVote, Forgery                    = "sealed vote", "forgery"
 )
 
 // Forms lists them.
-var Forms = []string{PlainAnswer, BriefAnswer, BoxedAnswer, ShareQuery, TicketQuery, SignedVote, SealedVote, Forgery}
+var Forms = []string{SignedAnswer, BoxedAnswer, ShortAnswer, ShareQuery, TicketQuery, KeptQuery, SealedVote, Forgery}
 
 // The conditions of a node, between a Begin and an End.
 const (

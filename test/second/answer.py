@@ -6,10 +6,10 @@ from dataclasses import dataclass
 from nacl import bindings
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
-from wire import Host, Kind, Packet, cut, split
+from wire import Host, Packet, cut, split
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
-BRIEF = 0x80
+LENGTH_MARK = 0x80
 IDENTITY = (1).to_bytes(32, "little")
 add = bindings.crypto_core_ed25519_add
 
@@ -21,28 +21,18 @@ class Answer:
     service_port: int
     service_key: bytes
     path: list[bytes]
-    brief: bool
 
 
 def short_hash(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()[:16]
 
 
-def nonce_of(token: bytes) -> bytes:
-    return short_hash(b"peersample nonce 1\0" + token)
+def echo_of(nonce: bytes) -> bytes:
+    return short_hash(b"peersample nonce 1\0" + nonce)
 
 
-def leaf_of(token: bytes) -> bytes:
-    return short_hash(b"peersample leaf 1\0" + token)
-
-
-def is_brief(packet: Packet) -> bool:
-    return packet.kind == Kind.ANSWER and bool(packet.body[132] & BRIEF)
-
-
-def answered_nonce(reply: Packet) -> bytes:
-    """Return the nonce of the request to which any reply belongs."""
-    return nonce_of(reply.nonce) if is_brief(reply) else reply.nonce
+def leaf_of(nonce: bytes) -> bytes:
+    return short_hash(b"peersample leaf 1\0" + nonce)
 
 
 def transcript(
@@ -56,7 +46,6 @@ def sign(
     key: SigningKey,
     digest: bytes,
     nonce: bytes,
-    token: bytes,
     caller: Host,
     target: Host,
     flags: int,
@@ -64,14 +53,10 @@ def sign(
     service_key: bytes = b"",
 ) -> bytes:
     """Return the body of an Answer that is signed alone."""
-    echo, root, length, path = nonce, nonce, len(service_key), b""
-    if nonce == nonce_of(token):
-        echo, root, length = token, leaf_of(token), length | BRIEF
-    elif any(token) and length <= 48:
-        root, path = short_hash(min(nonce, token) + max(nonce, token)), token
-    signed = key.sign(transcript(digest, root, target, flags, port, service_key))
-    rest = port.to_bytes(2) + bytes([length]) + service_key + path
-    return echo + caller.encode() + bytes(key.verify_key) + signed.signature + rest
+    message = transcript(digest, leaf_of(nonce), target, flags, port, service_key)
+    signature = key.sign(message).signature
+    rest = port.to_bytes(2) + bytes([len(service_key) | LENGTH_MARK]) + service_key
+    return nonce + caller.encode() + bytes(key.verify_key) + signature + rest
 
 
 def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
@@ -79,13 +64,12 @@ def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
     body = packet.body
     observed, key = Host.decode(body[16:34]), body[34:66]
     port = int.from_bytes(body[130:132])
-    service_key, rest = cut(body[133:], body[132] & ~BRIEF)
-    brief, path = is_brief(packet), split(rest, 16)
-    root = leaf_of(packet.nonce) if brief else packet.nonce
+    service_key, rest = cut(body[133:], body[132] ^ LENGTH_MARK)
+    root, path = leaf_of(packet.nonce), split(rest, 16)
     for sibling in path:
         root = short_hash(min(root, sibling) + max(root, sibling))
     message = transcript(digest, root, target, packet.flags, port, service_key)
-    return Answer(observed, key, port, service_key, path, brief), message
+    return Answer(observed, key, port, service_key, path), message
 
 
 def verify(digest: bytes, packet: Packet, target: Host) -> Answer:

@@ -20,18 +20,17 @@ from typing import Any, TypeVar
 
 import answer
 import boxes
-import poll
 import seal
 import wire
+from nacl import bindings
 from nacl.signing import SigningKey
 from wire import Host, Kind, Packet
 
 MAX_KNOWN = 1000
 VERIFIED_FOR = 30
 COOKIE_PERIOD = 120
-VOTES = Kind.REPLY, Kind.SEALED_REPLY
-RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.RETRY, *VOTES
-QUERIES = Kind.QUERY, Kind.SHARE_QUERY, Kind.TICKET_QUERY
+RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.RETRY, Kind.SEALED_REPLY
+QUERIES = Kind.SHARE_QUERY, Kind.TICKET_QUERY, Kind.KEPT_QUERY
 
 T = TypeVar("T")
 
@@ -71,7 +70,7 @@ class Node(asyncio.DatagramProtocol):
             packet = Packet.decode(data, self.digest)
             if packet.kind not in RESPONSES:
                 self.serve(source, packet)
-            elif waiting := self.open.get((source, answer.answered_nonce(packet))):
+            elif waiting := self.open.get((source, packet.nonce)):
                 waiting(packet)
         except ValueError as error:
             report("fault", source, reason=str(error), packet=data.hex())
@@ -83,24 +82,7 @@ class Node(asyncio.DatagramProtocol):
         nonce = request.nonce
         proven = request.cookie in (self.cookie(caller), self.cookie(caller, age=1))
         if request.kind == Kind.CHALLENGE:
-            if Host.decode(request.body[16:34]) != self.own:
-                raise ValueError("a challenge for another host")
-            token = request.body[34:50]
-            body = answer.sign(
-                self.key,
-                self.digest,
-                nonce,
-                token,
-                caller,
-                self.own,
-                wire.SEALS,
-                *self.service,
-            )
-            signed = Packet(Kind.ANSWER, wire.SEALS, self.cookie(caller), body)
-            sent = boxes.take_up(self.key, self.digest, request, signed)
-            self.send(caller, sent)
-            if sent != signed:
-                report("offered", caller, asked=Kind(request.body[50]).name)
+            self.prove(caller, request)
         elif request.kind == Kind.PULL and proven:
             since = time.monotonic() - VERIFIED_FOR
             fresh = [h for h, at in self.known.items() if at is not None and at > since]
@@ -117,12 +99,29 @@ class Node(asyncio.DatagramProtocol):
         if proven and announces and request.flags & wire.ANNOUNCE:
             self.learn(caller)
 
+    def prove(self, caller: Host, challenge: Packet) -> None:
+        body, cookie = challenge.body, self.cookie(caller)
+        short = challenge.short
+        target = boxes.cut_host(body[48:])[0] if short else Host.decode(body[16:34])
+        if target != self.own:
+            raise ValueError("a challenge for another host")
+        said = wire.SEALS, *self.service
+        if short:
+            tagged = boxes.answer_short(self.key, self.digest, challenge, caller, *said)
+            if len(tagged) <= len(body):
+                self.send(caller, Packet(Kind.ANSWER, wire.SEALS, cookie, tagged, True))
+                report("proved", caller, by="tag")
+            return
+        body = answer.sign(self.key, self.digest, body[34:50], caller, target, *said)
+        signed = Packet(Kind.ANSWER, wire.SEALS, cookie, body)
+        sent = boxes.take_up(self.key, self.digest, challenge, signed)
+        self.send(caller, sent)
+        report("proved", caller, by="signature" if sent == signed else "box")
+
     def cast(self, query: Packet) -> Packet:
-        has_target = query.kind != Kind.TICKET_QUERY
+        has_target = query.kind == Kind.SHARE_QUERY
         if has_target and Host.decode(query.body[16:34]) != self.own:
             raise ValueError("a query for another host")
-        if query.kind == Kind.QUERY:
-            return poll.sign(self.key, self.digest, query.body, self.vote)
         return seal.seal(self.key, self.digest, query, self.vote)
 
     async def ask(
@@ -135,19 +134,22 @@ class Node(asyncio.DatagramProtocol):
     ) -> tuple[Packet, T]:
         """Return the first reply that read accepts, or raise TimeoutError."""
         nonce = nonce or os.urandom(16)
-        request = replace(request, body=nonce + request.body)
+        echo = nonce
+        if request.kind == Kind.CHALLENGE and not request.short:
+            echo = answer.echo_of(nonce)
+        request = replace(request, body=echo + request.body)
         result: asyncio.Future[tuple[Packet, T]] = asyncio.Future()
         may_retry = True
 
         def receive(reply: Packet) -> None:
             nonlocal request, may_retry
-            if reply.kind == due and not result.done():
+            if (reply.kind, reply.nonce) == (due, nonce) and not result.done():
                 result.set_result((reply, read(reply)))
             elif reply.kind in (Kind.COOKIE, Kind.RETRY) and may_retry:
                 request, may_retry = replace(request, cookie=reply.cookie), False
                 self.send(peer, request)
 
-        self.open[peer, nonce] = receive
+        self.open[peer, nonce] = self.open[peer, echo] = receive
         try:
             for _ in range(2):
                 self.send(peer, request)
@@ -157,50 +159,50 @@ class Node(asyncio.DatagramProtocol):
             raise TimeoutError
         finally:
             del self.open[peer, nonce]
+            self.open.pop((peer, echo), None)
 
     async def challenge(self, peer: Host, cookie: bytes) -> None:
         asked = time.monotonic()
         flags = wire.ANNOUNCE if asked < self.started + 60 else 0
-        token = os.urandom(16)
-        request = Packet(Kind.CHALLENGE, flags, cookie, peer.encode() + token)
-        # Each form of Answer gets its turn.
-        nonce = random.choice([answer.nonce_of(token), os.urandom(16)])
+        nonce = os.urandom(16)
+        request = Packet(Kind.CHALLENGE, flags, cookie, peer.encode() + nonce)
 
         def read(reply: Packet) -> answer.Answer:
             return answer.verify(self.digest, reply, peer)
 
         reply, found = await self.ask(peer, request, Kind.ANSWER, read, nonce)
-        has_token = found.path == [token]
-        if not found.brief and not has_token and reply.cookie != cookie:
-            return
         if not reply.flags & wire.NOT_SERVING:
             self.known[peer] = asked
-        report("answer", peer, id=found.key.hex(), token=has_token, brief=found.brief)
+        report("answer", peer, id=found.key.hex())
         if reply.flags & wire.WANTED and found.observed == self.own:
             self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
-        if found.brief:
-            await self.pull(peer, reply.cookie, wire.LONG, brief=True)
-            await self.meet_again(peer, found.key)
-        if self.vote is not None and reply.flags & wire.SEALS:
+        await self.pull(peer, reply.cookie, wire.LONG, brief=True)
+        await self.meet_again(peer, found.service_key)
+        if self.vote is not None:
             await self.poll_sealed(peer, found.key)
-        elif self.vote is not None:
-            await self.poll(peer, found.key)
 
-    async def meet_again(self, peer: Host, key: bytes) -> None:
-        """Offer a share, and then its ticket. The peer may sign instead."""
-        session, offer = boxes.offer_share(os.urandom(32), self.digest, key, peer)
-        for _ in range(2):
-            token = os.urandom(16)
-            body = peer.encode() + token + offer
-            request = Packet(Kind.CHALLENGE, 0, wire.NO_COOKIE, body)
-            reply, boxed = await self.ask(
-                peer, request, Kind.ANSWER, boxes.is_boxed, answer.nonce_of(token)
-            )
-            if not boxed:
-                return
-            by = Kind(offer[0]).name
-            session, offer = boxes.unbox(session, offer, self.digest, reply, peer)
-            report("boxed", peer, by=by)
+    async def meet_again(self, peer: Host, service_key: bytes) -> None:
+        """Offer a share, and use the secret that it brings. The peer may sign instead."""
+        nonce, own = os.urandom(16), os.urandom(32)
+        offer = boxes.OFFER + bindings.crypto_scalarmult_base(own)
+        request = Packet(
+            Kind.CHALLENGE, 0, wire.NO_COOKIE, peer.encode() + nonce + offer
+        )
+        reply, boxed = await self.ask(peer, request, Kind.ANSWER, boxes.is_boxed, nonce)
+        if not boxed:
+            return
+        kept = boxes.unbox(own, self.digest, reply, peer)
+
+        def read(reply: Packet) -> bytes:
+            return boxes.verify_short(kept.key, self.digest, reply, peer)
+
+        body = boxes.ask_short(kept.ticket, peer, service_key)
+        request = Packet(Kind.CHALLENGE, 0, wire.NO_COOKIE, body, short=True)
+        await self.ask(peer, request, Kind.ANSWER, read, os.urandom(8) + bytes(8))
+        report("kept", peer)
+        if self.vote is not None:
+            session = seal.Session(seal.key_for_votes(kept.key), kept.ticket)
+            await self.ask_sealed(peer, Kind.KEPT_QUERY, session, kept.ticket)
 
     async def poll_sealed(self, peer: Host, key: bytes) -> None:
         """Ask with a share and no cookie, and again with the ticket."""
@@ -222,17 +224,6 @@ class Node(asyncio.DatagramProtocol):
         _, (vote, later) = await self.ask(peer, request, Kind.SEALED_REPLY, read, nonce)
         report("vote", peer, vote=None if vote is None else vote.hex(), by=kind.name)
         return later
-
-    async def poll(self, peer: Host, key: bytes) -> None:
-        """Ask without the cookie, so that a Retry is read too."""
-        query = peer.encode() + b"colour?"
-
-        def read(reply: Packet) -> bytes | None:
-            return poll.verify(key, self.digest, reply.nonce + query, reply)
-
-        request = Packet(Kind.QUERY, 0, wire.NO_COOKIE, query)
-        _, vote = await self.ask(peer, request, Kind.REPLY, read)
-        report("vote", peer, vote=None if vote is None else vote.hex())
 
     async def pull(
         self, peer: Host, cookie: bytes, flags: int, brief: bool = False

@@ -7,11 +7,11 @@ from dataclasses import dataclass
 from nacl import bindings
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
-from poll import DECLINED
 from wire import NO_COOKIE, Host, Kind, Packet, cut
 
-# The flag of an offer's query. One that is sent has no flags.
-FOR_ANSWER = 0x80
+DECLINED = 0x01
+# An offer's query has this kind, which is kept in its flags. One that is sent has none.
+OFFER = 18
 
 
 @dataclass(frozen=True)
@@ -46,19 +46,36 @@ def begin(
 
 
 def bound_to(query: Packet) -> bytes:
-    return bytes([query.kind | query.flags]) + query.body[:8] + query.body[16:]
+    return bytes([query.flags or query.kind]) + query.body[:8] + query.body[16:]
+
+
+def sum_of(key: bytes, message: bytes) -> bytes:
+    return bindings.crypto_shorthash_siphashx24(message, key)
+
+
+def ticket_of(share: bytes) -> bytes:
+    return hashlib.sha256(b"peersample ticket 1\0" + share).digest()[:16]
+
+
+def own(key: SigningKey, digest: bytes, label: bytes) -> bytes:
+    info = label + digest + bytes(key.verify_key) + bytes(18)
+    extracted = hmac.digest(bytes(32), bytes(key), "sha256")
+    return hmac.digest(extracted, info + b"\1", "sha256")
+
+
+def secret_of(key: SigningKey, digest: bytes, ticket: bytes) -> bytes:
+    return sum_of(own(key, digest, b"peersample secrets 1\0")[:16], ticket)
+
+
+def key_for_votes(secret: bytes) -> bytes:
+    return sum_of(secret, b"\1") + sum_of(secret, b"\2")
 
 
 def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> Packet:
     """Return the SealedReply to a query. None declines it."""
 
-    def own(label: bytes) -> bytes:
-        info = label + digest + bytes(key.verify_key) + bytes(18)
-        extracted = hmac.digest(bytes(32), bytes(key), "sha256")
-        return hmac.digest(extracted, info + b"\1", "sha256")
-
     def key_of(ticket: bytes) -> bytes:
-        known = (1).to_bytes(4) + own(b"peersample tickets 1\0") + ticket
+        known = (1).to_bytes(4) + own(key, digest, b"peersample tickets 1\0") + ticket
         return hashlib.sha256(known).digest()
 
     plain = bytes([DECLINED if reply is None else 0])
@@ -66,12 +83,16 @@ def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> 
         secret, share = bytes(key.to_curve25519_private_key()), query.body[34:66]
         target = query.body[16:34]
         session = agree(secret, share, share, digest, bytes(key.verify_key), target)
-        box_key, plain = session.key, plain + key_of(session.ticket)
+        kept = secret_of(key, digest, ticket_of(share))
+        plain += kept if query.flags == OFFER else key_of(session.ticket)
+        box_key = session.key
+    elif query.kind == Kind.KEPT_QUERY:
+        box_key = key_for_votes(secret_of(key, digest, query.body[16:32]))
     else:
         box_key = key_of(query.body[16:32])
     plain += reply or b""
     everything = len(plain).to_bytes(2) + plain + bound_to(query)
-    salts = own(b"peersample salts 1\0")[:16]
+    salts = own(key, digest, b"peersample salts 1\0")[:16]
     salt = bindings.crypto_shorthash_siphash24(everything, salts)
     box = bindings.crypto_aead_xchacha20poly1305_ietf_encrypt(
         plain, bound_to(query), query.nonce + salt, box_key
@@ -79,18 +100,21 @@ def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> 
     return Packet(Kind.SEALED_REPLY, 0, NO_COOKIE, query.nonce + salt + box)
 
 
-def unseal(
-    session: Session, query: Packet, reply: Packet
-) -> tuple[bytes | None, Session]:
-    """Return a vote, or None if it is declined, and the session for TicketQueries."""
+def text_of(session: Session, query: Packet, reply: Packet) -> bytes:
     salt, box = reply.body[16:24], reply.body[24:]
     try:
-        plain = bindings.crypto_aead_xchacha20poly1305_ietf_decrypt(
+        return bindings.crypto_aead_xchacha20poly1305_ietf_decrypt(
             box, bound_to(query), query.nonce + salt, session.key
         )
     except CryptoError as error:
         raise ValueError("a reply with a bad seal") from error
-    flags, text = cut(plain, 1)
+
+
+def unseal(
+    session: Session, query: Packet, reply: Packet
+) -> tuple[bytes | None, Session]:
+    """Return a vote, or None if it is declined, and the session for later queries."""
+    flags, text = cut(text_of(session, query, reply), 1)
     if query.kind == Kind.SHARE_QUERY:
         key, text = cut(text, 32)
         session = Session(key, session.ticket)

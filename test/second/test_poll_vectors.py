@@ -5,10 +5,10 @@ import unittest
 from dataclasses import replace
 from pathlib import Path
 
-import poll
 import seal
 import wire
 from nacl.signing import SigningKey
+from test_vectors import vector as handshake_vector
 from wire import Host, Kind, Packet
 
 PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
@@ -26,23 +26,18 @@ def vector(name: str) -> bytes:
 
 
 class Vectors(unittest.TestCase):
-    def test_written_packets(self) -> None:
-        for name, made in {
-            "Query": Packet(Kind.QUERY, 0, COOKIE, QUERY),
-            "Retry": Packet(Kind.RETRY, 0, COOKIE, QUERY[:16]),
-            "Reply": poll.sign(KEY, DIGEST, QUERY, b"blue"),
-            "Declined": poll.sign(KEY, DIGEST, QUERY, None),
-        }.items():
-            self.assertEqual(made.encode(DIGEST).hex(), vector(name).hex(), name)
+    def test_retry(self) -> None:
+        retry = Packet(Kind.RETRY, 0, COOKIE, b"\xaa" * 8 + bytes(8))
+        self.assertEqual(retry.encode(DIGEST), vector("Retry"))
 
-    def test_replies(self) -> None:
-        key = bytes(KEY.verify_key)
-        reply = Packet.decode(vector("Reply"), DIGEST)
-        declined = Packet.decode(vector("Declined"), DIGEST)
-        self.assertEqual(poll.verify(key, DIGEST, QUERY, reply), b"blue")
-        self.assertIsNone(poll.verify(key, DIGEST, QUERY, declined))
-        for query, bad in [(QUERY + b"!", reply), (QUERY, replace(declined, flags=0))]:
-            self.assertRaises(ValueError, poll.verify, key, DIGEST, query, bad)
+    def test_a_vote_under_a_kept_key(self) -> None:
+        secret, ticket = wire.cut(handshake_vector("Kept"), 16)
+        query = Packet.decode(vector("KeptQuery"), DIGEST)
+        reply = Packet.decode(vector("KeptReply"), DIGEST)
+        self.assertEqual(query.body[16:32], ticket)
+        self.assertEqual(seal.seal(KEY, DIGEST, query, b"blue"), reply)
+        session = seal.Session(seal.key_for_votes(secret), ticket)
+        self.assertEqual(seal.unseal(session, query, reply)[0], b"blue")
 
     def test_sealed_votes(self) -> None:
         key, peer = bytes(KEY.verify_key), Host.parse("198.51.100.2:7946")

@@ -14,7 +14,7 @@ from wire import Host, Kind, Packet
 PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
 DIGEST = wire.network_digest("example")
 NONCE = b"\xaa" * 16
-TOKEN = b"\xbb" * 16
+SECOND_NONCE = b"\xbb" * 16
 CALLER = Host.parse("192.0.2.1:7946")
 RESPONDER = Host.parse("198.51.100.2:7946")
 THIRD = Host.parse("[2001:db8::3]:7946")
@@ -33,17 +33,15 @@ def packet(name: str) -> Packet:
 class Vectors(unittest.TestCase):
     def test_written_packets(self) -> None:
         cookie, key = bytes(range(1, 9)), SigningKey(bytes(32))
-        hosts, service = (CALLER, RESPONDER), (9651, b"\xca\xfe")
-        plain = answer.sign(key, DIGEST, NONCE, bytes(16), *hosts, wire.NOT_SERVING)
-        whole = answer.sign(key, DIGEST, NONCE, TOKEN, *hosts, 0, *service)
-        asking = answer.nonce_of(TOKEN) + RESPONDER.encode() + TOKEN
+        hosts = CALLER, RESPONDER
+        plain = answer.sign(key, DIGEST, NONCE, *hosts, wire.NOT_SERVING)
+        asking = answer.echo_of(SECOND_NONCE) + RESPONDER.encode() + SECOND_NONCE
         peers = NONCE + wire.encode_list([THIRD, CALLER])
         for name, made in {
             "Ping": Packet(Kind.PING, 0, wire.NO_COOKIE, NONCE),
             "Cookie": Packet(Kind.COOKIE, 0, cookie, NONCE + CALLER.encode()),
             "Plain": Packet(Kind.ANSWER, wire.NOT_SERVING, cookie, plain),
-            "Answer": Packet(Kind.ANSWER, 0, cookie, whole),
-            "AskBrief": Packet(Kind.CHALLENGE, 1, wire.NO_COOKIE, asking),
+            "Challenge": Packet(Kind.CHALLENGE, 1, wire.NO_COOKIE, asking),
             "Pull": Packet(Kind.PULL, wire.ANNOUNCE, cookie, NONCE + wire.PULL_PADDING),
             "BriefPull": Packet(Kind.PULL, wire.ANNOUNCE, cookie, NONCE),
             "Peers": Packet(Kind.PEERS, 0, cookie, peers),
@@ -53,37 +51,41 @@ class Vectors(unittest.TestCase):
     def test_valid_answers(self) -> None:
         found = answer.verify(DIGEST, packet("Answer"), RESPONDER)
         self.assertEqual((found.service_port, found.service_key), (9651, b"\xca\xfe"))
-        for name in "Brief", "Plain", "Cofactored":
+        for name in "Plain", "Cofactored":
             key = answer.verify(DIGEST, packet(name), RESPONDER).key
             self.assertEqual(key, found.key)
-        asked = packet("AskBrief").nonce
-        self.assertEqual(answer.answered_nonce(packet("Brief")), asked)
 
     def test_invalid_answers(self) -> None:
-        good, brief = packet("Answer"), packet("Brief")
+        good = packet("Answer")
         for bad, target in [
             (packet("WeakKey"), RESPONDER),
             (good, CALLER),
-            (replace(brief, body=NONCE + brief.body[16:]), RESPONDER),
+            (replace(good, body=NONCE + good.body[16:]), RESPONDER),
             (replace(good, flags=wire.WANTED), RESPONDER),
             (replace(good, body=good.body[:-16]), RESPONDER),
         ]:
             self.assertRaises(ValueError, answer.verify, DIGEST, bad, target)
 
-    def test_boxed_answers(self) -> None:
-        key, hosts = SigningKey(bytes(32)), (CALLER, RESPONDER)
-        nonce, cookie = answer.nonce_of(TOKEN), bytes(range(1, 9))
-        body = answer.sign(key, DIGEST, nonce, TOKEN, *hosts, wire.SEALS)
-        signed = Packet(Kind.ANSWER, wire.SEALS, cookie, body)
-        secret, known = b"\xcc" * 32, bytes(key.verify_key)
-        session, offer = boxes.offer_share(secret, DIGEST, known, RESPONDER)
-        for name in "Share", "Ticket":
-            asking, boxed = packet("Ask" + name), packet(name + "Box")
-            self.assertEqual(asking.body[50:].rstrip(b"\0"), offer)
-            self.assertEqual(boxes.take_up(key, DIGEST, asking, signed), boxed)
-            with self.assertRaises(ValueError):
-                boxes.unbox(session, offer, DIGEST, boxed, CALLER)
-            session, offer = boxes.unbox(session, offer, DIGEST, boxed, RESPONDER)
+    def test_kept_keys(self) -> None:
+        key, cookie = SigningKey(bytes(32)), bytes(range(1, 9))
+        said = wire.SEALS, 9651, b"\xca\xfe"
+        body = answer.sign(key, DIGEST, SECOND_NONCE, CALLER, RESPONDER, *said)
+        signed, boxed = Packet(Kind.ANSWER, wire.SEALS, cookie, body), packet("Boxed")
+        self.assertEqual(boxes.take_up(key, DIGEST, packet("Offer"), signed), boxed)
+        self.assertRaises(ValueError, boxes.unbox, b"\xcc" * 32, DIGEST, boxed, CALLER)
+        kept = boxes.unbox(b"\xcc" * 32, DIGEST, boxed, RESPONDER)
+        self.assertEqual(kept.key + kept.ticket, vector("Kept"))
+
+        asking, short = packet("AskShort"), packet("Short")
+        self.assertEqual(boxes.ask_short(kept.ticket, RESPONDER, b""), asking.body[16:])
+        self.assertEqual(asking.encode(DIGEST), vector("AskShort"))
+        body = boxes.answer_short(key, DIGEST, asking, CALLER, *said)
+        self.assertEqual(body, short.body)
+        self.assertEqual(
+            boxes.verify_short(kept.key, DIGEST, short, RESPONDER), said[2]
+        )
+        with self.assertRaises(ValueError):
+            boxes.verify_short(kept.key, DIGEST, short, CALLER)
 
     def test_lists(self) -> None:
         plain, packed = packet("Peers").body[16:], packet("Packed").body[16:]

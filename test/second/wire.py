@@ -29,12 +29,11 @@ class Kind(IntEnum):
     PULL = 5
     PEERS = 6
     PUSH = 7
-    QUERY = 8
-    REPLY = 9
     RETRY = 10
     SHARE_QUERY = 14
     TICKET_QUERY = 15
     SEALED_REPLY = 16
+    KEPT_QUERY = 17
 
 
 # The least and the greatest size of each kind.
@@ -46,13 +45,13 @@ SIZES = {
     Kind.PULL: (51, 1200),
     Kind.PEERS: (34, 1200),
     Kind.PUSH: (35, 35),
-    Kind.QUERY: (51, 1075),
-    Kind.REPLY: (97, 1121),
     Kind.RETRY: (33, 33),
     Kind.SHARE_QUERY: (68, 1092),
     Kind.TICKET_QUERY: (34, 1058),
     Kind.SEALED_REPLY: (35, 1091),
+    Kind.KEPT_QUERY: (34, 1058),
 }
+SHORT_SIZES = {Kind.CHALLENGE: range(64, 127), Kind.ANSWER: range(50, 127)}
 
 
 class Host(NamedTuple):
@@ -85,12 +84,13 @@ def network_digest(name: str) -> bytes:
 
 @dataclass(frozen=True)
 class Packet:
-    """The body of a sealed kind has its short nonce filled up with zeros."""
+    """The body of a sealed kind or a short form has its nonce filled up with zeros."""
 
     kind: Kind
     flags: int
     cookie: bytes
     body: bytes
+    short: bool = False
 
     @property
     def nonce(self) -> bytes:
@@ -101,6 +101,8 @@ class Packet:
             cookie = b"" if self.kind == Kind.SEALED_REPLY else self.cookie
             return bytes([1, self.kind]) + cookie + self.body[:8] + self.body[16:]
         header = HEADER.pack(1, self.kind, digest[:6], self.flags, self.cookie)
+        if self.short:
+            return header + self.body[:8] + self.body[16:]
         return (header + self.body).ljust(SIZES[self.kind][0], b"\0")
 
     @staticmethod
@@ -111,6 +113,9 @@ class Packet:
         kind = Kind(number)
         if version != 1 or (kind < Kind.SHARE_QUERY and network != digest[:6]):
             raise ValueError("another version or network")
+        if len(raw) in SHORT_SIZES.get(kind, ()):
+            nonce, rest = cut(raw[HEADER.size :], 8)
+            return Packet(kind, flags, cookie, nonce + bytes(8) + rest, short=True)
         least, greatest = SIZES[kind]
         if not least <= len(raw) <= greatest:
             raise ValueError(f"a {kind.name} of {len(raw)} bytes")

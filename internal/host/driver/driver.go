@@ -92,7 +92,7 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 	}
 	d.newSleeper = func() (clock.Sleeper, error) { return clock.NewGoSleeper(), nil }
 	if now == nil {
-		d.Now, d.newSleeper, d.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
+		d.Now, d.newSleeper, d.pacer.follows = clock.Quick(), clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
 	}
 	if err, d.pacer.sleeper = seal.Check(), d.Sleeper; err == nil && d.Sleeper == nil {
 		d.pacer.sleeper, err = d.newSleeper()
@@ -199,13 +199,13 @@ func (d *Driver) lock() core.Instant {
 		d.mu.Lock()
 		d.callers.Add(-1)
 	}
-	return d.advanceTo(d.Now())
+	d.lookAtDate(d.advanceTo(d.Now()))
+	return d.now
 }
 
 // advanceTo keeps the core's time from running backwards when two goroutines
 // read the clock in one order and take mu in the other.
 func (d *Driver) advanceTo(now core.Instant) core.Instant {
 	d.now = max(d.now, now)
-	d.lookAtDate(d.now)
 	return d.now
 }

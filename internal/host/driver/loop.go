@@ -156,7 +156,7 @@ func (l *loop) step(now core.Instant) int {
 
 // prepare renews the secrets at every step, since polls take their nonces from them too.
 func (l *loop) prepare(now core.Instant, samplerDue bool) {
-	l.lockLast(now)
+	l.lookAtDate(l.lockLast(now))
 	defer l.mu.Unlock()
 	l.core.Reseed(l.Entropy)
 	l.core.SetLate(now - max(l.due, l.pacer.alarm))
@@ -174,6 +174,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
 	}
 	locked := l.lockLast(now)
 	defer l.mu.Unlock()
+	l.lookAtDate(locked)
 	for i := range packets {
 		if i > 0 && l.standsBack() {
 			l.mu.Unlock()

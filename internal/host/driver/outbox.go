@@ -35,6 +35,10 @@ func (o *outbox) add(p udp.Packet) {
 // drop removes the first packets, and moves the others to the front.
 func (o *outbox) drop(count int) {
 	rest := o.packets[count:]
+	if len(rest) == 0 {
+		o.packets, o.bytes, o.calls = o.packets[:0], o.bytes[:0], false
+		return
+	}
 	*o = outbox{packets: o.packets[:0], bytes: o.spare[:0], spare: o.bytes}
 	for _, p := range rest {
 		o.add(p)
@@ -54,6 +58,10 @@ func (o *outbox) putLast(such func(udp.Packet) bool) {
 
 // moveTo empties the outbox into another.
 func (o *outbox) moveTo(other *outbox) {
+	if len(other.packets) == 0 {
+		*o, *other = *other, *o
+		return
+	}
 	for _, p := range o.packets {
 		other.add(p)
 	}

@@ -92,7 +92,7 @@ func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (
 	}
 	d.newSleeper = func() (clock.Sleeper, error) { return clock.NewGoSleeper(), nil }
 	if now == nil {
-		d.Now, d.newSleeper, d.pacer.follows = clock.Quick(), clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
+		d.Now, d.newSleeper, d.pacer.follows = clock.Now, clock.NewSleeper, runtime.GOMAXPROCS(0) == 1
 	}
 	if err, d.pacer.sleeper = seal.Check(), d.Sleeper; err == nil && d.Sleeper == nil {
 		d.pacer.sleeper, err = d.newSleeper()

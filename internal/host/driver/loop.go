@@ -103,7 +103,7 @@ func (l *loop) step(now core.Instant) int {
 	// A resting sampler needs its packets no sooner for being a voter's, and they cost less together.
 	// But that is a few milliseconds of work, for which only a patient voter's polls can wait.
 	keeps := !samplerDue && l.voting.patient() && l.longest == core.Rest
-	if !keeps {
+	if !keeps && len(l.kept.packets) > 0 {
 		l.receive(now, l.kept.packets, false)
 		l.kept.drop(len(l.kept.packets))
 	}
@@ -219,8 +219,8 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	if l.voting.active && !holdsTrial(l.out.packets) {
-		l.out.putLast(yields)
+	if l.voting.active {
+		putYieldingLast(l.out.packets)
 	}
 	count := l.spacing.allowance(now, l.out.packets, l.voting.active)
 	if count == 0 {

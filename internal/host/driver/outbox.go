@@ -45,17 +45,6 @@ func (o *outbox) drop(count int) {
 	}
 }
 
-// putLast moves such packets behind all others, and otherwise keeps the order.
-func (o *outbox) putLast(such func(udp.Packet) bool) {
-	rank := func(p udp.Packet) int {
-		if such(p) {
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(o.packets, func(a, b udp.Packet) int { return rank(a) - rank(b) })
-}
-
 // moveTo empties the outbox into another.
 func (o *outbox) moveTo(other *outbox) {
 	if len(other.packets) == 0 {

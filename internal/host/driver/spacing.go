@@ -142,19 +142,31 @@ func (s *spacing) withinRate(now core.Instant, waiting []udp.Packet, voting bool
 
 func isPing(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Ping }
 
-// holdsTrial reports whether the packets include a trial's two volleys, between which all must keep their places.
-func holdsTrial(waiting []udp.Packet) bool {
-	pings := 0
-	for _, p := range waiting {
+// yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
+func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
+
+// putYieldingLast otherwise keeps the order. Between the two volleys of a trial, all packets must keep their places.
+func putYieldingLast(packets []udp.Packet) {
+	pings, yielding, inOrder := 0, false, true
+	for _, p := range packets {
 		if isPing(p) {
 			pings++
 		}
+		inOrder, yielding = inOrder && (yields(p) || !yielding), yields(p)
 	}
-	return pings >= 2*poll.Witnesses
+	if inOrder || pings >= 2*poll.Witnesses {
+		return
+	}
+	ahead, behind := packets[:0], make([]udp.Packet, 0, batchSize)
+	for _, p := range packets {
+		if yields(p) {
+			behind = append(behind, p)
+		} else {
+			ahead = append(ahead, p)
+		}
+	}
+	copy(packets[len(ahead):], behind)
 }
-
-// yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
-func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
 
 // shorten returns how long the loop may pause while it holds so many packets.
 func (s *spacing) shorten(now core.Instant, pause time.Duration, held int) time.Duration {

@@ -32,7 +32,7 @@ func (a *absentees) has(fd int, host netip.Addr) bool {
 			a.hosts = unresolved(table)
 		}
 	}
-	return a.hosts[host]
+	return a.hosts != nil && a.hosts[host]
 }
 
 // unresolved returns the hosts that a dump of the kernel's table of neighbours is looking for.

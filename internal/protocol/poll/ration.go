@@ -150,20 +150,25 @@ func (c *Core) shortOfCPU(now time.Duration) bool { return c.steps.overloadedAt 
 
 // catchUp gives the clients that are ahead their shares of the time that has passed.
 func (c *Core) catchUp(now time.Duration) {
-	r, rate := &c.ration, c.allowance(now)
-	share := rate * (now - r.caughtUp).Seconds() / float64(max(len(r.ahead), 1))
+	r, passed := &c.ration, now-c.ration.caughtUp
+	if r.caughtUp = now; len(r.ahead) == 0 {
+		return
+	}
+	rate := c.allowance(now)
+	share := rate * passed.Seconds() / float64(len(r.ahead))
 	for o := range r.ahead {
 		if r.ahead[o] -= share; r.ahead[o] <= 0 || rate == 0 {
 			delete(r.ahead, o)
 		}
 	}
-	r.caughtUp = now
 }
 
 // hear takes a vote's word on whether its peer is overloaded.
 func (r *ration) hear(peer prefix.Host, overloaded bool) {
 	if !overloaded {
-		delete(r.straining, peer)
+		if len(r.straining) > 0 { // it seldom has any, and the map's code is cold
+			delete(r.straining, peer)
+		}
 		return
 	}
 	if len(r.straining) == mostStraining {
@@ -174,7 +179,7 @@ func (r *ration) hear(peer prefix.Host, overloaded bool) {
 
 // weigh follows a vote that has come, or is missing.
 func (c *Core) weigh(b *Ballot, came bool) {
-	switch straining := c.ration.straining[b.peer.Host]; {
+	switch straining := len(c.ration.straining) > 0 && c.ration.straining[b.peer.Host]; {
 	case c.steps.overloaded, straining && !came:
 		b.poll.cohort.strained++
 	case straining:

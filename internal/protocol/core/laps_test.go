@@ -180,6 +180,9 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 		}
 		r.cut(choose(since-r.flipped < 20*time.Second, percent, 17))
 	},
+	"half": func(r *trial, percent float64, since time.Duration) {
+		r.cut(choose(since < 2*time.Minute, 50, percent))
+	},
 	"dips": func(r *trial, percent float64, since time.Duration) {
 		r.cut(choose(since%time.Minute < 20*time.Second, percent, 18))
 	},
@@ -223,6 +226,14 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 	},
 }
 
+// peak returns the highest rate of any span, from the totals after each step.
+func peak(totals []float64, span time.Duration) (most float64) {
+	for i, total := range totals[span/Step:] {
+		most = max(most, (total-totals[i])/span.Seconds())
+	}
+	return most
+}
+
 func choose(first bool, a, b float64) float64 {
 	if first {
 		return a
@@ -259,6 +270,8 @@ func TestLapsMargins(t *testing.T) {
 				lock                         sync.Mutex
 				served                       odds
 				packets, flows, worst, stops float64
+				// peaks has the most packets a second that any node sent for a minute, and for 10 s.
+				peaks [2]float64
 				n, sum, squares, predicted   float64
 				// These have each node's least margin in a full window, and in a half-filled one.
 				full, half []float64
@@ -268,12 +281,14 @@ func TestLapsMargins(t *testing.T) {
 					r.idle(3 * time.Minute)
 					began, stopped := len(r.taken), 0.0
 					r.packets = 0
+					sent := []float64{0}
 					for since := time.Duration(0); since < lossTime; since += Step {
 						kinds[kind](r, depth, since)
 						was := r.serving()
 						if r.step(); was && !r.serving() {
 							stopped++
 						}
+						sent = append(sent, r.packets)
 					}
 					spreads := r.spreads(max(r.first, began-int(4*time.Minute/Step)))
 					lock.Lock()
@@ -287,6 +302,7 @@ func TestLapsMargins(t *testing.T) {
 						}
 					}
 					packets, stops = packets+r.packets, stops+stopped
+					peaks = [2]float64{max(peaks[0], peak(sent, time.Minute)), max(peaks[1], peak(sent, 10*time.Second))}
 					least := [2]float64{99, 99}
 					for k, s := range spreads {
 						if s.filled >= 0.95 {
@@ -303,8 +319,8 @@ func TestLapsMargins(t *testing.T) {
 					nodes := float64(*lapNodes)
 					slices.Sort(full)
 					slices.Sort(half)
-					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets, %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
-						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
+					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets (a minute %3.0f, 10 s %3.0f), %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
+						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), peaks[0], peaks[1], flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
 						full[len(full)/2], full[0], half[len(half)/2], half[0], worst)
 				}
 		})
@@ -331,6 +347,7 @@ func TestLapsTimes(t *testing.T) {
 		"then34": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 34); return until(r, false) },
 		"then40": func(r *trial, depth float64) float64 { after(r, depth, 90*time.Second, 40); return until(r, false) },
 		"from50": func(r *trial, depth float64) float64 { after(r, 50, 2*time.Minute, depth); return until(r, true) },
+		"from33": func(r *trial, depth float64) float64 { after(r, 33, 2*time.Minute, depth); return until(r, true) },
 		"newcomer": func(r *trial, depth float64) float64 {
 			r.cut(depth)
 			r.boot(r.cfg)

@@ -192,8 +192,10 @@ func (g *Agent) challenge(count int, forge bool, out Outbox) {
 		if forge && g.random.oneIn(2) {
 			from, p.Cookie = g.forgedSource(cannon), 0
 		}
-		// Half have a fresh share.
-		if p.Nonce = g.nonce(purposeNoise); p.Nonce[len(p.Nonce)-1]%2 == 0 {
+		// Half have a fresh share. Once the victim has shown a ticket, a quarter have that.
+		p.Nonce, p.Share, p.Ticket = g.nonce(purposeNoise), wire.Share{}, g.replay.ticket
+		form := p.Nonce[len(p.Nonce)-1] % 4
+		if p.Short = form == 1 && p.Ticket != (wire.Ticket{}); form%2 == 0 {
 			copy(p.Share[:], p.Nonce[:])
 		}
 		out.Send(from, p.Host, g.encode(&p), 0)

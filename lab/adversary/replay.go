@@ -29,7 +29,11 @@ const (
 
 // replayer is what the replay tactic remembers.
 type replayer struct {
-	// key and signature come from the last answer given to the victim.
+	// ticket and share are the last that the victim has sent.
+	ticket wire.Ticket
+	share  wire.Share
+	// key, signature and tag come from the last answer given to the victim.
+	tag       wire.Tag
 	key       sign.Key
 	signature sign.Signature
 	// relaying is the nonce of the challenge that was last passed on.
@@ -41,9 +45,9 @@ type replayer struct {
 func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
 	old := wire.Packet{
 		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
-		Key: g.replay.key, Signature: g.replay.signature,
+		Key: g.replay.key, Signature: g.replay.signature, Short: answer.Short, Tag: g.replay.tag,
 	}
-	g.replay.key, g.replay.signature = answer.Key, answer.Signature
+	g.replay.key, g.replay.signature, g.replay.tag = answer.Key, answer.Signature, answer.Tag
 	switch cheat := g.random.below(2 * cheats); cheat {
 	case cheatReplay:
 		out.Send(fake, victim, g.encode(&old), 0)
@@ -59,8 +63,8 @@ func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox)
 		out.Send(fake, victim, g.encode(&old), 0)
 	case cheatRelay, cheatRelayRenamed:
 		// The honest signer that is always at hand is the victim itself. Ask it
-		// to sign its own nonce, for its own address or for the fake's.
-		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim}
+		// to prove its own nonce, under its own ticket or share, for its own address or for the fake's.
+		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim, Short: answer.Short, Ticket: g.replay.ticket, Share: g.replay.share}
 		if cheat == cheatRelayRenamed {
 			challenge.Host = fake
 		}

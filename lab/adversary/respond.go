@@ -30,7 +30,7 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 		if g.ignores(now, fake, p) {
 			return
 		}
-		g.answer(now, fake, victim, &reply, out)
+		g.answer(now, fake, victim, p, &reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
@@ -78,14 +78,14 @@ func (g *Agent) keySeed(now time.Duration, fake prefix.Host) (seed [32]byte) {
 }
 
 // answer completes a handshake with the fake's own key.
-func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, reply *wire.Packet, out Outbox) {
+func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, challenge, reply *wire.Packet, out Outbox) {
 	signer := g.signer(now, fake)
 	reply.Kind, reply.Key = wire.Answer, signer.Key()
 	if g.isBait(fake) {
 		reply.Flags = wire.NotServing
 	}
 	reply.Flags |= g.fileFlags(now) | wire.Seals
-	reply.Signature = signer.Sign(g.army.network.AppendTranscript(g.buf[:0], reply, fake))
+	g.prove(now, fake, signer, challenge, reply)
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {
 		delay = g.cheat(fake, victim, reply, out)

@@ -33,6 +33,8 @@ type Edge struct {
 	traffic      measure.Traffic
 	honestGossip uint64
 	claim        [1]sign.Claim
+	// kept has the key of each host whose answer has had a box. A short one does not repeat it.
+	kept map[prefix.Host]sign.Key
 
 	flows     *[flowBits / 64]uint64
 	flowsFrom time.Duration
@@ -43,7 +45,7 @@ const flowBits = 1 << 14
 // NewEdge returns an edge for a node of the named network. Counting flows costs
 // 2 KiB, and a cache miss for each packet sent.
 func NewEdge(network string, countFlows bool) *Edge {
-	e := &Edge{network: wire.NewNetwork(network), flowsFrom: -1}
+	e := &Edge{network: wire.NewNetwork(network), flowsFrom: -1, kept: map[prefix.Host]sign.Key{}}
 	if countFlows {
 		e.flows = new([flowBits / 64]uint64)
 	}
@@ -113,8 +115,10 @@ func (e *Edge) InHostile(packet []byte) bool {
 	return true
 }
 
+// requestTag is the same for a challenge's short try and its long ones.
 func requestTag(kind wire.Kind, peer prefix.Host, nonce *wire.Nonce) uint64 {
-	return mix.Fold(hashHost(peer), hash16(nonce[:])+uint64(kind)) | 1
+	short := nonce.Short()
+	return mix.Fold(hashHost(peer), hash16(short[:])+uint64(kind)) | 1
 }
 
 func (e *Edge) pulled(from prefix.Host, packet []byte) bool {
@@ -133,6 +137,11 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 	challenge := e.pending.find(requestTag(wire.Challenge, from, &p.Nonce))
 	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
+	}
+	if _, boxed := p.Box(); boxed {
+		e.kept[from] = p.Key
+	} else if p.Short {
+		p.Key = e.kept[from]
 	}
 	return Handshake{Peer: from, Key: p.Key, Sent: challenge.sentAt()}, true
 }

@@ -17,6 +17,7 @@ type notary struct {
 	sign.Ed25519
 	codec         *wire.Network
 	last          sign.Claim
+	tag           wire.Tag
 	transcriptBuf []byte
 	// signers has the latest for each place that a seed hashes to. Deriving a key costs as much
 	// as signing, and a seated fake signs many votes.
@@ -46,13 +47,19 @@ func (s notarySigner) Sign(message []byte) sign.Signature {
 	return last.Signature
 }
 
-// genuine reports whether packet is an answer that is rightly signed for from.
+// Saw implements adversary.Witness.
+func (n *notary) Saw(answer *wire.Packet, from prefix.Host) {
+	n.last.Key, n.last.Signature, n.tag = answer.Key, answer.Signature, answer.Tag
+	n.last.Message = n.codec.AppendTranscript(n.last.Message[:0], answer, from)
+}
+
+// genuine reports whether packet is an answer that is rightly proved for from.
 func (n *notary) genuine(from prefix.Host, packet []byte) bool {
 	if wire.KindOf(packet) != wire.Answer {
 		return false
 	}
 	var p wire.Packet
-	if n.codec.Parse(packet, &p) != nil || p.Key != n.last.Key || p.Signature != n.last.Signature {
+	if n.codec.Parse(packet, &p) != nil || p.Short && p.Tag != n.tag || !p.Short && (p.Key != n.last.Key || p.Signature != n.last.Signature) {
 		return false
 	}
 	n.transcriptBuf = n.codec.AppendTranscript(n.transcriptBuf[:0], &p, from)

@@ -1,0 +1,35 @@
+package adversary
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
+	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/protocol/wire"
+)
+
+// Witness is a signature scheme that is also told of each box or tag that a fake has rightly made.
+type Witness interface {
+	Saw(answer *wire.Packet, from prefix.Host)
+}
+
+// prove completes an Answer. Fakes take up every offer, which costs their victim most, and answer short challenges
+// under their present key, whichever that was at the agreement. They keep the victim's ticket, which its other peers have too.
+func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, challenge, answer *wire.Packet) {
+	network := g.army.network
+	switch {
+	case challenge.Short:
+		answer.Short, g.replay.ticket = true, challenge.Ticket
+		seal.NewResponder(network, g.keySeed(now, fake)).Tag(answer, challenge.Ticket, fake)
+	case challenge.Share != wire.Share{}:
+		g.replay.share = challenge.Share
+		seal.NewResponder(network, g.keySeed(now, fake)).Box(answer, challenge.Share, fake) // an honest share is good
+	default:
+		answer.Signature = signer.Sign(network.AppendTranscript(g.buf[:0], answer, fake))
+		return
+	}
+	if witness, ok := g.army.scheme.(Witness); ok {
+		witness.Saw(answer, fake)
+	}
+}

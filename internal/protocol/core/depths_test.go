@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,8 +14,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// A run of a few nodes can't show what the unluckiest of 50,000 draws. But the model knows each seat's chance of being
-// hostile, and how many samples it gave. So it knows each window's mean and standard error, and how many of those lie under 15%.
+// A run of a few nodes can't show what the unluckiest of 50,000 draws. But the model knows each seat's chance of being hostile, and so
+// each window's mean. And the node can't tell attackers from honest prefixes that are as steady. So the counts of a window's
+// samples by prefix give the standard error of any such set's share, with no formula for the draws.
 
 var (
 	sweepNodes    = flag.Int("sweep", 0, "sweep the depths of a loss with so many nodes for each")
@@ -26,16 +28,16 @@ var (
 // answers serves a whole window, and has leastMargin. In a slow eclipse one in 40 has a little less, and none under rareMargin.
 const leastMargin, rareMargin = 6.3, 6.0
 
-// odds sums samples: all, the hostile ones, how many were due to be, and the variance of that. Asked counts refused ones too.
+// odds sums samples: all, the hostile ones, and how many were due to be. Asked counts refused ones too. A window has the variance of the hostile ones.
 type odds struct{ asked, all, hostile, due, variance float64 }
 
 func (o odds) plus(p odds, times float64) odds {
-	return odds{o.asked + times*p.asked, o.all + times*p.all, o.hostile + times*p.hostile, o.due + times*p.due, o.variance + times*p.variance}
+	return odds{o.asked + times*p.asked, o.all + times*p.all, o.hostile + times*p.hostile, o.due + times*p.due, 0}
 }
 
 func (o odds) margin() float64 { return (0.15*o.all - o.due) / math.Sqrt(o.variance) }
 
-// chance is that one of 50,000 nodes with windows like this passes 15% in 5 minutes: see reach/need.go.
+// chance is that one of 50,000 nodes with windows like this passes 15% in 5 minutes: see reach/line.go.
 func (o odds) chance() float64 {
 	z, p := o.margin(), o.due/o.all
 	skew := (1 - 2*p) * math.Sqrt(o.variance) / (o.due * (1 - p))
@@ -53,7 +55,13 @@ type outage struct {
 	// chances has that of a hostile winner at each step, and steps what was served in it.
 	chances map[Instant]float64
 	steps   []odds
-	dealt   map[seatID]float64
+	// taken has the prefixes of each step's samples, but for those drawn while attackers were silent.
+	taken [][]int32
+	// unsteady prefixes have been out of reach, or out of the memory. The first cloudy ones are in capped ASes.
+	unsteady map[int32]bool
+	cloudy   int
+	// mostBlocked is the most that blocked has been.
+	mostBlocked int
 	// packets and challenges are the victim's, and flows has when it last sent to each host.
 	packets, challenges float64
 	flows               map[prefix.Host]Instant
@@ -66,7 +74,7 @@ type seatID struct {
 
 // newOutage has attackers tell every lie, and a client ask for four rounds a second. The victim has yet to start.
 func newOutage(t testing.TB, prefixes int, seed uint64) *outage {
-	o := &outage{siege: newSiege(t, prefixes, seed), chances: map[Instant]float64{}, dealt: map[seatID]float64{}, flows: map[prefix.Host]Instant{}}
+	o := &outage{siege: newSiege(t, prefixes, seed), chances: map[Instant]float64{}, unsteady: map[int32]bool{}, flows: map[prefix.Host]Instant{}}
 	o.tellEveryLie()
 	lie := o.tactic
 	o.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
@@ -86,14 +94,30 @@ func newOutage(t testing.TB, prefixes int, seed uint64) *outage {
 		if !o.silent {
 			o.chances[o.now-Step] = float64(o.hostile) / float64(o.live())
 		}
-		o.steps = append(o.steps, odds{})
+		o.steps, o.taken = append(o.steps, odds{}), append(o.taken[len(o.taken)-len(o.steps):], nil)
 		o.ask()
+		o.mostBlocked = max(o.mostBlocked, o.blocked)
+		if o.now%(10*time.Second) == 0 && o.serving() && o.now-o.victim.changed > 20*time.Second {
+			o.noteUnsteady()
+		}
 	}
 	return o
 }
 
+func (o *outage) noteUnsteady() {
+	var hosts []prefix.Host
+	for i := o.hostile; i < o.prefixes; i++ {
+		hosts = o.victim.memory.AppendHosts(hosts[:0], o.victim.x.Rules.Of(o.host(i)))
+		if !slices.ContainsFunc(hosts, func(h prefix.Host) bool { return o.isHost(i, h) }) {
+			o.unsteady[int32(i)] = true
+		}
+	}
+}
+
+const poorLinks = 50
+
 // crowd gives the prefixes as many hosts as in the lab's largest network.
-// It also loses one exchange in 50, and gives one prefix in 50 a poor link.
+// It also loses one exchange in 50, and gives one prefix in poorLinks a poor link.
 func (o *outage) crowd() {
 	const scatter = 7919
 	prefixes := o.prefixes
@@ -104,12 +128,12 @@ func (o *outage) crowd() {
 	o.loss = 0.02
 	o.honest = func(i int, _, _ *wire.Packet) time.Duration {
 		switch {
-		case i%50 != 0:
+		case i%poorLinks != 0:
 			return 0
 		case o.random.IntN(5) == 0:
 			return never
 		}
-		return Step * time.Duration(i/50%4)
+		return Step * time.Duration(i/poorLinks%4)
 	}
 }
 
@@ -119,12 +143,10 @@ func (o *outage) round(user *Client) {
 	got := &o.steps[len(o.steps)-1]
 	got.asked += 20
 	for _, peer := range round.Peers {
-		seat := seatID{peer.Host, peer.Challenged}
-		p := o.chances[peer.Challenged]
-		// A seat's samples are hostile together, so its variance grows as the square of their number.
-		*got = got.plus(odds{all: 1, due: p, variance: (2*o.dealt[seat] + 1) * p * (1 - p)}, 1)
-		if o.dealt[seat]++; o.isHostile(peer.Host) {
-			got.hostile++
+		p, hostile := o.chances[peer.Challenged], o.isHostile(peer.Host)
+		*got = got.plus(odds{all: 1, hostile: float64(oneIf(hostile)), due: p}, 1)
+		if last := &o.taken[len(o.taken)-1]; p > 0 || hostile {
+			*last = append(*last, int32(indexOf(peer.Host)))
 		}
 	}
 }
@@ -144,16 +166,39 @@ func (o *outage) during(duration time.Duration) (sum odds) {
 
 func (o odds) isFilled(part float64) bool { return o.all >= part*o.asked && o.all > 0 }
 
+// alike marks the prefixes that the node has treated as it has the attackers', and counts them.
+func (o *outage) alike() (marks []bool, n float64) {
+	marks = make([]bool, max(o.prefixes, lastPrefix))
+	for i := range o.prefixes {
+		steady := i >= o.hostile+o.mostBlocked && !o.unsteady[int32(i)] && i%poorLinks != 0
+		marks[i] = i < o.hostile || steady && (o.cloudy == 0 || i < o.cloudy)
+		n += float64(oneIf(marks[i]))
+	}
+	return marks, n
+}
+
 // windows yields every 5 minutes.
 func (o *outage) windows() iter.Seq[odds] {
 	const steps = int(5 * time.Minute / Step)
 	return func(yield func(odds) bool) {
-		var sum odds
-		for i, got := range o.steps {
-			if sum = sum.plus(got, 1); i < steps {
+		alike, n := o.alike()
+		taken, counts := o.taken[len(o.taken)-len(o.steps):], make([]float64, len(alike))
+		var w odds
+		var sum, squares float64
+		enter := func(step int, times float64) {
+			w = w.plus(o.steps[step], times)
+			for _, i := range taken[step] {
+				if alike[i] {
+					sum, squares, counts[i] = sum+times, squares+2*times*counts[i]+1, counts[i]+times
+				}
+			}
+		}
+		for step := range o.steps {
+			if enter(step, 1); step < steps {
 				continue
 			}
-			if sum = sum.plus(o.steps[i-steps], -1); !yield(sum) {
+			enter(step-steps, -1)
+			if w.variance = float64(o.hostile) * (1 - w.due/w.all) * (squares - sum*sum/n) / (n - 1); !yield(w) {
 				return
 			}
 		}

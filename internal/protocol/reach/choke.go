@@ -103,6 +103,8 @@ func (t tally) promptly() tally { return tally{tries: t.tries, tried: t.tried, a
 // Choke holds the node to its usual draws for a time.
 func (g *Gate) Choke(lasts time.Duration) {
 	if g.chokedUntil = g.advanced + lasts; lasts > 0 {
+		// It may now draw its soundings' prefixes, which must not count twice in a proof.
+		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
 		// If the router is still small, its soundings are to show that before it serves.
 		g.learning = g.chokedUntil + joinTime
 	} else {

@@ -70,7 +70,7 @@ type Gate struct {
 func NewGate(now time.Duration, size Size) *Gate {
 	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now}
 	g.Meter.moveTo(now)
-	g.Meter.barred = g.Meter.newest - 1
+	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }

@@ -16,6 +16,9 @@ const (
 	// A size that is kept for good has lastingErrors standard errors taken off, so the luckiest run of a day is about one over the truth.
 	// A cut may come before enough runs have made up for that. So the latest runs also count with only latestErrors off, until newer ones replace them.
 	lastingErrors, latestErrors = 2.5, 1
+	// So a size may lack lackErrors standard errors, and unheardLack for the prefixes that the node had yet to hear of.
+	// One that it has only been told, or has saved, is taken to lack uncountedLack.
+	lackErrors, unheardLack, uncountedLack = 4, 0.01, 0.03
 )
 
 // A reading is a count of live prefixes, with the variance that chance gives it.
@@ -75,6 +78,15 @@ func (r *readings) held(errors float64, w Word) (size float64) {
 		}
 	}
 	return size
+}
+
+// lacking returns the part by which a size from the latest counts may be too low.
+func (r *readings) lacking() float64 {
+	var sum reading
+	for _, c := range &r.made {
+		sum = reading{sum.live + c.live, sum.variance + c.variance}
+	}
+	return unheardLack + lackErrors*math.Sqrt(sum.variance)/max(sum.live, 1)
 }
 
 // likely returns the most that any of the counts has found likely.

@@ -71,9 +71,12 @@ func (l laps) spread(draws float64) float64 {
 // uneven returns the most that it adds to v if a caller is dealt each seat so many times, or once more.
 func uneven(times float64) float64 { return 1 / (4 * times * (times + 1)) }
 
-// leastReach returns that which has the margin with so many draws a second, for every caller as fast as the usual one.
+// leastReach returns that which has the margin with so many draws a second, for every caller as fast as the usual one. Callers may ask for the higher rate.
 func (l laps) leastReach(draws float64) float64 {
-	return reachFor((l.spread(draws) + uneven(math.Floor(usualSamples/draws))) / (draws * window.Seconds()))
+	noise := func(draws float64) float64 {
+		return (l.spread(draws) + uneven(math.Floor(usualSamples/draws))) / (draws * window.Seconds())
+	}
+	return reachFor(max(noise(draws), noise(usualSamples)))
 }
 
 // line is leastReach with room for the allowance, as far as that fits under LeastShare.
@@ -82,7 +85,7 @@ func (l laps) line(draws float64) float64 {
 	return max(min(least+lineUnder, LeastShare), least)
 }
 
-// draws returns how many a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
+// draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
 	if l.leastReach(usualSamples/2) <= LeastShare {
 		return usualSamples / 2
@@ -93,10 +96,13 @@ func (l laps) draws() float64 {
 // pace returns the fewest samples a second that have the margin at a reach. A caller
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
-	draws := l.draws()
-	spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
-	if spare < uneven(1) {
-		return mostPace
+	pace := samplesFor(FloorShare)
+	for _, draws := range []float64{l.draws(), usualSamples} {
+		spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
+		if spare < uneven(1) {
+			return mostPace
+		}
+		pace = max(pace, draws/(1+spare))
 	}
-	return max(draws/(1+spare), samplesFor(FloorShare))
+	return pace
 }

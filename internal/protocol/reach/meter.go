@@ -25,6 +25,8 @@ type Meter struct {
 	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
 	sounded   [soundedTicks]tally
 	withdrawn int64
+	// lastSounded is the tick of the latest.
+	lastSounded int64
 	// newest is the latest tick, settled the latest that the shortfall
 	// includes, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -118,7 +120,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	}
 	made := tally{tries: 1, tried: try.population}
 	if try.sounding {
-		made.unseated = 1
+		made.unseated, m.lastSounded = 1, try.tick
 	}
 	m.enter(try, made)
 	return try

@@ -29,6 +29,8 @@ type Size struct {
 	usual float64
 	// likely is the most that the latest counts show. It is neither saved nor stated.
 	likely float64
+	// lacking is the part by which a size may be too low.
+	lacking float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
 	afresh bool
@@ -41,7 +43,7 @@ type Size struct {
 // NewSize returns the requirement of a node that saved its sizes some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	saved.Sizes = slices.DeleteFunc(slices.Clone(saved.Sizes), func(s Seen) bool { return !(s.Prefixes > 0 && s.Prefixes <= math.MaxInt32) })
-	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word())}
+	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word()), lacking: uncountedLack}
 	s.rest(ago)
 	return s
 }
@@ -115,9 +117,14 @@ func (s *Size) insisted() float64 {
 	return 0
 }
 
-// known returns the size against which a node may go under its requirement. That uses up all
-// room for a floor that has been outgrown, so the whole size counts even if less of it is required.
-func (s *Size) known() float64 { return max(s.Required()/FloorShare, s.counted()) }
+// known returns the size against which a node may go under its requirement. That uses up all room for a floor that has been
+// outgrown, so the whole size counts even if less of it is required. A size is counted low by design, and the line has no room
+// for that either. So as far as a count exceeds the floor's size, it is raised by what it may lack.
+func (s *Size) known() float64 {
+	counted := s.counted()
+	outgrown := max(counted-float64(s.Floor())/FloorShare, 0)
+	return max(s.Required()/FloorShare, counted+min(outgrown, s.lacking*counted))
+}
 
 // Whole returns the size that reach is stated against.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.counted()) }
@@ -141,7 +148,7 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if length == 0 {
 		return
 	}
-	s.likely = s.counts.likely(s.floors.word())
+	s.likely, s.lacking = s.counts.likely(s.floors.word()), s.counts.lacking()
 	if held := s.counts.held(lastingErrors, s.floors.word()); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())

@@ -127,6 +127,10 @@ func (v *View) renewHold() {
 		c.hold = 0
 	case v.gate.Open() && !v.gate.Pressed():
 		v.gate.Choke(c.hold)
+		v.sounded.drawing = true
+	case v.gate.Close() && v.sounded.drawing:
+		// Only new flows show whether the router has room.
+		v.sounded = sounded{}
 	}
 }
 
@@ -172,6 +176,7 @@ func (v *View) hear(h *hearing, elapsed float64) {
 	} else if left < reach.CollapsedShare*math.Pow(present, absentWeight) {
 		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), v.x.Now()
 		v.choke(c.hold)
+		v.sounded.drawing = true
 	}
 }
 

@@ -47,22 +47,36 @@ type lap struct {
 	lots map[uint32]float64
 }
 
-// draw returns the lap's next prefix, and appends its hosts, best first under a slot's seed. The memory must not be empty.
-func (l *lap) draw(now time.Duration, m *memory.Memory, random *rand.Rand, seed keyed.Hash, hosts []prefix.Host) (prefix.Key, []prefix.Host) {
+// pick is a prefix that a lap has come to at some time, with its lot and the seed that ranks its hosts.
+type pick struct {
+	key  prefix.Key
+	lot  uint64
+	seed keyed.Hash
+	at   time.Duration
+}
+
+// hosts fills an empty list with those that the lot allows, best first.
+func (p pick) hosts(m *memory.Memory, hosts []prefix.Host) []prefix.Host {
+	hosts = m.DrawPrefix(p.key, p.lot, hosts)
+	slices.SortFunc(hosts, memory.Order{Seed: p.seed}.Compare)
+	return hosts
+}
+
+// draw returns the lap's next prefix, and fills an empty list with its hosts. The memory must not be empty.
+func (l *lap) draw(now time.Duration, m *memory.Memory, random *rand.Rand, seed keyed.Hash, hosts []prefix.Host) (p pick, _ []prefix.Host) {
 	if now-l.began > longestLap {
 		*l = lap{}
 	}
-	for {
+	for len(hosts) == 0 {
 		for len(l.next) == 0 || m.Len() > l.held+l.held/regrowth {
 			l.search(now, m, random)
 		}
 		turn := l.next[len(l.next)-1]
 		l.next, l.passed, l.ahead = l.next[:len(l.next)-1], turn.place, l.ahead-turn.weight
-		if found := m.DrawPrefix(turn.key, l.lot(m, random, turn.key), hosts); len(found) > len(hosts) {
-			slices.SortFunc(found[len(hosts):], memory.Order{Seed: seed}.Compare)
-			return turn.key, found
-		}
+		p = pick{turn.key, l.lot(m, random, turn.key), seed, now}
+		hosts = p.hosts(m, hosts)
 	}
+	return p, hosts
 }
 
 // lot steps by a prefix's weight from its AS's last one. Each is as random as a fresh one, but the AS wins just its cap in a lap.
@@ -104,18 +118,16 @@ func (l *lap) search(now time.Duration, m *memory.Memory, random *rand.Rand) {
 }
 
 // nextPrefix draws for a slot, and returns how many prefixes the draw is from.
-func (v *View) nextPrefix(ranking *Ranking, hosts []prefix.Host) (_ prefix.Key, _ []prefix.Host, population float64) {
-	switch {
-	case v.gate.Pressed():
-		return v.nextOf(&v.lap, ranking.seed, hosts)
-	case v.gate.Close():
-		return v.nextOf(&v.sounded.lap, ranking.seed, hosts)
+func (v *View) nextPrefix(ranking *Ranking, hosts []prefix.Host) (key prefix.Key, _ []prefix.Host, population float64) {
+	l := &v.lap
+	if v.gate.Close() {
+		l = &v.soundings.lap
+	} else if !v.gate.Pressed() {
+		if key, hosts = v.drawSounded(hosts); len(hosts) == 0 {
+			key, hosts = ranking.Next(v.memory, hosts)
+		}
+		return key, hosts, v.memory.Population()
 	}
-	key, found := ranking.Next(v.memory, hosts)
-	return key, found, v.memory.Population()
-}
-
-func (v *View) nextOf(l *lap, seed keyed.Hash, hosts []prefix.Host) (_ prefix.Key, _ []prefix.Host, population float64) {
-	key, found := l.draw(v.x.Now(), v.memory, v.x.Random, seed, hosts)
-	return key, found, l.whole / v.memory.Held()
+	p, hosts := l.draw(v.x.Now(), v.memory, v.x.Random, ranking.seed, hosts)
+	return p.key, hosts, l.whole / v.memory.Held()
 }

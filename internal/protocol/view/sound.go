@@ -10,17 +10,18 @@ import (
 )
 
 // sounding is an attempt for no seat. Its hosts are asked as a slot's are, or it would count fewer prefixes.
+// Its answer is not verified, which saves most of its cost: attackers could sign one anyway.
 type sounding struct {
 	attempt
 	alarm, lastTurn time.Duration
 	answered        bool
 }
 
-// sounded is what soundings have in common.
-type sounded struct {
-	// They go through a lap of their own, which counts a small network exactly. In that of the seats, they would leave those a random part.
+// soundings go through a lap of their own, which counts a small network exactly. In that of the seats, they would leave those a random part.
+type soundings struct {
 	lap lap
-	// last is when the latest was made.
+	// open ones have hosts still to ask, and last is when the latest was made.
+	open []*sounding
 	last time.Duration
 	// packets counts their challenges since the last step, at which the node had sent so many in all.
 	packets    int
@@ -29,26 +30,29 @@ type sounded struct {
 
 // sound makes the soundings that the gate asks for.
 func (v *View) sound() {
+	all, now := &v.soundings, v.x.Now()
+	v.sounded.expire(now)
 	if v.x.Repeating() && v.gate.CallOffSoundings() {
-		v.soundings, v.calledOff = nil, v.x.Now()
+		all.open, v.calledOff = nil, now
 	}
-	if v.x.Now() > v.sounded.last+notice && !v.gate.Close() {
-		v.sounded.lap = lap{}
+	if now > all.last+notice && !v.gate.Close() {
+		all.lap = lap{}
 	}
 	for n := v.gate.Soundings(); n > 0 && v.memory.Len() > 0; n-- {
-		s := &sounding{alarm: v.x.Now(), lastTurn: v.x.Now() + v.slowed(firstNotice) - lastCall}
-		_, hosts, population := v.nextOf(&v.sounded.lap, keyed.New(v.x.Random), s.hosts[:0])
-		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(v.x.Now(), population)
-		v.soundings, v.sounded.last = append(v.soundings, s), v.x.Now()
+		s := &sounding{alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
+		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
+		v.sounded.keep(p)
+		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, all.lap.whole/v.memory.Held())
+		all.open, all.last = append(all.open, s), now
 	}
-	v.soundings = slices.DeleteFunc(v.soundings, func(s *sounding) bool { return s.answered || s.asked == s.count })
-	for _, s := range v.soundings {
-		for s.asked < s.count && min(s.alarm, s.lastTurn) <= v.x.Now() {
+	all.open = slices.DeleteFunc(all.open, func(s *sounding) bool { return s.answered || s.asked == s.count })
+	for _, s := range all.open {
+		for s.asked < s.count && min(s.alarm, s.lastTurn) <= now {
 			v.soundHost(s)
 		}
 	}
-	v.gate.Spend(v.sounded.packets, int(v.x.Counters.Challenges-v.sounded.challenges)-v.sounded.packets)
-	v.sounded.packets, v.sounded.challenges = 0, v.x.Counters.Challenges
+	v.gate.Spend(all.packets, int(v.x.Counters.Challenges-all.challenges)-all.packets)
+	all.packets, all.challenges = 0, v.x.Counters.Challenges
 }
 
 func (v *View) soundHost(s *sounding) {
@@ -59,11 +63,11 @@ func (v *View) soundHost(s *sounding) {
 		if s.answered || asked <= v.calledOff || s.skips(nth) {
 			return true
 		}
-		v.sounded.packets++
+		v.soundings.packets++
 		return false
 	}
-	v.sounded.packets++
-	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Tries: exchange.Insist, Moot: moot, Done: func(r *exchange.Reply) {
+	v.soundings.packets++
+	v.x.Ask(exchange.Request{Kind: wire.Challenge, To: host, Tries: exchange.Insist, Unchecked: true, Moot: moot, Done: func(r *exchange.Reply) {
 		if r != nil && r.Flags&wire.NotServing == 0 && !s.answered {
 			s.answered = true
 			v.noteAnswer(&s.attempt, r)

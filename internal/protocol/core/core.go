@@ -89,6 +89,7 @@ func New(cfg Config, now Instant) *Core {
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
+		Witnessed:     func() Instant { return c.freeze.Covered() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
@@ -108,7 +109,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance()
-	c.gate.Meter.Bar(c.freeze.Covered())
 
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
@@ -205,7 +205,7 @@ func (c *Core) Serving(now Instant) bool {
 
 // proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
 func (c *Core) proven(now Instant) bool {
-	return !c.barred && c.gate.Serving(now) && c.view.Ready(now) && !c.Doubting()
+	return !c.barred && c.gate.Serving(now) && c.view.Ready() && !c.Doubting()
 }
 
 // verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.

@@ -1,6 +1,7 @@
 package freeze
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -8,29 +9,33 @@ import (
 )
 
 const (
-	// keptEach random draws are kept of each of the last keptSeconds.
-	keptEach, keptSeconds = mostWitnesses, 12
-	// The draws of the latestSeconds, the present one included, are no witnesses. They may follow the freeze.
-	latestSeconds = 2
+	// keptEach random draws are kept of each of the last keptPeriods. A proof waits for the end of its first one, so they are short.
+	period                = 250 * time.Millisecond
+	keptEach, keptPeriods = mostWitnesses, int64(12 * time.Second / period)
+	// The draws of the latestPeriods, the present one included, are no witnesses. They may follow the freeze.
+	latestPeriods = int64(1750 * time.Millisecond / period)
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.
 	mostWitnesses = 24
+
+	never = time.Duration(math.MaxInt64)
 )
 
-// draws files winners by the second of their challenge, so a peer gains nothing by when it answers.
+// draws files winners by the period of their challenge, so a peer gains nothing by when it answers.
 type draws struct {
-	seconds [keptSeconds]second
+	periods [keptPeriods]batch
 	// Challenges from before from are left out.
 	from time.Duration
-	// first counts the witnesses since the list was last empty, up to a full set, whose last second ends at covered.
-	// newest is the latest challenge.
-	first           int
+	// The first full set of witnesses since the list was last empty ends at covered. newest is the latest challenge.
 	covered, newest time.Duration
 }
 
-type second struct {
+func newDraws(from time.Duration) draws { return draws{from: from, covered: never} }
+
+// batch is the draws of one period.
+type batch struct {
 	number     int64
 	all, ahead int
-	kept       [keptEach]witness
+	kept       []witness
 }
 
 type witness struct {
@@ -40,51 +45,59 @@ type witness struct {
 	stated bool
 }
 
-func (d *draws) at(number int64) *second {
-	s := &d.seconds[uint64(number)%keptSeconds]
-	if s.number != number {
-		*s = second{number: number}
+func (d *draws) at(number int64) *batch {
+	b := &d.periods[uint64(number)%uint64(keptPeriods)]
+	if b.number != number {
+		*b = batch{number: number}
 	}
-	return s
+	return b
 }
 
 func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand) {
 	if sent < d.from {
 		return
 	}
-	s := d.at(int64(sent / time.Second))
-	place := s.all
-	if sent > d.newest+(keptSeconds-latestSeconds)*time.Second {
-		d.first = 0
-	}
-	if d.newest = max(d.newest, sent); d.first < mostWitnesses && place < keptEach {
-		d.first, d.covered = d.first+1, max(d.covered, time.Duration(s.number+1)*time.Second)
-	}
-	if s.all++; place >= keptEach {
-		place = random.IntN(s.all)
-	}
-	if place < keptEach {
-		s.kept[place] = w
+	b := d.at(int64(sent / period))
+	if b.all++; b.all <= keptEach {
+		b.kept = append(b.kept, w)
+	} else if place := random.IntN(b.all); place < keptEach {
+		b.kept[place] = w
 	}
 	if ahead {
-		s.ahead++
+		b.ahead++
+	}
+	if sent > d.newest+time.Duration(keptPeriods-latestPeriods)*period {
+		d.covered = never
+	}
+	if d.newest = max(d.newest, sent); sent < d.covered {
+		d.findCovered()
 	}
 }
 
-// latest counts the draws of the latestSeconds, and those among them that were ahead.
+// findCovered goes by the challenges and not by the order of the answers, since attackers answer first.
+func (d *draws) findCovered() {
+	last, count := int64(d.newest/period), 0
+	for number := last - keptPeriods + 1; number <= last; number++ {
+		if count += len(d.at(number).kept); count >= mostWitnesses {
+			d.covered = min(d.covered, time.Duration(number+1)*period)
+		}
+	}
+}
+
+// latest counts the draws of the latestPeriods, and those among them that were ahead.
 func (d *draws) latest(now time.Duration) (all, ahead int) {
-	for ago := range int64(latestSeconds) {
-		s := d.at(int64(now/time.Second) - ago)
-		all, ahead = all+s.all, ahead+s.ahead
+	for ago := range latestPeriods {
+		b := d.at(int64(now/period) - ago)
+		all, ahead = all+b.all, ahead+b.ahead
 	}
 	return all, ahead
 }
 
 // witnesses appends the oldest to an empty list.
 func (d *draws) witnesses(now time.Duration, list []witness) []witness {
-	for ago := int64(keptSeconds - 1); ago >= latestSeconds; ago-- {
-		s := d.at(int64(now/time.Second) - ago)
-		list = append(list, s.kept[:min(s.all, keptEach, mostWitnesses-len(list))]...)
+	for ago := keptPeriods - 1; ago >= latestPeriods; ago-- {
+		b := d.at(int64(now/period) - ago)
+		list = append(list, b.kept[:min(len(b.kept), mostWitnesses-len(list))]...)
 	}
 	return list
 }

@@ -57,7 +57,7 @@ type check struct {
 
 // New returns a watch that calls frozen when the node's proofs are void.
 func New(x *exchange.Exchange, frozen func()) *Watch {
-	return &Watch{x: x, frozen: frozen, rested: x.Now(), medianAt: x.Now()}
+	return &Watch{x: x, frozen: frozen, draws: newDraws(0), rested: x.Now(), medianAt: x.Now()}
 }
 
 // Drawn hears of each draw's winner.
@@ -157,7 +157,7 @@ func (w *Watch) inStep(c *check, kept witness, r *exchange.Reply) bool {
 func (w *Watch) end(frozen bool) {
 	w.check, w.rested = nil, w.x.Now()+restTime
 	if frozen {
-		w.draws, w.known = draws{from: w.x.Now()}, false
+		w.draws, w.known = newDraws(w.x.Now()), false
 		w.frozen()
 	}
 }

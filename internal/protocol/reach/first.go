@@ -38,9 +38,9 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 	// The very latest tries count toward the stock unseen, but not those whose winners have left the view.
 	keeps := int64(stock.Keeps / tick)
 	latest, kept := m.latest(0, min(age, hopeAge)).draws(), m.latest(0, keeps).draws()
-	smallest := max(c.needed, upToDate*m.population)
+	usable := m.usable(c.needed, stock)
 	for first, run := range m.runs(age) {
-		if first <= m.barred || time.Duration(first)*tick < stock.From || m.at(first).population() < smallest {
+		if first < usable {
 			break
 		}
 		draws := min(run.draws()+latest, kept)
@@ -54,6 +54,22 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 		}
 	}
 	return false
+}
+
+// usable returns the first tick that a proof of so many prefixes may include.
+func (m *Meter) usable(needed float64, stock Stock) int64 {
+	first := max(m.first(), m.barred+1, int64((stock.From-1)/tick)+1)
+	for t := m.newest; t >= first; t-- {
+		if m.at(t).population() < max(needed, upToDate*m.population) {
+			return t + 1
+		}
+	}
+	return first
+}
+
+// Usable returns from when on draws may be part of a proof.
+func (g *Gate) Usable(stock Stock) time.Duration {
+	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick
 }
 
 // Ample reports whether the node has such a hope. Like Hopeful, it sets only the pace of draws.

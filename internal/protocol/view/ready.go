@@ -10,15 +10,19 @@ import (
 // The floor leaves room for the luck of a full view's draws. A memory that is mostly dead
 // gives far fewer, however many prefixes are live, and luck alone could then break the bound.
 
-// hastyAsked samples a second are clearly more than a first view keeps up with.
-const hastyAsked = usualAsked * 5 / 4
+const (
+	// The rest of a first view is seated in time for a usual caller that begins on firstSeats, and reads six rounds ahead.
+	firstSeats = 7 * usualRound
+	// hastyAsked samples a second are clearly more than that keeps up with.
+	hastyAsked = usualAsked * 5 / 4
+)
 
 // Ready reports whether the view rests on enough draws to be dealt from.
-func (v *View) Ready(now time.Duration) bool { return now >= v.ready && !v.thin }
+func (v *View) Ready() bool { return !v.thin }
 
 // noteThin asks for half of the standing slots to start, and for less to go on, or chance would make a node flap.
 func (v *View) noteThin() {
-	if v.thin {
+	if v.seatEarly(); v.thin {
 		v.thin = !v.fills(standingSlots/2) || v.outrun()
 	} else {
 		v.thin = !v.fills(standingSlots * 2 / 5)
@@ -28,8 +32,11 @@ func (v *View) noteThin() {
 // outrun reports whether callers would use up a first view faster than it is seated, and so meet its seats again too soon.
 // The calls that were refused show their pace.
 func (v *View) outrun() bool {
-	now := v.x.Now()
-	return now < v.firstDrawn+firstNotice && v.held.len() < (restRounds+1)*usualRound && v.need.askedBy(now) > hastyAsked
+	now, seats := v.x.Now(), firstSeats
+	if v.need.askedBy(now) > hastyAsked {
+		seats = (restRounds + 1) * usualRound
+	}
+	return v.thin && now < v.firstDrawn+firstNotice && v.held.len() < seats
 }
 
 // triesPerDraw is higher while the view is thin, which fills it and clears the memory of the dead.

@@ -9,15 +9,17 @@ import (
 // A node that lacks its proof draws its slots one after another, round and round. The latest
 // draws become the proof and their winners the first view, so no handshake is made twice.
 //
-// Twenty independent rounds take a whole view, and a client takes them in five seconds. So a
-// start has to draw faster than usual. It is the only burst of a node's life, and after a launch
-// or a heal every node's comes at once. So it is as slow as that client allows, and slower
-// still while the cores are full, since the nodes of that host that already serve would lose rounds.
+// Twenty independent rounds take a whole view, and a client takes them in five seconds. So a start has to draw faster
+// than usual. It is the only burst of a node's life, and after a launch or a heal every node's comes at once. So a node sprints
+// only while its host is idle, and is slower than any client while the cores are full, since those that already serve would lose rounds.
 
 const (
-	// fillTime is how long a whole view takes to draw.
-	fillTime   = 7 * time.Second
-	hastyDraws = float64(standingSlots * time.Second / fillTime)
+	// fillTime is how long a whole view takes to draw in haste, and sprintTime in a sprint.
+	fillTime, sprintTime = 7 * time.Second, 2 * time.Second
+	hastyDraws           = float64(standingSlots * time.Second / fillTime)
+	sprintDraws          = float64(standingSlots * time.Second / sprintTime)
+	// A host is idle while it has idleSpare of its room.
+	idleSpare = 0.9
 	// On a full host a first view gets leastHaste draws a second. That is hardly more than
 	// the node will make anyway, and still fills a view before its first winners expire.
 	leastHaste = 24
@@ -25,16 +27,19 @@ const (
 	// needs all but a round of the rest to be drawn within restTime.
 	firstDraws = standingSlots * 7 / 8
 	restTime   = 1600 * time.Millisecond
-	// Those numbers count on seats that start within lead of their draws. They
-	// start later, so a node that has its proof waits for the difference.
-	lead = 2500 * time.Millisecond
+	// Winners that were drawn over keptTime ago have too little of their seats left to count.
+	keptTime = MaxAge - 3*time.Second
 	// idleDraws are enough to notice a heal within two seconds.
 	idleDraws = 10
 )
 
 // Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	return reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: lead + tenure}
+	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime}
+	if v.hooks.Witnessed != nil {
+		stock.From = v.hooks.Witnessed()
+	}
+	return stock
 }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
@@ -44,6 +49,9 @@ func (v *View) haste() float64 {
 	}
 	return leastHaste + v.x.Spare()*(hastyDraws-leastHaste)
 }
+
+// Sprinting reports whether the node expects to serve within seconds, and so should not rest.
+func (v *View) Sprinting() bool { return v.sprints && (!v.gate.Open() || v.outrun()) }
 
 // WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
 func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
@@ -59,6 +67,9 @@ func (v *View) paces() (made, earned float64) {
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
+		if v.sprints {
+			return sprintDraws, earned
+		}
 		return max(v.haste(), earned), earned
 	}
 	made = idleDraws
@@ -73,14 +84,22 @@ func (v *View) paces() (made, earned float64) {
 // that begins to hope just under its floor spends the first while it learns the rest.
 func (v *View) savings() float64 { return 2 * (standingSlots - standingDraws*fillTime.Seconds()) }
 
-// drawForProof draws the next slots. It waits for one that is still being drawn, so
-// the slots bound the open requests.
+// drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound
+// the open requests, and over one whose winner waits for its seat and can be part of the proof.
 func (v *View) drawForProof(seconds float64) {
+	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
+	hope := v.sprints && v.gate.Hopeful() || v.gate.Ample()
+	v.sprints = hope && v.tries >= standingDraws && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
 	made, earned := v.paces()
 	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1))
-	v.due += min(seconds*made, max(made, hastyDraws))
+	burst := max(made, hastyDraws)
+	if v.sprints {
+		burst = hastyDraws
+	}
+	v.due += min(seconds*made, burst)
+	usable := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice)
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
-		if v.slots[v.next].search == nil {
+		if s := v.slots[v.next]; s.search == nil || s.successor() != nil && s.drawn < usable {
 			v.due--
 			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)
@@ -122,7 +141,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 	}
 	v.stagger(append(kept, empty...), seated+notice-firstNotice)
 	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
-	v.ready = now + v.notice() - lead
+	v.early = early{shown: proofFrom, last: now + earlyTime}
 }
 
 // stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before

@@ -1,0 +1,67 @@
+package view
+
+import (
+	"slices"
+	"time"
+)
+
+// A seat waits for seconds after its draw, so that slow honest hosts get their share. But the floor bounds attackers
+// among any prefixes that meet it. So the winners of a first view sit early, as far as the answers up to theirs show the floor.
+//
+// Attackers answer first, and want the slow to lose their share. So a slower winner sits as soon as it answers.
+// Or they answer late, so that all their seats are new at once, and fill a few rounds. So to every user a late seat is just as
+// new, or as rested, as one that was drawn with it. It loses only the picks that it has missed, and no seat's end moves.
+
+const (
+	// earlyNotice is time for a round trip to a peer that rests.
+	earlyNotice = 1500 * time.Millisecond
+	// Draws may sit early until earlyTime after the proof. That takes in the second choices of the slots that were silent.
+	earlyTime = firstNotice
+)
+
+// early says which draws sit early: those from before shown, which rises no further than last.
+type early struct{ shown, last time.Duration }
+
+// seatEarly seats the winners of those draws.
+func (v *View) seatEarly() {
+	e, now := &v.early, v.x.Now()
+	if !v.gate.Open() || now > e.last+v.slowed(notice) {
+		return
+	}
+	before := e.shown
+	e.shown = max(before, min(v.gate.Shown(earlyNotice), e.last))
+	for i, s := range v.slots[:standingSlots] {
+		if s.successor() == nil || s.drawn >= e.shown || v.until[i] != vacant {
+			continue
+		}
+		s.ends, s.term = now, s.term+s.ends-now
+		if v.seat(i); s.drawn < before {
+			v.backdate(uint16(i))
+		}
+	}
+}
+
+// backdate gives a late seat each user's record of a random other that was drawn with it.
+func (v *View) backdate(late uint16) {
+	twins := slices.DeleteFunc(slices.Clone(v.held.members), func(i uint16) bool { return i == late || v.slots[i].drawn != v.slots[late].drawn })
+	if len(twins) == 0 {
+		return
+	}
+	twin := v.seatAt(twins[v.x.Random.IntN(len(twins))])
+	for _, u := range v.users {
+		u.resting = u.copyTurn(u.resting, u.woken, twin, v.seatAt(late))
+		u.rested = u.copyTurn(u.rested, 0, twin, v.seatAt(late))
+	}
+}
+
+// copyTurn gives a seat the turn that another has in one of the user's lists, if it has one from a place on.
+func (u *user) copyTurn(turns []turn, from int, of, to seat) []turn {
+	k := slices.IndexFunc(turns[from:], func(t turn) bool { return t.seat() == of })
+	if k < 0 {
+		return turns
+	}
+	t := turns[from+k]
+	t.number, t.slot = to.number, to.slot
+	u.meet(t)
+	return slices.Insert(turns, from+k, t)
+}

@@ -32,7 +32,7 @@ const (
 	// is that of a memory that is full.
 	leastPace = 1
 	mostPace  = 40
-	// News from a peer that has caught up earns earnedPulls on top.
+	// News from a peer that has caught up earns earnedPulls on top, in each lane.
 	earnedPulls = 2
 	// spareTime of pace can be saved up, for the first lists.
 	spareTime = 2 * time.Second
@@ -214,8 +214,8 @@ func (l *Learner) pullLead() bool {
 	return true
 }
 
-// follow accounts for the audit of the news in a list of so many hosts.
-func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp bool) {
+// follow accounts for the audit of the news in a list of so many hosts, which earns so many pulls if it is largely news.
+func (c *crawl) follow(now time.Duration, v verdict, listed, earned int) {
 	for _, peer := range v.answered {
 		c.addLead(peer, v.news)
 	}
@@ -227,7 +227,5 @@ func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp 
 		return
 	}
 	c.grew = now
-	if senderCaughtUp {
-		c.credit += earnedPulls
-	}
+	c.credit += float64(earned)
 }

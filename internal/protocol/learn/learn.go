@@ -8,7 +8,7 @@
 // A lie can cost a node time, and never a sample: the gate counts only what answers.
 //
 // So that lists need not overlap, the prefixes are divided into sectors. Each node keeps hearing from
-// one (keeper.go). A newcomer reads one list of each (sweep.go), once the network is large enough (launch.go).
+// one (keeper.go). A newcomer reads one list of each (sweep.go), once the network is large enough (launch.go), or at once if it runs (hurry.go).
 package learn
 
 import (
@@ -71,6 +71,7 @@ type Learner struct {
 	crawl          crawl
 	sectors        []sector
 	launch         launch
+	hurry          hurry
 	keeper         keeper
 	relay          relay
 	lister         lister
@@ -89,7 +90,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared, listed: cfg.Listed,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
-		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now},
+		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now}, hurry: hurry{named: now - hurryTime},
 		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap}, silences: map[uint32]silence{},
 		crowdLeft: now - renewalGap,
 	}
@@ -165,7 +166,7 @@ func (l *Learner) vouch(host prefix.Host) memory.Novelty {
 }
 
 func (l *Learner) noteNewPrefix(host prefix.Host) {
-	l.sectors[l.sectorOf(host)].latest = host
+	l.noteLatest(host)
 	if l.settled() {
 		l.appeared(host)
 	}

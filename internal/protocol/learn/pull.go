@@ -31,6 +31,8 @@ type list struct {
 	slow     bool
 	// forCrawl says that the node asked for a crawl's list, or a sector's.
 	forCrawl bool
+	// forKeepers says that it asked for hosts of all sectors.
+	forKeepers bool
 }
 
 // pull asks a peer for the hosts that it has just heard from. Report hears
@@ -65,7 +67,7 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 		if flags&wire.Sector == 0 { // keepers name the dead for minutes
 			l.noteNamed(hosts)
 		}
-		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forCrawl: flags&wire.Crawl != 0}
+		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forCrawl: flags&wire.Crawl != 0, forKeepers: flags&(wire.Crawl|wire.Sector) == wire.Crawl}
 		l.take(got, l.sift(peer.Host, hosts), report)
 	}})
 }
@@ -97,6 +99,9 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.auditOthers(s.others)
 
 	news := s.news
+	if got.forKeepers && got.caughtUp {
+		l.seekAmong(news)
+	}
 	check := spotCheck{pings: min(1+len(news)/newsPerPing, mostPings)}
 	check.forgiven = check.pings / forgivingPings
 	if got.slow {
@@ -113,7 +118,11 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 			l.noteList(got, s.inSector, v.news)
 			l.coverage.note(got, len(news))
 		}
-		l.crawl.follow(l.x.Now(), v, got.length, got.caughtUp)
+		earned := 0
+		if got.caughtUp {
+			earned = earnedPulls * l.lanes()
+		}
+		l.crawl.follow(l.x.Now(), v, got.length, earned)
 		switch {
 		case !v.passed:
 			report(SeedUnreliable)

@@ -142,6 +142,9 @@ func (l *Learner) askSeed(s *seed) {
 			return
 		}
 		l.pull(*peer, exchange.Insist, report)
+		if l.hurries() && len(l.sectors) > 1 {
+			l.pullFor(*peer, wire.Crawl, exchange.Insist, func(SeedState) {})
+		}
 	})
 }
 

@@ -18,7 +18,7 @@ const (
 	rereadTime = 6 * time.Second
 	// A ping, a pull and an audit each get stepTime, before another keeper is tried beside that one.
 	stepTime = 1250 * time.Millisecond
-	// An unread sector's latest host is pinged at most once in seekTime.
+	// An unread sector's latest hosts are pinged at most once in seekTime.
 	seekTime = 500 * time.Millisecond
 	// A sector's list begins with leastSpare hosts of other sectors, which lead there.
 	// If it has no more of those, its sector may not have fitted.
@@ -33,20 +33,24 @@ const (
 // wants its sector to count as read. But its list must pass the audit, and hold the sector's share
 // of the floor, so it has to name most of the honest hosts.
 type sector struct {
-	// latest is a host of the prefix that was learned last. Attackers are learned first, and soon have no more.
-	latest prefix.Host
-	// keeper is such a host that has answered, and so can be pulled at once. The last was pinged at sought.
-	keeper exchange.Contact
-	sought time.Duration
-	// asked is when a keeper was last asked, and busy until when it is waited for.
-	asked, busy time.Duration
+	// latest are hosts of the prefixes that were heard of last, the newest first. Attackers are learned first, and soon have no more.
+	latest [mostLanes]prefix.Host
+	// keepers are such hosts that have answered, and so can be pulled at once. The last were pinged at sought.
+	keepers []exchange.Contact
+	sought  time.Duration
+	// asked is when a keeper was last asked, in any lane.
+	asked time.Duration
+	lanes [mostLanes]lane
 	// named is when a list of the sector last passed, and read when one that left little to find did.
 	named, read time.Duration
 }
 
+// lane has when its keeper was asked, and until when that is waited for.
+type lane struct{ asked, busy time.Duration }
+
 func newSectors(now time.Duration, count int) []sector {
 	long := now - readTime
-	return slices.Repeat([]sector{{sought: long, asked: now, busy: now, named: long, read: long}}, count)
+	return slices.Repeat([]sector{{sought: long, asked: now, named: long, read: long}}, count)
 }
 
 func (l *Learner) sectorOf(host prefix.Host) int {
@@ -72,6 +76,9 @@ func (l *Learner) noteList(got list, inSector, news int) {
 	s, now := &l.sectors[l.sectorOf(got.sender)], l.x.Now()
 	l.launch.surplus += max(l.timesFloor(inSector)-nearSize, 0)
 	whole := l.timesFloor(inSector) >= 1 && got.length-inSector > leastSpare
+	if whole && got.caughtUp && !got.slow {
+		l.sweepAtOnce()
+	}
 	// The network may be under its floor, or the sector too large for a list.
 	dry := now-s.named < readTime && news*fastRatio <= got.length
 	if s.named = now; whole || dry {
@@ -96,21 +103,34 @@ func (l *Learner) timesFloor(size int) float64 {
 // seekKeepers keeps a keeper at hand for each unread sector. Pings are cheap and lists are not, so
 // a dead host holds no sector up, and the next keeper after a liar takes one round trip less.
 func (l *Learner) seekKeepers() {
-	if l.need.Met || l.launch.waits || !l.crawling() || !l.sweeping() {
+	sweeps := !l.launch.waits && l.crawling() && l.sweeping()
+	if l.need.Met || !sweeps && l.x.Now()-l.hurry.named > seekTime {
 		return
 	}
 	for i := range l.sectors {
 		s, now := &l.sectors[i], l.x.Now()
-		if s.latest.IsZero() || now-s.read < readTime || now-s.sought < seekTime {
+		if s.latest[0].IsZero() || now-s.read < readTime || now-s.sought < seekTime {
 			continue
 		}
-		l.ping(s.latest, exchange.Twice, func(peer *exchange.Contact) {
-			if peer != nil {
-				s.keeper = *peer
+		for _, host := range s.latest[:l.lanes()] {
+			if !host.IsZero() {
+				l.ping(host, exchange.Twice, s.addKeeper)
 			}
-		})
-		s.latest, s.sought = prefix.Host{}, now
+		}
+		s.latest, s.sought = [mostLanes]prefix.Host{}, now
 	}
+}
+
+func (s *sector) addKeeper(peer *exchange.Contact) {
+	if peer != nil {
+		s.keepers = append(s.keepers[max(len(s.keepers)-mostLanes+1, 0):], *peer)
+	}
+}
+
+// noteLatest offers a host to its sector's search for keepers.
+func (l *Learner) noteLatest(host prefix.Host) {
+	s := &l.sectors[l.sectorOf(host)]
+	s.latest = [mostLanes]prefix.Host{host, s.latest[0]}
 }
 
 // askUnread pulls a keeper of a sector that is still to be read, and reports whether there was one.
@@ -130,28 +150,40 @@ func (l *Learner) askKeeper(unread time.Duration) bool {
 			return false
 		}
 		s := &l.sectors[i]
+		lane := l.freeLane(s)
 		report := func(state SeedState) {
 			switch {
-			case s.asked != now:
+			case lane.asked != now:
 			case state == SeedCrawling:
-				s.busy = l.x.Now() + stepTime
+				lane.busy = l.x.Now() + stepTime
 			default:
-				s.busy = l.x.Now()
+				lane.busy = l.x.Now()
 			}
 		}
-		if keeper := s.keeper; !keeper.Host.IsZero() && now-s.sought < readTime {
-			s.keeper, s.asked, s.busy = exchange.Contact{}, now, now+stepTime
+		if last := len(s.keepers) - 1; last >= 0 && now-s.sought < readTime {
+			keeper := s.keepers[last]
+			s.keepers, s.asked, lane.asked, lane.busy = s.keepers[:last], now, now, now+stepTime
 			l.pull(keeper, exchange.Twice, report)
 			return true
 		}
 		if host, found := l.hostOf(i); found {
-			s.asked, s.busy = now, now+2*stepTime
+			s.asked, lane.asked, lane.busy = now, now, now+2*stepTime
 			l.visit(host, report)
 			return true
 		}
 		// The lists that are on their way may name one.
-		s.busy = now + seekTime
+		lane.busy = now + seekTime
 	}
+}
+
+// freeLane returns one in which no keeper is waited for, or nil.
+func (l *Learner) freeLane(s *sector) *lane {
+	for i := range l.lanes() {
+		if s.lanes[i].busy <= l.x.Now() {
+			return &s.lanes[i]
+		}
+	}
+	return nil
 }
 
 // longestWaiting starts at a random sector, or all nodes of a launch would ask the same keepers at once.
@@ -160,8 +192,8 @@ func (l *Learner) longestWaiting(unread time.Duration) (best int, found bool) {
 	for n := range l.sectors {
 		i := (start + n) % len(l.sectors)
 		s, now := &l.sectors[i], l.x.Now()
-		seeking := s.keeper.Host.IsZero() && now-s.sought < stepTime
-		if now >= s.busy && !seeking && now-s.read >= unread && (!found || s.asked < l.sectors[best].asked) {
+		seeking := len(s.keepers) == 0 && now-s.sought < stepTime
+		if l.freeLane(s) != nil && !seeking && now-s.read >= unread && (!found || s.asked < l.sectors[best].asked) {
 			best, found = i, true
 		}
 	}

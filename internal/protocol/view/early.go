@@ -19,8 +19,14 @@ const (
 	earlyTime = firstNotice
 )
 
-// early says which draws sit early: those from before shown, which rises no further than last.
-type early struct{ shown, last time.Duration }
+// early is how a first view is hurried.
+type early struct {
+	// The draws from before shown sit early. It rises no further than last.
+	shown, last time.Duration
+	// sprints is set while the node does, and sprinted is for how many seconds it has since its last proof.
+	sprints  bool
+	sprinted float64
+}
 
 // seatEarly seats the winners of those draws.
 func (v *View) seatEarly() {

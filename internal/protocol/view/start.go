@@ -18,6 +18,10 @@ const (
 	fillTime, sprintTime = 7 * time.Second, 2 * time.Second
 	hastyDraws           = float64(standingSlots * time.Second / fillTime)
 	sprintDraws          = float64(standingSlots * time.Second / sprintTime)
+	// A sprint has time for some draws that are of no use. Each second of it is earned back by a proof, or in sprintRest seconds.
+	longestSprint, sprintRest = 3 * time.Second, 60
+	// After a longer step than sprintStep it makes no larger a burst.
+	sprintStep = 250 * time.Millisecond
 	// A host is idle while it has idleSpare of its room.
 	idleSpare = 0.9
 	// On a full host a first view gets leastHaste draws a second. That is hardly more than
@@ -51,7 +55,7 @@ func (v *View) haste() float64 {
 }
 
 // Sprinting reports whether the node expects to serve within seconds, and so should not rest.
-func (v *View) Sprinting() bool { return v.sprints && (!v.gate.Open() || v.outrun()) }
+func (v *View) Sprinting() bool { return v.early.sprints && (!v.gate.Open() || v.outrun()) }
 
 // WantPartial has a node that is cut off draw at the usual pace for a while, since a client takes what it finds.
 func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
@@ -67,9 +71,6 @@ func (v *View) paces() (made, earned float64) {
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
-		if v.sprints {
-			return sprintDraws, earned
-		}
 		return max(v.haste(), earned), earned
 	}
 	made = idleDraws
@@ -84,19 +85,29 @@ func (v *View) paces() (made, earned float64) {
 // that begins to hope just under its floor spends the first while it learns the rest.
 func (v *View) savings() float64 { return 2 * (standingSlots - standingDraws*fillTime.Seconds()) }
 
+// sprint returns for how many of the last seconds the node may draw at sprintDraws. That
+// is on top of its savings, so a sprint that brings no proof leaves it no worse off.
+func (v *View) sprint(seconds float64) float64 {
+	s := &v.early
+	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
+	hope := s.sprints && v.gate.Hopeful() || v.gate.Ample()
+	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
+	seconds = min(seconds, sprintStep.Seconds())
+	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
+	if !s.sprints {
+		return 0
+	}
+	s.sprinted += seconds
+	return seconds
+}
+
 // drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound
 // the open requests, and over one whose winner waits for its seat and can be part of the proof.
 func (v *View) drawForProof(seconds float64) {
-	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
-	hope := v.sprints && v.gate.Hopeful() || v.gate.Ample()
-	v.sprints = hope && v.tries >= standingDraws && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
 	made, earned := v.paces()
-	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1))
-	burst := max(made, hastyDraws)
-	if v.sprints {
-		burst = hastyDraws
-	}
-	v.due += min(seconds*made, burst)
+	sprinted := v.sprint(seconds) * (sprintDraws - hastyDraws)
+	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1)) + sprinted
+	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
 	usable := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice)
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
 		if s := v.slots[v.next]; s.search == nil || s.successor() != nil && s.drawn < usable {
@@ -141,7 +152,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 	}
 	v.stagger(append(kept, empty...), seated+notice-firstNotice)
 	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
-	v.early = early{shown: proofFrom, last: now + earlyTime}
+	v.early = early{shown: proofFrom, last: now + earlyTime, sprints: v.early.sprints}
 }
 
 // stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before

@@ -108,11 +108,15 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.SetPrefixes(max(c.memory.Len(), int(c.gate.Size.Required())))
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
-	c.freeze.Advance()
+	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
-	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
+	stock := c.view.Stock()
+	if c.freeze.Checking() {
+		stock.From = now // a first view's draws may be from before a freeze
+	}
+	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), stock); begins {
 		c.view.Begin(proofFrom)
 	}
 	if wasCutOff && !c.gate.CutOff() {

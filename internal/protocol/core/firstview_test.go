@@ -131,21 +131,25 @@ func TestFirstViewFollowsAMemoryThatGrowsDuringTheWait(t *testing.T) {
 	}
 }
 
-// After a launch or a heal every node draws its view at the same time.
-func TestNewViewIsDrawnAtThreeTimesTheUsualPace(t *testing.T) {
+// After a launch or a heal every node draws its view at the same time. So a node sprints only on an idle host, and only once.
+func TestNewViewIsDrawnAtThreeTimesTheUsualPaceUnlessTheHostIsIdle(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 2000, 1)
-	s.join(Config{})
-	seats := map[Instant]int{}
-	s.sent = func(d datagram) {
-		if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat != 0 {
-			// A second would hold one step of a node that rests, or two.
-			seats[s.now/(2*Rest)]++
+	for late, limit := range map[time.Duration]int{0: 16 * DefaultDraws, 25 * time.Millisecond: 5 * DefaultDraws} {
+		s := newSiege(t, 2000, 1)
+		s.join(Config{})
+		s.each = func() { s.victim.SetLate(late) }
+		seats := map[Instant]int{}
+		s.sent = func(d datagram) {
+			if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat != 0 {
+				// A second would hold one step of a node that rests, or two.
+				seats[s.now/(2*Rest)]++
+			}
 		}
-	}
-	s.passUntil(true, time.Minute)
-	s.pass(time.Minute)
-	if most := slices.Max(slices.Collect(maps.Values(seats))); most < 3*DefaultDraws || most > 5*DefaultDraws {
-		t.Errorf("it sent %d challenges for seats in its busiest 1.5 s", most)
+		s.passUntil(true, time.Minute)
+		s.pass(time.Minute)
+		busiest := slices.Sorted(maps.Values(seats))
+		if slices.Reverse(busiest); busiest[0] < 3*DefaultDraws || busiest[0] > limit || busiest[3] > 5*DefaultDraws {
+			t.Errorf("with steps %v late it sent %v challenges for seats in its busiest spans of 1.5 s", late, busiest[:4])
+		}
 	}
 }

@@ -87,17 +87,10 @@ func TestStartWithAWholeMemoryTakesSecondsAndOneView(t *testing.T) {
 			s := newSiege(t, 3000, seed)
 			starts[name](s)
 			before := s.victim.status().Counters.Challenges
-			began := s.now
-			for ; !s.victim.gate.Open(); s.step() {
-				if s.now-began >= 7*time.Second {
-					t.Fatalf("%s %d: it has no proof after 7 s", name, seed)
-				}
-			}
-			// The proof's latest winners have yet to be seated.
-			s.passUntil(true, 1500*time.Millisecond)
-			took := s.now - began
+			took := s.passUntil(true, 8500*time.Millisecond)
 			s.pass(10*time.Second - took)
-			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); int(sent) > view+5*DefaultDraws {
+			// A step's draws are witnesses, and the usual ones follow on from the proof.
+			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); int(sent) > view+8*DefaultDraws {
 				t.Errorf("%s %d: it sent %d challenges in 10 s, for a view of %d", name, seed, sent, view)
 			}
 		}
@@ -150,7 +143,7 @@ func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
 	}
 }
 
-// Later steps are short only to spread out a burst: of extra draws, or of repeats as the heal begins.
+// Later steps are short only to spread out a burst: of extra draws, or of the repeats and the sprint of the heal.
 func TestAfterItsJoinANodeRestsThroughACutAndItsHeal(t *testing.T) {
 	t.Parallel()
 	steps, short := 0, 0
@@ -165,7 +158,7 @@ func TestAfterItsJoinANodeRestsThroughACutAndItsHeal(t *testing.T) {
 		s.each = func() {
 			pause := s.victim.Pause()
 			steps, short = steps+1, short+oneIf(pause != Rest)
-			if bursts := s.victim.gate.Open() && s.victim.view.Pause(Rest) < Rest || s.victim.Lossy() && s.blocked == 0; pause != Rest && !bursts {
+			if bursts := s.victim.gate.Open() && s.victim.view.Pause(Rest) < Rest || (s.victim.Lossy() || s.victim.view.Sprinting()) && s.blocked == 0; pause != Rest && !bursts {
 				t.Fatalf("siege %d: it pauses for %v: %s", s.salt, pause, s.describe())
 			}
 		}

@@ -33,16 +33,16 @@ func newDraws(from time.Duration) draws { return draws{from: from, covered: neve
 
 // batch is the draws of one period.
 type batch struct {
-	number     int64
-	all, ahead int
-	kept       []witness
+	number int64
+	all    int
+	kept   []witness
 }
 
 type witness struct {
 	host prefix.Host
-	// lead is how many ticks its clock was ahead of the node's at most, if it stated one.
-	lead   int32
-	stated bool
+	// lead is how many ticks its clock was ahead of the node's at most, if it stated one, and least how many at least.
+	lead, least int32
+	stated      bool
 }
 
 func (d *draws) at(number int64) *batch {
@@ -53,7 +53,7 @@ func (d *draws) at(number int64) *batch {
 	return b
 }
 
-func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand) {
+func (d *draws) add(sent time.Duration, w witness, random *rand.Rand) {
 	if sent < d.from {
 		return
 	}
@@ -62,9 +62,6 @@ func (d *draws) add(sent time.Duration, w witness, ahead bool, random *rand.Rand
 		b.kept = append(b.kept, w)
 	} else if place := random.IntN(b.all); place < keptEach {
 		b.kept[place] = w
-	}
-	if ahead {
-		b.ahead++
 	}
 	if sent > d.newest+time.Duration(keptPeriods-latestPeriods)*period {
 		d.covered = never
@@ -84,11 +81,14 @@ func (d *draws) findCovered() {
 	}
 }
 
-// latest counts the draws of the latestPeriods, and those among them that were ahead.
-func (d *draws) latest(now time.Duration) (all, ahead int) {
+// latest counts the kept draws of the latestPeriods, and those among them that were surely over a lead.
+func (d *draws) latest(now time.Duration, lead int32) (all, ahead int) {
 	for ago := range latestPeriods {
-		b := d.at(int64(now/period) - ago)
-		all, ahead = all+b.all, ahead+b.ahead
+		for _, kept := range d.at(int64(now/period) - ago).kept {
+			if all++; kept.stated && kept.least-lead > 0 {
+				ahead++
+			}
+		}
 	}
 	return all, ahead
 }

@@ -37,7 +37,7 @@ type Watch struct {
 	x      *exchange.Exchange
 	frozen func()
 	draws  draws
-	// median is the witnesses' lead, if it is known. It is found once a second.
+	// median is the witnesses' lead, if it is known. It is then found again once a second.
 	median   int32
 	known    bool
 	medianAt time.Duration
@@ -46,6 +46,8 @@ type Watch struct {
 	rested time.Duration
 	// suspect is set from the host's sign of a pause until the check for that begins.
 	suspect bool
+	// filled is set once the memory has been.
+	filled bool
 }
 
 type check struct {
@@ -62,9 +64,8 @@ func New(x *exchange.Exchange, frozen func()) *Watch {
 
 // Drawn hears of each draw's winner.
 func (w *Watch) Drawn(r *exchange.Reply) {
-	sent, stated := r.Peer.Challenged, r.Facts.Clock != 0
-	ahead := stated && w.known && w.lead(r, sent+r.Took)-w.median > slack
-	w.draws.add(sent, witness{r.Host, w.lead(r, sent), stated}, ahead, w.x.Random)
+	sent := r.Peer.Challenged
+	w.draws.add(sent, witness{r.Host, w.lead(r, sent), w.lead(r, sent+r.Took), r.Facts.Clock != 0}, w.x.Random)
 }
 
 // lead returns how many ticks a peer's clock is ahead, if it was read at a time. That lies between the challenge and the answer.
@@ -72,15 +73,20 @@ func (w *Watch) lead(r *exchange.Reply, at time.Duration) int32 {
 	return int32(r.Facts.Clock - w.x.Clock(at))
 }
 
-// Advance begins a check if a sign or the latest draws call for one.
-func (w *Watch) Advance() {
+// Advance begins a check if a sign or the latest draws call for one. Filled says that the memory holds most of the network.
+// A newcomer meets attackers first, so the witnesses from before that are dropped.
+func (w *Watch) Advance(filled bool) {
 	now := w.x.Now()
-	if all, ahead := w.draws.latest(now); w.suspect || ahead >= leastAhead && ahead > all/3 && w.check == nil && now >= w.rested {
-		w.begin()
+	if filled && !w.filled {
+		w.filled, w.draws, w.known = true, newDraws(now), false
 	}
-	if now >= w.medianAt+time.Second {
+	if now >= w.medianAt+time.Second || !w.known {
 		w.medianAt = now
 		w.findMedian()
+	}
+	all, ahead := w.draws.latest(now, w.median+slack)
+	if w.suspect || w.known && ahead >= leastAhead && ahead > all/3 && w.check == nil && now >= w.rested {
+		w.begin()
 	}
 }
 

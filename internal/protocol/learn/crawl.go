@@ -32,7 +32,7 @@ const (
 	// is that of a memory that is full.
 	leastPace = 1
 	mostPace  = 40
-	// News from a peer that has caught up earns earnedPulls on top, in each lane.
+	// News from a peer that has caught up earns earnedPulls on top.
 	earnedPulls = 2
 	// spareTime of pace can be saved up, for the first lists.
 	spareTime = 2 * time.Second
@@ -214,8 +214,19 @@ func (l *Learner) pullLead() bool {
 	return true
 }
 
+// earnedBy returns the pulls that a list earns if it is largely news. A network that has no sectors gets its lanes here.
+func (l *Learner) earnedBy(got list) float64 {
+	switch {
+	case !got.caughtUp:
+		return 0
+	case len(l.sectors) == 1:
+		return float64(earnedPulls * l.lanes())
+	}
+	return earnedPulls
+}
+
 // follow accounts for the audit of the news in a list of so many hosts, which earns so many pulls if it is largely news.
-func (c *crawl) follow(now time.Duration, v verdict, listed, earned int) {
+func (c *crawl) follow(now time.Duration, v verdict, listed int, earned float64) {
 	for _, peer := range v.answered {
 		c.addLead(peer, v.news)
 	}
@@ -227,5 +238,5 @@ func (c *crawl) follow(now time.Duration, v verdict, listed, earned int) {
 		return
 	}
 	c.grew = now
-	c.credit += float64(earned)
+	c.credit += earned
 }

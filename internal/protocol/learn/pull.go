@@ -118,11 +118,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 			l.noteList(got, s.inSector, v.news)
 			l.coverage.note(got, len(news))
 		}
-		earned := 0
-		if got.caughtUp {
-			earned = earnedPulls * l.lanes()
-		}
-		l.crawl.follow(l.x.Now(), v, got.length, earned)
+		l.crawl.follow(l.x.Now(), v, got.length, l.earnedBy(got))
 		switch {
 		case !v.passed:
 			report(SeedUnreliable)

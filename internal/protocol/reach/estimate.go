@@ -42,6 +42,10 @@ func (m *Meter) Share() float64 {
 func (m *Meter) estimate(needed float64) {
 	settled, open := m.steady(m.patience), m.steady(usualAnswer)
 	var least float32 = fewestTries
+	// After a sprint none is settled, and many of the youngest have yet to be answered.
+	if older := m.steady(hopeAge); settled.tries < fewestTries && older.live() > open.live() {
+		open = older
+	}
 	if settled.tries >= fewestTries {
 		m.adopt(settled)
 		// The higher of two runs is too high, unless the second is long, or twice as long as the first.

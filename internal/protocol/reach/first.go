@@ -9,6 +9,9 @@ const (
 	// Attackers are found first, and a floor that has gone stale is met while most of the network is
 	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
 	upToDate = 0.9
+	// Haste rests on the requirement being right, and only the sizes that peers state can show that. Without those a proof
+	// spans unsizedTicks, in which lists would show a network that has outgrown its floor, and no winner sits early.
+	unsizedTicks = patience
 	// A memory that seems to hold ampleFloors of live prefixes is nearly sure to give a proof from one view's draws.
 	ampleFloors = 1.1
 )
@@ -19,6 +22,8 @@ type Stock struct {
 	Draws, Slots int
 	// Keeps is how long after its draw a winner is still in the view. No draw from before From may be part of the proof.
 	Keeps, From time.Duration
+	// Sized says that peers state the size of the network.
+	Sized bool
 }
 
 // seekProof decides on the shortest run of recent tries that is a proof, and fills the stock.
@@ -48,7 +53,7 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			draws = kept
 		}
-		if draws >= float32(stock.Draws) && run.proves(c) {
+		if draws >= float32(stock.Draws) && (stock.Sized || m.newest-first >= unsizedTicks) && run.proves(c) {
 			m.decide(c.gives, first)
 			return true
 		}
@@ -58,9 +63,9 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 
 // usable returns the first tick that a proof of so many prefixes may include.
 func (m *Meter) usable(needed float64, stock Stock) int64 {
-	first := max(m.first(), m.barred+1, int64((stock.From-1)/tick)+1)
+	first := max(m.first(), m.barred+1)
 	for t := m.newest; t >= first; t-- {
-		if m.at(t).population() < max(needed, upToDate*m.population) {
+		if time.Duration(t)*tick < stock.From || m.at(t).population() < max(needed, upToDate*m.population) {
 			return t + 1
 		}
 	}
@@ -81,7 +86,7 @@ func (g *Gate) Shown(age time.Duration) time.Duration {
 	m := &g.Meter
 	var run tally
 	until := m.first()
-	for t := until; t <= m.newest-int64(age/tick); t++ {
+	for t := until; t <= m.newest-int64(age/tick) && g.Size.Stated() > 0; t++ {
 		if run = run.plus(*m.at(t), 1); run.live() >= g.Needed() {
 			until = t + 1
 		}

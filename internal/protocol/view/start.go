@@ -27,10 +27,8 @@ const (
 	// On a full host a first view gets leastHaste draws a second. That is hardly more than
 	// the node will make anyway, and still fills a view before its first winners expire.
 	leastHaste = 24
-	// A node may begin once it has made firstDraws. A client of 80 samples a second
-	// needs all but a round of the rest to be drawn within restTime.
+	// A node may begin once it has made firstDraws. The rest are seated before a client of 80 samples a second needs them.
 	firstDraws = standingSlots * 7 / 8
-	restTime   = 1600 * time.Millisecond
 	// Winners that were drawn over keptTime ago have too little of their seats left to count.
 	keptTime = MaxAge - 3*time.Second
 	// idleDraws are enough to notice a heal within two seconds.
@@ -39,7 +37,7 @@ const (
 
 // Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime}
+	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime, Sized: v.gate.Size.Stated() > 0}
 	if v.hooks.Witnessed != nil {
 		stock.From = v.hooks.Witnessed()
 	}
@@ -142,17 +140,18 @@ func (v *View) Begin(proofFrom time.Duration) {
 			empty = append(empty, i)
 		}
 	}
-	// The more that are kept, the less the rest need to hasten.
-	usual, hasty := tenure/time.Duration(n), fillTime/time.Duration(n)
-	gap := min(max(restTime/time.Duration(max(len(empty)-usualRound, 1)), hasty), usual)
 	seated := now + firstNotice
 	for _, i := range empty {
 		v.vacate(i, seated)
-		seated += gap
+		seated += fillTime / standingSlots
 	}
 	v.stagger(append(kept, empty...), seated+notice-firstNotice)
 	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
 	v.early = early{shown: proofFrom, last: now + earlyTime, sprints: v.early.sprints}
+	if !v.Stock().Sized {
+		// None sits early, so a client has to wait for the rest to be drawn.
+		v.early.ready = seated - firstNotice - usualRound*fillTime/standingSlots
+	}
 }
 
 // stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before

@@ -87,14 +87,14 @@ const farmAttackers = 3
 
 // newFarm has so many slow hosts. It runs for a time.
 func newFarm(t *testing.T, slow int, span time.Duration) *farm {
-	f, byHost := &farm{world: newWorld(t, hashScheme{})}, map[prefix.Host]*host{}
+	f, byHost := &farm{world: newWorld(t)}, map[prefix.Host]*host{}
 	f.began = f.now
 	for i := range 30 {
 		h := &host{node: f.start(public(i)), socket: map[time.Duration][]datagram{}, read: f.now / time.Millisecond, peers: byHost}
 		if i >= 30-slow {
 			h.cost = slowCost
 		}
-		h.signs, h.config.Outbox, byHost[h.host] = true, h, h
+		h.config.Outbox, byHost[h.host] = h, h
 		h.config.Witnesses = func(count int) (drawn []prefix.Host) {
 			for range count {
 				drawn = append(drawn, public(f.random.IntN(30)))
@@ -274,7 +274,6 @@ func TestAFloodGoesBeforeAnyHonestPoll(t *testing.T) {
 func TestAFloodWithinTheQuotasLeavesASlowApplicationMostOfItsVotes(t *testing.T) {
 	const span, honestRate, floodRate, capacity = 12 * time.Second, 1700, 20_000, 2700
 	o := newOffice(t, time.Second/capacity, usualTimeout, span)
-	o.node.config.Signer = blankSigner{}
 	callers := make([]prefix.Host, honestRate)
 	for i := range callers {
 		// Half are alone in their prefixes, and the others in ever larger crowds.

@@ -51,14 +51,14 @@ func TestTheAgreementIsWhatTheStandardLibraryComputes(t *testing.T) {
 			input := slices.Concat([]byte{0, 0, 0, counter}, shared, public.Bytes(), network.AppendParties(nil, id, target))
 			return must(hkdf.Extract(sha256.New, input, []byte(agreementLabel)))
 		}
-		want := Session{Key(block(1)), wire.Ticket(block(2))}
+		want := Session{Key: Key(block(1)), Ticket: wire.Ticket(block(2))}
 
 		share := NewShare(secret)
 		query := shareQuery(share.Public)
 		reply, _ := NewResponder(network, seed).Seal(query, 0, nil)
 		got, _ := caller.Agree(&share, id, target)
 		if _, opens := caller.Open(want, query, &reply); got != want || !opens {
-			t.Fatalf("the caller has %x, and the library %x, which opens the reply: %t", got, want, opens)
+			t.Fatalf("the caller has %v, and the library %v, which opens the reply: %t", got, want, opens)
 		}
 	}
 }

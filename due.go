@@ -29,10 +29,15 @@ const hungAfter = 5 * time.Second
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes
-// so late that the next is due, and 250 ms at least. The source is told how many rounds are held, and of each that is dropped,
+// so late that the next is due, and 250 ms at least. The source is told how many rounds can be held, and of each that is dropped,
 // also as the loop ends. So the rounds that a slow reader does get are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
+	interval := cmp.Or(request.Interval, DefaultInterval)
+	if request.Validate() == nil {
+		// A round is held from when it comes until it is missed.
+		request.Open = min(request.Open, maxHeld) + int((request.Ahead+request.Early(uint64(max(request.Bunch, 1)))+max(interval, leastLate)-1)/interval) + 1
+	}
 	return func(yield func(Event, error) bool) {
 		var reader sync.WaitGroup
 		turns := clock.TurnsOf(ctx)
@@ -40,7 +45,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: cmp.Or(request.Interval, DefaultInterval), changed: make(chan struct{}, 1), turns: turns}
+		h := &held{interval: interval, changed: make(chan struct{}, 1), turns: turns}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -108,12 +113,11 @@ func (h *held) add(event Event) {
 	})
 }
 
-// dropWhile drops the oldest rounds, and tells their source of those and of the rest.
+// dropWhile drops the oldest rounds, and tells their source.
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
 		h.dropped.Add(1)
 	}
-	h.dropped.SetOpen(len(h.rounds))
 }
 
 func (h *held) dropMissed(now time.Time) { h.dropWhile(func() bool { return h.missed(now) }) }
@@ -208,6 +212,5 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 		return Event{}, wait, nil
 	}
 	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
-	h.dropped.SetOpen(len(h.rounds))
 	return event, 0, nil
 }

@@ -244,27 +244,30 @@ func TestAFastReaderCatchesUpAfterABriefStallAndASlowOneFallsNoFurtherBehind(t *
 type listener struct {
 	script
 	heard *missed.Rounds
+	open  int
 }
 
 func (l *listener) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
-	l.heard = missed.Of(ctx)
+	l.heard, l.open = missed.Of(ctx), request.Open
 	return l.script.Stream(ctx, request)
 }
 
 // A round may count as rest only once the loop has had it.
 func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, came, reported := &listener{script: script(strings.Repeat("r", 40))}, 0, 0
+		source, came, reported, mostHeld := &listener{script: script(strings.Repeat("r", 40))}, 0, 0, 0
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 1}, Interval: time.Second, Ahead: 3 * time.Second}
 		var used atomic.Int64
 		early := func(peersample.Round) {
 			synctest.Wait()
-			dropped, open := source.heard.Report()
-			if reported += dropped; came-reported-open != int(used.Load()) {
-				t.Errorf("of %d rounds it has used %d, and reports %d as dropped and %d as open", came, used.Load(), reported, open)
+			reported += source.heard.Take()
+			held := came - reported - int(used.Load())
+			if mostHeld = max(mostHeld, held); held < 0 || held > source.open {
+				t.Errorf("of %d rounds it has used %d, and reports %d as dropped and %d as open", came, used.Load(), reported, source.open)
 			}
 			came++
 		}
-		for _, err := range peersample.WhenDue(t.Context(), source, peersample.StreamRequest{Interval: time.Second}, early) {
+		for _, err := range peersample.WhenDue(t.Context(), source, request, early) {
 			if err != nil || used.Add(1) == 20 {
 				break
 			}
@@ -272,8 +275,8 @@ func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
 				time.Sleep(2500 * time.Millisecond)
 			}
 		}
-		if reported == 0 {
-			t.Error("it has dropped none")
+		if reported == 0 || mostHeld != source.open {
+			t.Errorf("it has dropped %d and held up to %d, and reports %d as open", reported, mostHeld, source.open)
 		}
 	})
 }

@@ -39,9 +39,11 @@ func (d *lateDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleRespo
 	return apiconv.EncodeRound(roundExpiringIn(time.Hour)), nil
 }
 
-func (d *lateDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
-	round, _ := d.Sample(ctx, nil)
-	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}})
+func (d *lateDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) (err error) {
+	for number := uint64(1); number <= 4 && err == nil; number++ {
+		round, _ := d.Sample(ctx, nil)
+		err = stream.Send(&pb.StreamRoundsResponse{Number: number, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}})
+	}
 	<-ctx.Done()
 	return err
 }
@@ -75,7 +77,7 @@ func TestExpiredRoundIsNeverReturned(t *testing.T) {
 }
 
 func TestStreamMarksAnExpiredRoundAndEndsWithClose(t *testing.T) {
-	c := lateClient(t, 3) // the round that is asked for in its place is late too, twice
+	c := lateClient(t, 2) // the round that is asked for in its place is late too
 	var events []Event
 	var end error
 	for event, err := range c.Rounds(t.Context(), peersample.Request{Count: 2}, 0) {

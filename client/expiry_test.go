@@ -54,9 +54,14 @@ func (d *steppingDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleR
 	return d.draw(0), nil
 }
 
-func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
-	round, _ := d.Sample(ctx, nil)
-	err := stream.Send(&pb.StreamRoundsResponse{Number: 1, ElapsedMs: new(0.0), Result: &pb.StreamRoundsResponse_Round{Round: round}})
+func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) (err error) {
+	for number := uint64(1); number <= 2 && err == nil; number++ {
+		m := apiconv.EncodeEvent(Event{Number: number, Refusal: cutOff})
+		if round, refusal := d.Sample(ctx, nil); refusal == nil {
+			m.Result = &pb.StreamRoundsResponse_Round{Round: round}
+		}
+		err = stream.Send(m)
+	}
 	<-ctx.Done()
 	return err
 }
@@ -132,8 +137,8 @@ func TestClockSetBackDoesNotPostponeAnExpiry(t *testing.T) {
 	for name, ask := range waysToAsk {
 		d := &steppingDaemon{step: -time.Hour, firstAge: time.Second}
 		peers, err := ask(t, d.client(t))
-		if err != nil || len(peers) != 2 || d.rounds.Load() != 1 {
-			t.Fatalf("%s: %v, %v after %d rounds", name, peers, err, d.rounds.Load())
+		if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
+			t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
 		}
 		if left := peers[1].ExpiresAt.Sub(d.wallClock()); left <= 0 || left > core.Validity-d.firstAge-heldFor {
 			t.Errorf("%s: a peer has %v left", name, left)
@@ -159,8 +164,8 @@ func TestDatesAreByTheClientsClockWhateverTheDaemonsSays(t *testing.T) {
 			d := &steppingDaemon{step: skew, firstAge: time.Second}
 			d.shift.Store(int64(skew))
 			peers, err := ask(t, clientOf(t, d))
-			if err != nil || len(peers) != 2 || d.rounds.Load() != 1 {
-				t.Fatalf("%s: %v, %v after %d rounds", name, peers, err, d.rounds.Load())
+			if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
+				t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
 			}
 			if left := time.Until(peers[0].ExpiresAt); left <= 0 || left > core.Validity-d.firstAge-heldFor {
 				t.Errorf("%s, with a skew of %v: a peer has %v left", name, skew, left)

@@ -7,13 +7,11 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // The daemon sends one event of a paced stream for each that the client has asked for, so that none is
 // drawn for a reader that is busy. But a far daemon hears of that late. For a reader that keeps up, the
 // client therefore asks for as many events as fall due in a round trip. A slow one gets one at a time.
-// A near one that keeps up asks for a bunch at a time: see askForBunch.
 
 const (
 	// A daemon is near if the round trip takes less than nearTrip, or than an interval divided by nearPart.
@@ -27,12 +25,10 @@ type pace struct {
 	interval time.Duration
 	// overlap is how far the daemon may hold an event back, and then send it together with later ones.
 	overlap time.Duration
-	// ask lets the daemon send so many more events, and tells it how many were dropped, and how many may yet be.
-	ask func(events, dropped, open int)
+	// ask lets the daemon send so many more events.
+	ask func(events int)
 	// measure starts a measurement of the round trip, which ends in a call of measured.
 	measure func()
-	// dropped counts the events that the reader has not had, until the daemon is told.
-	dropped *missed.Rounds
 	// origin is only for the goroutine that reads the stream.
 	origin origin
 
@@ -44,11 +40,9 @@ type pace struct {
 	measuredAt time.Duration
 	// came counts the events that have come, and number is the latest's.
 	came, number uint64
-	// settled is the place of the latest event that has been either used or added to dropped.
-	settled uint64
-	// asked is the place of the last event that has been asked for.
-	asked uint64
-	// late says that an event has been lost, or nearly, since the last measurement.
+	// used is the place of the last that the reader has had, and asked of the last that has been asked for.
+	used, asked uint64
+	// late says that an event has been lost since the last measurement.
 	late bool
 }
 
@@ -110,22 +104,21 @@ func (p *pace) window() uint64 {
 	return 1 + uint64(math.Ceil(underWay+(together-1)*min(underWay, 1)))
 }
 
-// arrived notes an event, which is late if it has used up much of the time that it had.
-func (p *pace) arrived(number uint64, late bool) turn {
+// arrived notes an event.
+func (p *pace) arrived(number uint64) turn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.late = p.late || late || number > p.number+1
+	p.late = p.late || number > p.number+1
 	p.came, p.number = p.came+1, number
 	return turn{pace: p, place: p.came}
 }
 
-// use says that the reader gets an event, and so will get none of those before it that it has not had.
+// use says that the reader gets an event. It gets all of them in order, or the stream ends.
 func (t turn) use() {
 	p := t.pace
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.dropUpTo(t.place - 1)
-	p.settled = max(p.settled, t.place)
+	p.used = t.place
 }
 
 // end returns how many rounds the daemon has yet to be told of, as its stream ends. Any
@@ -133,15 +126,7 @@ func (t turn) use() {
 func (p *pace) end() (dropped int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.dropUpTo(p.asked)
-	return p.dropped.Take()
-}
-
-func (p *pace) dropUpTo(place uint64) {
-	if place > p.settled {
-		p.dropped.Add(int(place - p.settled))
-		p.settled = place
-	}
+	return int(p.asked - p.used)
 }
 
 // done says that the reader has finished with an event and all before it, and whether that was in time for the next.
@@ -163,9 +148,7 @@ func (t turn) done(keptUp bool) {
 
 func (p *pace) askUpTo(place uint64) {
 	if place > p.asked {
-		// The last of them may be drawn before any of the others has been used.
-		dropped, held := p.dropped.Report()
-		p.ask(int(place-p.asked), dropped, held+int(place-1-p.settled))
+		p.ask(int(place - p.asked))
 		p.asked = place
 	}
 }

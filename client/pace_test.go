@@ -7,13 +7,12 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // startedPace returns a pace at the usual interval, and how many events it has asked for, with the first.
 func startedPace(trip, overlap time.Duration, remote bool) (p *pace, asked *int) {
 	asked = new(1)
-	p = &pace{interval: peersample.DefaultInterval, overlap: overlap, ask: func(events, _, _ int) { *asked += events }, measure: func() {}, dropped: new(missed.Rounds)}
+	p = &pace{interval: peersample.DefaultInterval, overlap: overlap, ask: func(events int) { *asked += events }, measure: func() {}}
 	p.start(trip, remote)
 	return p, asked
 }
@@ -37,7 +36,7 @@ func TestOnlyAFarReaderThatKeepsUpAsksAhead(t *testing.T) {
 		atStart := *asked
 		const events = 20
 		for number := range uint64(events) {
-			p.arrived(number+1, false).done(c.keptUp)
+			p.arrived(number + 1).done(c.keptUp)
 		}
 		if atStart != c.atStart || *asked-events != c.later {
 			t.Errorf("%s: it asks for %d at the start and %d later, want %d and %d", name, atStart, *asked-events, c.atStart, c.later)
@@ -52,37 +51,24 @@ func TestOneSlowUpgradeDoesNotMakeADaemonFar(t *testing.T) {
 	}
 	for number, trip := range []time.Duration{time.Millisecond, time.Second} {
 		p.measured(trip)
-		if p.arrived(uint64(number+1), false).done(true); *asked != number+2 {
+		if p.arrived(uint64(number + 1)).done(true); *asked != number+2 {
 			t.Errorf("after %d events it has asked for %d", number+1, *asked)
 		}
 	}
 }
 
-// The daemon may draw every event as soon as it is asked for. The reader holds some, as WhenDue does, and passes over others.
-func TestADaemonCountsAsRestOnlyTheRoundsThatItsReaderHasUsed(t *testing.T) {
+// The daemon may start every poll as soon as it is asked for.
+func TestADaemonIsToldOfEveryResultThatItsReaderHasNotHad(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var drawn, reported, used, held int
-		p := &pace{interval: peersample.DefaultInterval, measure: func() {}, dropped: new(missed.Rounds)}
-		p.ask = func(events, dropped, open int) {
-			drawn, reported = drawn+events, reported+dropped
-			if counted := drawn - 1 - reported - open; counted != used {
-				t.Fatalf("round %d counts on %d, and %d were used", drawn, counted, used)
-			}
-		}
-		drawn = 1
-		p.start(rapid.SampledFrom([]time.Duration{0, 300 * time.Millisecond, time.Second}).Draw(t, "trip"), true)
-		for number := uint64(1); number < 50; number++ {
-			turn := p.arrived(number, false)
-			if int(number) < drawn && rapid.Bool().Draw(t, "overtaken") {
-				continue
-			}
+		p, asked := startedPace(rapid.SampledFrom([]time.Duration{0, 300 * time.Millisecond, time.Second}).Draw(t, "trip"), 0, true)
+		used := rapid.IntRange(0, 50).Draw(t, "used")
+		for number := range uint64(used) {
+			turn := p.arrived(number + 1)
 			turn.use()
-			taken := rapid.IntRange(0, held+1).Draw(t, "taken")
-			lost := rapid.IntRange(0, taken).Draw(t, "lost")
-			used, held = used+taken-lost, held+1-taken
-			p.dropped.Add(lost)
-			p.dropped.SetOpen(held)
 			turn.done(rapid.Bool().Draw(t, "kept up"))
+		}
+		if reported := p.end(); *asked-reported != used {
+			t.Fatalf("of %d results %d were used, and %d are reported", *asked, used, reported)
 		}
 	})
 }

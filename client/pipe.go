@@ -50,8 +50,6 @@ type pipeEnd struct {
 	buffer []byte
 	// trip is how long the upgrade took.
 	trip time.Duration
-	// open is the last count of open rounds that the daemon was given.
-	open int
 }
 
 // piped returns a method that goes through a pipe.
@@ -119,15 +117,12 @@ func streamed[Reply any](ctx context.Context, p *pipes, request any, pace *pace,
 func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pace, use func(*Reply) bool) error {
 	ctx, cancel := p.client.untilClosed(ctx)
 	defer cancel()
-	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
+	end, err := p.openPaced(ctx)
 	if err != nil {
 		return err
 	}
-	// The daemon must see this stream end before the caller's next one begins, to carry its rounds on.
-	defer end.hangUp()
-	context.AfterFunc(ctx, end.interrupt)
 	defer func() { end.leave(pace.end()) }()
-	pace.ask = end.ask
+	pace.ask = func(events int) { end.ask(events, 0) }
 	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
 	pace.origin = origin{earliest: p.client.now()}
 	err = end.send(request)
@@ -137,10 +132,16 @@ func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pac
 			return nil
 		}
 	}
-	if connect.IsWireError(err) {
-		return err
-	}
 	return broken(ctx, err)
+}
+
+// openPaced returns a pipe for one stream, whose reads fail once ctx has ended. The caller must leave it.
+func (p *pipes) openPaced(ctx context.Context) (*pipeEnd, error) {
+	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
+	if err == nil {
+		context.AfterFunc(ctx, end.interrupt)
+	}
+	return end, err
 }
 
 // measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.
@@ -153,9 +154,11 @@ func (p *pipes) measure(ctx context.Context) time.Duration {
 	return end.trip
 }
 
-// broken returns the error of a call that got no answer, with the code that Connect would give it.
+// broken returns the error of a call that got no answer, with the code that Connect would give it. It keeps the daemon's own.
 func broken(ctx context.Context, err error) error {
 	switch {
+	case connect.IsWireError(err):
+		return err
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
 		return connect.NewError(connect.CodeDeadlineExceeded, ctx.Err())
 	case ctx.Err() != nil:
@@ -227,6 +230,7 @@ func (e *pipeEnd) leave(dropped int) {
 	if dropped > 0 {
 		_, _ = e.Write(pipe.AppendPace(nil, pipe.Pace{Missed: dropped})) // if it fails, the daemon has gone
 	}
+	e.hangUp()
 }
 
 func (e *pipeEnd) send(request any) (err error) {
@@ -237,13 +241,10 @@ func (e *pipeEnd) send(request any) (err error) {
 	return err
 }
 
-// ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped and that may yet be.
-func (e *pipeEnd) ask(events, dropped, open int) {
-	var frames []byte
-	if dropped > 0 || open != e.open {
-		frames, e.open = pipe.AppendPace(nil, pipe.Pace{Missed: dropped, Open: open}), open
-	}
-	for range events {
+// ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped.
+func (e *pipeEnd) ask(events, dropped int) {
+	frames := pipe.AppendPace(nil, pipe.Pace{Missed: dropped, WantsMore: true})
+	for range events - 1 {
 		frames = pipe.AppendPace(frames, pipe.Pace{WantsMore: true})
 	}
 	_, _ = e.Write(frames) // the next read finds any failure

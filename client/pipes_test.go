@@ -17,7 +17,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/pipe"
 )
 
-// clientOf serves a stand-in for a daemon. Its pipes pass each call on over HTTP, and keep no pace.
+// clientOf serves a stand-in for a daemon. Its pipes pass each call on over HTTP. Only that of rounds keeps its reader's pace.
 func clientOf(t *testing.T, daemon api.SamplerServiceHandler) *Client {
 	_, handler := api.NewSamplerServiceHandler(daemon)
 	behind := httptest.NewServer(handler)
@@ -73,8 +73,18 @@ func pipeTo[Request any](serve method[Request]) http.HandlerFunc {
 			return
 		}
 		ctx, hangUp := context.WithCancel(r.Context())
-		go func() { _, _ = io.Copy(io.Discard, socket); hangUp() }()
+		wanted := make(chan struct{}, 1024)
+		go func() {
+			defer hangUp()
+			for err := error(nil); err == nil; _, _, err = pipe.Read(in, nil, maxReplyBytes) {
+				wanted <- struct{}{}
+			}
+			close(wanted)
+		}()
 		send := func(message any) {
+			if _, paced := message.(*pb.StreamRoundsResponse); paced {
+				<-wanted
+			}
 			_, failed := message.(*pb.Failure)
 			frame, _ := pipe.Append(nil, apiconv.Proto{}, message, failed)
 			_, _ = socket.Write(frame)

@@ -17,7 +17,6 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
@@ -64,7 +63,6 @@ type pollStream struct {
 	stopped bool
 	// slowQuery says that NextQuery took so long that it must wait for a result, or the reader might never get one.
 	slowQuery bool
-	dropped   missed.Rounds
 
 	// The rest is about the present stream, and has its numbers.
 	opening
@@ -79,6 +77,23 @@ type openPoll struct {
 	pollStart
 	// seen says that the reader has had one of its votes.
 	seen bool
+}
+
+// opening places one of the daemon's streams among those that serve a schedule. The client can bound
+// an event's age only by when it asked for the stream, so it replaces one that leaves that in doubt.
+type opening struct {
+	// began is when the schedule did, and asked when this stream was requested.
+	began time.Duration
+	asked moment
+	// skipped counts the intervals before it.
+	skipped uint64
+}
+
+// skip moves on to the next stream, given the last number that this one used. It returns how long it is until that may begin.
+func (o *opening) skip(interval time.Duration, last uint64) time.Duration {
+	elapsed := clock.Now() - o.asked.at
+	o.skipped += max(last, uint64(elapsed/interval)+1)
+	return interval - elapsed%interval
 }
 
 // pollMessage is an event, with what was known of its stream once it had come. Only an outcome has a turn.
@@ -152,7 +167,7 @@ func (s *pollStream) run(ctx context.Context) error {
 // receive passes the daemon's messages on, and returns why the stream has ended.
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
 	var fault error
-	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout), dropped: &s.dropped}
+	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
 	ended := streamed(ctx, s.client.streamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
 		var message pollMessage
 		if message.PollEvent, fault = apiconv.DecodePollEvent(m); fault != nil {
@@ -161,10 +176,10 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 		if m.ElapsedMs != nil {
 			message.began = pace.origin.date(message.Elapsed)
 		} else {
-			message.began = pace.origin.dateByNumber(peersample.StreamRequest{Interval: s.schedule.Interval}, message.Number)
+			message.began = pace.origin.dateByNumber(s.schedule.Interval, message.Number)
 		}
 		if message.origin = pace.origin; message.Arrived == nil {
-			message.turn = pace.arrived(message.Number, false)
+			message.turn = pace.arrived(message.Number)
 		}
 		select {
 		case messages <- message:

@@ -166,20 +166,17 @@ func TestLateResultOfPollIsRefused(t *testing.T) {
 	}
 }
 
-func TestStreamThatOpensLateIsReplaced(t *testing.T) {
+func TestTheRoundsOfAStreamThatOpensLateDoNotLookOld(t *testing.T) {
 	t.Parallel()
 	d, request, last, rounds := &eagerDaemon{firstPause: 1500 * time.Millisecond}, farAhead, uint64(0), 0
 	request.Interval = tick
 	for event, err := range d.client(t).Stream(t.Context(), request) {
-		if err != nil || event.Refusal != nil || event.Expired(event.DueAt) || event.Number <= last {
+		if err != nil || event.Refusal != nil || event.Expired(event.DueAt) || event.Number <= last || time.Since(event.DrawnAt) > fresh.Grace {
 			t.Fatalf("after event %d: %+v, %v", last, event, err)
 		}
 		if last, rounds = event.Number, rounds+1; rounds == 5 {
 			break
 		}
-	}
-	if d.calls.Load() < 2 {
-		t.Error("the late stream was kept")
 	}
 }
 
@@ -335,7 +332,7 @@ func TestADaemonsWordThatAPollExpiredIsPassedOnHoweverLate(t *testing.T) {
 		return true
 	}}
 	expired := peersample.PollEvent{Number: 2, Refusal: ErrExpired}
-	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(pace).arrived(2, false)})
+	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(pace).arrived(2)})
 	if !goesOn || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
 		t.Errorf("the reader got %v", got)
 	}

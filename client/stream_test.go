@@ -15,7 +15,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
 var (
@@ -23,7 +23,7 @@ var (
 	farAhead = peersample.StreamRequest{Request: peersample.Request{Count: 2}, Ahead: peersample.MaxAhead}
 )
 
-// scriptedDaemon streams its messages at once, and then nothing.
+// scriptedDaemon streams its messages as they are asked for, and then nothing.
 type scriptedDaemon struct {
 	peersamplev1connect.UnimplementedSamplerServiceHandler
 	script []*pb.StreamRoundsResponse
@@ -37,10 +37,6 @@ func (d *scriptedDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsReq
 	return errors.Join(err, ctx.Err())
 }
 
-func (*scriptedDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleResponse, error) {
-	return apiconv.EncodeRound(roundExpiringIn(time.Hour)), nil
-}
-
 func scripted(t *testing.T, script ...*pb.StreamRoundsResponse) *Client {
 	return clientOf(t, &scriptedDaemon{script: script})
 }
@@ -49,7 +45,7 @@ func dueIn(left time.Duration, number uint64, refusal error) *pb.StreamRoundsRes
 	round := roundExpiringIn(time.Hour)
 	round.DueAt = time.Now().Add(left)
 	for i := range round.Peers {
-		round.Peers[i].KeepUntil = round.DueAt.Add(5 * time.Second)
+		round.Peers[i].KeepUntil = round.Peers[i].ExpiresAt.Add(round.Peers[i].Age - core.Validity + 5*time.Second)
 	}
 	return apiconv.EncodeEvent(Event{Number: number, Round: round, Refusal: refusal})
 }
@@ -61,43 +57,10 @@ func first(events iter.Seq2[Event, error]) (Event, error) {
 	return event, err
 }
 
-func TestBacklogKeepsWhatIsStillOfUse(t *testing.T) {
-	past, future := arrival{due: clock.Now()}, arrival{due: clock.Now() + time.Hour}
-	refusal := future
-	refusal.Refusal = cutOff
-	for name, test := range map[string]struct {
-		added []arrival
-		want  []uint64
-	}{
-		"all are due":      {[]arrival{past, past, past}, []uint64{2}},
-		"some are ahead":   {[]arrival{past, past, future, future}, []uint64{1, 2, 3}},
-		"a refusal":        {[]arrival{past, future, refusal, future}, []uint64{2, 3}},
-		"a runaway daemon": {append(slices.Repeat([]arrival{future}, 2*maxBacklog), refusal), []uint64{2 * uint64(maxBacklog)}},
-	} {
-		b := newBacklog()
-		for i, a := range test.added {
-			a.Number = uint64(i)
-			if b.add(a); len(b.arrivals) > maxBacklog {
-				t.Fatalf("%s: %d are held", name, len(b.arrivals))
-			}
-		}
-		b.close()
-		var got []uint64
-		for a := range b.all {
-			got = append(got, a.Number)
-		}
-		if !slices.Equal(got, test.want) {
-			t.Errorf("%s: got %v, want %v", name, got, test.want)
-		}
-	}
-}
-
 func TestRefusalWithdrawsHeldRounds(t *testing.T) {
 	c := scripted(t, dueIn(time.Hour, 1, nil), dueIn(time.Hour, 2, nil), dueIn(time.Hour, 3, cutOff), dueIn(time.Second, 4, nil))
 	var got []uint64
-	request := farAhead
-	request.Interval = time.Hour // so that no stall of the machine makes the last round too late
-	for event, err := range peersample.WhenDue(t.Context(), c, request, nil) {
+	for event, err := range peersample.WhenDue(t.Context(), c, farAhead, nil) {
 		if got = append(got, event.Number); err != nil || event.Refusal == nil {
 			break
 		}
@@ -108,8 +71,9 @@ func TestRefusalWithdrawsHeldRounds(t *testing.T) {
 }
 
 func TestClockSetBackDoesNotPostponeARound(t *testing.T) {
+	asked := time.Now()
 	event, err := first(scripted(t, dueIn(time.Hour, 1, nil)).Stream(t.Context(), farAhead))
-	if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(event.DueAt) != 5*time.Second {
+	if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(asked) < 5*time.Second || time.Until(event.Peers[0].KeepUntil) > 5*time.Second {
 		t.Errorf("got %+v, %v", event, err)
 	}
 }

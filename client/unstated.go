@@ -13,17 +13,17 @@ import (
 // mostDrift is more than two hosts' clocks drift apart between two messages, and less than such a daemon's clock leaps.
 const mostDrift = 250 * time.Millisecond
 
-// dateByNumber is date for an event that is not drawn before its place in the schedule.
+// dateByNumber is date for a poll, which does not start before its place in the schedule.
 //
 // That daemon's numbers leap when its date is set forward. On one host the client sees that step too.
 // From another, the event seems to come from the future, and that counts as the same sign of a pause.
-func (o *origin) dateByNumber(schedule peersample.StreamRequest, number uint64) moment {
+func (o *origin) dateByNumber(interval time.Duration, number uint64) moment {
 	// An event that the client has asked for late seems to have been slow on its way. So latest must hardly creep, or each delay would put off the next.
 	if now := clock.Now(); o.heard != 0 {
 		o.heard = now - (now-o.heard)/creep
 	}
 	before := o.earliest.at
-	drawn := o.date(time.Duration(number-1)*schedule.Interval - schedule.Early(number))
+	drawn := o.date(time.Duration(number-1) * interval)
 	if before-o.earliest.at > mostDrift {
 		o.earliest.gains, drawn.gains = -1, -1
 	}

@@ -84,9 +84,9 @@ func TestPollsOfAFormerDaemonStayFreshThoughItsNumbersLeap(t *testing.T) {
 	}
 }
 
-func TestRoundsOfAFormerDaemonGoOnInANewStreamAfterItsNumbersLeap(t *testing.T) {
+func TestRoundsOfAFormerDaemonGoOnThoughItsNumbersLeap(t *testing.T) {
 	t.Parallel()
-	for leap, streams := range map[uint64]int32{0: 1, 600: 2} {
+	for _, leap := range []uint64{0, 600} {
 		d, rounds := &formerDaemon{leap: leap}, 0
 		for event, err := range clientOf(t, d).Rounds(t.Context(), farAhead.Request, tick) {
 			if err != nil || event.Refusal != nil || time.Until(event.DueAt) > 0 || event.Expired(time.Now()) {
@@ -96,7 +96,7 @@ func TestRoundsOfAFormerDaemonGoOnInANewStreamAfterItsNumbersLeap(t *testing.T) 
 				break
 			}
 		}
-		if d.streams.Load() != streams {
+		if d.streams.Load() != 1 {
 			t.Errorf("a leap of %d took %d streams", leap, d.streams.Load())
 		}
 	}
@@ -105,7 +105,7 @@ func TestRoundsOfAFormerDaemonGoOnInANewStreamAfterItsNumbersLeap(t *testing.T) 
 func TestLateRoundsOfAFormerDaemonHardlyPutOffItsSchedule(t *testing.T) {
 	began := clock.Now() - time.Minute
 	o := origin{earliest: moment{at: began}, latest: began, heard: began}
-	if o.dateByNumber(peersample.StreamRequest{Interval: time.Second}, 60); o.latest-began > 10*time.Millisecond {
+	if o.dateByNumber(time.Second, 60); o.latest-began > 10*time.Millisecond {
 		t.Errorf("by %v in a minute", o.latest-began)
 	}
 }

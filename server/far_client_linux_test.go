@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/host/fresh"
 )
 
 // carry passes on what it reads, each part after the delay of the moment.
@@ -157,7 +158,10 @@ func TestFarReaderThatStallsReportsWhatWasOnItsWay(t *testing.T) {
 		if check(t, err); told.missed.Load() > 0 {
 			return
 		}
-		if time.Sleep(300 * time.Millisecond); event.Number > 2000 {
+		if event.Number > 50 {
+			time.Sleep(fresh.Grace + 300*time.Millisecond)
+		}
+		if event.Number > 2000 {
 			t.Fatal("no round was reported")
 		}
 	}

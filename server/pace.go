@@ -46,9 +46,7 @@ func (p *pace) take(frame []byte) bool {
 		return false
 	}
 	said := pipe.ParsePace(frame)
-	if p.dropped.Add(said.Missed); !said.WantsMore {
-		p.dropped.SetOpen(said.Open)
-	} else if len(p.ready) < cap(p.ready) {
+	if p.dropped.Add(said.Missed); said.WantsMore && len(p.ready) < cap(p.ready) {
 		p.ready <- struct{}{}
 	}
 	return true

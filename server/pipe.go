@@ -177,7 +177,7 @@ type pipeEnd struct {
 
 func (p *pipeEnd) send(message any, failed bool) (err error) {
 	p.held, err = pipe.Append(p.held, p.codec, message, failed)
-	if err != nil || p.more {
+	if err != nil || p.more && len(p.held) < keptBytes {
 		return err
 	}
 	p.onClient(func() { _, err = p.conn.Write(p.held) })

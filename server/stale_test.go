@@ -88,14 +88,14 @@ func TestAClientThatIsPausedYieldsNoOverdueSingleRound(t *testing.T) {
 	}
 }
 
-// stumbling is a user that takes four intervals over one round in six, and then catches up.
+// stumbling is a user that takes four of its reader's intervals over one round in six, and then catches up.
 type stumbling struct{ user }
 
 func (s stumbling) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
 		for event, err := range s.user.StreamInto(ctx, buffer, request) {
 			if event.Number%6 == 3 {
-				sleep(ctx, 4*request.Interval)
+				sleep(ctx, 200*time.Millisecond)
 			}
 			if !yield(event, err) {
 				return

@@ -75,9 +75,15 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			dropped.Add(1)
 			continue
 		}
-		s.droppedRounds.Add(event.Number - sent - 1)
+		if m.GetOwnInterval() == nil {
+			s.droppedRounds.Add(event.Number - sent - 1)
+		}
 		sent = event.Number
-		c.more = !c.holdsLarge && (c.ready == nil || len(c.ready) > 0) && request.Early(event.Number+1) > 0
+		// A bunch goes out in one write, and so do the rounds by which a stream catches up.
+		untilDraw := func() time.Duration {
+			return began + time.Duration(sent)*interval - request.Early(sent+1) - s.now()
+		}
+		c.more = !c.holdsLarge && (c.ready == nil || len(c.ready) > 0) && (request.Early(sent+1) > 0 || c.ready != nil && untilDraw() <= 0)
 		reply := encoder.Event(event)
 		if c.holdsLarge { // only the messages of a small round are kept for the next
 			encoder = new(apiconv.Encoder)
@@ -91,10 +97,10 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			return err
 		}
 		if c.ready != nil {
-			c.awaitReady(ctx, interval)
+			c.awaitReady(ctx, max(interval, min(m.GetOwnInterval().AsDuration(), peersample.MaxInterval)))
 		} else if early := request.Early(event.Number + 1); !c.more && len(c.lag.unread) > 0 {
 			// The node's own sleep is cheaper, and will do if the reader cannot be behind by its end.
-			if untilDraw := began + time.Duration(event.Number)*interval - early - s.now(); max(untilDraw, 0) >= time.Until(c.lag.unread[0].readBy)+early {
+			if untilDraw := untilDraw(); max(untilDraw, 0) >= time.Until(c.lag.unread[0].readBy)+early {
 				sleep(ctx, untilDraw)
 				c.awaitReader(ctx, min(interval/2, readerCheck), func() bool { return c.behind(early) })
 			}

@@ -475,7 +475,10 @@ type StreamRoundsRequest struct {
 	Ahead *durationpb.Duration `protobuf:"bytes,3,opt,name=ahead,proto3" json:"ahead,omitempty"`
 	// Send this many messages at a time, which costs the daemon less. The first is
 	// sent "ahead" before its due_at, and the last must be within 3 s of its own.
-	Bunch         int32 `protobuf:"varint,4,opt,name=bunch,proto3" json:"bunch,omitempty"`
+	Bunch int32 `protobuf:"varint,4,opt,name=bunch,proto3" json:"bunch,omitempty"`
+	// For the reader of a paced pipe that keeps a schedule of its own, and has each round drawn as it asks: give
+	// the least interval and the longest ahead, and here the time between your rounds. Gaps in the numbers then mean nothing.
+	OwnInterval   *durationpb.Duration `protobuf:"bytes,5,opt,name=own_interval,json=ownInterval,proto3" json:"own_interval,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -536,6 +539,13 @@ func (x *StreamRoundsRequest) GetBunch() int32 {
 		return x.Bunch
 	}
 	return 0
+}
+
+func (x *StreamRoundsRequest) GetOwnInterval() *durationpb.Duration {
+	if x != nil {
+		return x.OwnInterval
+	}
+	return nil
 }
 
 type StreamRoundsResponse struct {
@@ -4540,12 +4550,13 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x12\n" +
 	"\x04have\x18\x03 \x01(\x05R\x04have\x12\x12\n" +
 	"\x04need\x18\x04 \x01(\x05R\x04need\x12\x12\n" +
-	"\x04pace\x18\x05 \x01(\x05R\x04pace\"\xc7\x01\n" +
+	"\x04pace\x18\x05 \x01(\x05R\x04pace\"\x85\x02\n" +
 	"\x13StreamRoundsRequest\x122\n" +
 	"\x05round\x18\x01 \x01(\v2\x1c.peersample.v1.SampleRequestR\x05round\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12/\n" +
 	"\x05ahead\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x05ahead\x12\x14\n" +
-	"\x05bunch\x18\x04 \x01(\x05R\x05bunch\"\x89\x02\n" +
+	"\x05bunch\x18\x04 \x01(\x05R\x05bunch\x12<\n" +
+	"\fown_interval\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\vownInterval\"\x89\x02\n" +
 	"\x14StreamRoundsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x05round\x18\x02 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05round\x122\n" +
@@ -5009,96 +5020,97 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	1,  // 5: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
 	57, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
 	57, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
-	2,  // 8: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
-	4,  // 9: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	56, // 10: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
-	3,  // 11: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
-	4,  // 12: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	57, // 13: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
-	11, // 14: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
-	56, // 15: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
-	3,  // 16: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
-	9,  // 17: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
-	2,  // 18: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
-	11, // 19: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
-	10, // 20: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
-	9,  // 21: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	57, // 22: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
-	10, // 23: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
-	4,  // 24: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
-	11, // 25: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	4,  // 26: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	19, // 27: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
-	57, // 28: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	23, // 29: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
-	26, // 30: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	23, // 31: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
-	25, // 32: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	57, // 33: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
-	4,  // 34: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	57, // 35: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	50, // 36: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	33, // 37: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	57, // 38: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	57, // 39: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
-	31, // 40: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	57, // 41: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	55, // 42: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	32, // 43: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	39, // 44: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	57, // 45: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	38, // 46: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	38, // 47: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	39, // 48: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	40, // 49: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	41, // 50: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	37, // 51: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	36, // 52: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	38, // 53: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
-	38, // 54: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
-	57, // 55: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	57, // 56: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 57: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 58: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 59: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	27, // 60: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
-	29, // 61: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	34, // 62: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	42, // 63: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	44, // 64: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	48, // 65: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	51, // 66: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	53, // 67: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 68: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 69: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 70: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 71: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	20, // 72: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	22, // 73: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	46, // 74: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 75: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 76: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 77: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	28, // 78: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
-	30, // 79: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	35, // 80: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	43, // 81: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	45, // 82: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	49, // 83: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	52, // 84: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	54, // 85: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 86: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 87: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 88: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 89: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	21, // 90: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	24, // 91: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	47, // 92: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	75, // [75:93] is the sub-list for method output_type
-	57, // [57:75] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	57, // 8: peersample.v1.StreamRoundsRequest.own_interval:type_name -> google.protobuf.Duration
+	2,  // 9: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
+	4,  // 10: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
+	56, // 11: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	3,  // 12: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
+	4,  // 13: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
+	57, // 14: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	11, // 15: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
+	56, // 16: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
+	3,  // 17: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
+	9,  // 18: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
+	2,  // 19: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
+	11, // 20: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
+	10, // 21: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
+	9,  // 22: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
+	57, // 23: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	10, // 24: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
+	4,  // 25: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
+	11, // 26: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
+	4,  // 27: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
+	19, // 28: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
+	57, // 29: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	23, // 30: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
+	26, // 31: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	23, // 32: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
+	25, // 33: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	57, // 34: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
+	4,  // 35: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	57, // 36: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	50, // 37: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	33, // 38: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	57, // 39: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	57, // 40: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	31, // 41: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	57, // 42: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	55, // 43: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	32, // 44: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	39, // 45: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	57, // 46: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	38, // 47: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	38, // 48: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	39, // 49: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	40, // 50: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	41, // 51: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	37, // 52: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	36, // 53: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	38, // 54: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	38, // 55: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	57, // 56: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	57, // 57: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 58: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 59: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 60: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	27, // 61: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
+	29, // 62: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	34, // 63: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	42, // 64: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	44, // 65: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	48, // 66: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	51, // 67: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	53, // 68: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 69: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 70: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 71: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 72: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	20, // 73: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	22, // 74: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	46, // 75: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 76: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 77: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 78: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	28, // 79: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
+	30, // 80: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	35, // 81: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	43, // 82: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	45, // 83: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	49, // 84: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	52, // 85: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	54, // 86: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 87: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 88: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 89: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 90: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	21, // 91: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	24, // 92: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	47, // 93: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	76, // [76:94] is the sub-list for method output_type
+	58, // [58:76] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }

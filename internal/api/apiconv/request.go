@@ -1,8 +1,10 @@
 package apiconv
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -42,6 +44,16 @@ func DecodeRequest(m roundRequest) peersample.Request {
 // EncodeStreamRequest needs a valid request.
 func EncodeStreamRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
 	return &pb.StreamRoundsRequest{Round: EncodeRequest(r.Request), Interval: durationpb.New(r.Interval), Ahead: durationpb.New(r.Ahead), Bunch: int32(r.Bunch)}
+}
+
+// EncodePacedRequest is EncodeStreamRequest for a reader that keeps the schedule itself. The daemon's own is
+// always ahead of it, so each round is drawn as it is asked for.
+func EncodePacedRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
+	pace := max(int(time.Duration(r.Count)*time.Second/r.Interval), 1)
+	r.Pace = min(cmp.Or(r.Pace, pace), pace)
+	m := EncodeStreamRequest(peersample.StreamRequest{Request: r.Request, Interval: peersample.MinInterval, Ahead: peersample.MaxAhead})
+	m.OwnInterval = durationpb.New(r.Interval)
+	return m
 }
 
 // DecodeStreamRequest is the inverse of EncodeStreamRequest. It does not validate.

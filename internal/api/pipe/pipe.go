@@ -14,7 +14,7 @@
 // A client that sends the header Peersample-Paced, and gets it back with the 101, sets the pace of its
 // stream: after each reply but a single vote, nothing more is drawn until it has sent a frame for that reply, which
 // it may do ahead. The frame is empty, or has 32 zero bytes for each round or result that the client has dropped
-// unused, and 32 that begin with a 1 for each round by which peers are only to rest longer. With one byte more it only reports those, and asks for nothing.
+// unused. With one byte more it only reports those, and asks for nothing.
 package pipe
 
 import (
@@ -54,7 +54,7 @@ func Append(b []byte, codec Codec, message any, failed bool) ([]byte, error) {
 }
 
 const (
-	// missedSize is what a missed round takes in a paced frame. The previous release reads and writes the same.
+	// missedSize is what a missed round takes in a paced frame.
 	missedSize = 32
 	// mostMissed keeps a frame within the limit on requests. No seat has to rest for so many rounds.
 	mostMissed = 500
@@ -65,27 +65,20 @@ type Pace struct {
 	// Missed rounds were dropped.
 	Missed    int
 	WantsMore bool
-	// Open rounds may yet be dropped, when the next is drawn. Only a frame that wants no more says so.
-	Open int
 }
 
 // AppendPace adds one.
 func AppendPace(b []byte, p Pace) []byte {
 	message := make([]byte, min(p.Missed, mostMissed)*missedSize)
 	if !p.WantsMore {
-		message = binary.BigEndian.AppendUint16(message, uint16(min(p.Open, mostMissed)))
+		message = append(message, 0)
 	}
 	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(len(message))), message...)
 }
 
 // ParsePace reads the message of a frame that AppendPace has made.
 func ParsePace(message []byte) Pace {
-	rest := message[len(message)-len(message)%missedSize:]
-	p := Pace{Missed: len(message) / missedSize, WantsMore: len(rest) == 0}
-	if len(rest) >= 2 {
-		p.Open = int(binary.BigEndian.Uint16(rest))
-	}
-	return p
+	return Pace{Missed: len(message) / missedSize, WantsMore: len(message)%missedSize == 0}
 }
 
 // Read returns the next frame's message, in buffer if that has room.

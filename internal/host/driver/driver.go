@@ -199,13 +199,13 @@ func (d *Driver) lock() core.Instant {
 		d.mu.Lock()
 		d.callers.Add(-1)
 	}
-	return d.advanceTo(d.Now())
+	d.lookAtDate(d.advanceTo(d.Now()))
+	return d.now
 }
 
 // advanceTo keeps the core's time from running backwards when two goroutines
 // read the clock in one order and take mu in the other.
 func (d *Driver) advanceTo(now core.Instant) core.Instant {
 	d.now = max(d.now, now)
-	d.lookAtDate(d.now)
 	return d.now
 }

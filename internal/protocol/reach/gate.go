@@ -25,25 +25,15 @@ const (
 	// Every spell of serving ends in a cut that has yet to be noticed, and begins while the view is
 	// still being drawn in haste. Once is no matter, but cuts can be timed to each start. So a spell of
 	// under shortSpell answers, the usual 30 s, makes a node wary until one has been longer. Its proof must
-	// then span a whole view and one waryParts more, by when it no longer hastens, and it stops
+	// then span a whole view, by when it no longer hastens, and it stops
 	// once it is waryAllowance answers behind.
 	shortSpell    = 600
-	waryParts     = 16
 	waryAllowance = 12
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )
-
-// Stock says how many draws a proof must span, since its winners are the first view.
-// Either number is enough.
-type Stock struct {
-	// Winners are enough to deal from while the rest are drawn, and Slots make a whole view.
-	Winners, Slots int
-	// Keeps is how long after its draw a winner is still in the view.
-	Keeps time.Duration
-}
 
 // Gate applies the rule.
 type Gate struct {
@@ -55,15 +45,15 @@ type Gate struct {
 	advanced time.Duration
 	// opened is the meter's count of answers when the node last began to serve.
 	opened uint64
-	// began is the tick of that start.
-	began int64
-	// far is the last step at which the node served, or had no hope of a start under its floor.
-	far time.Duration
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
+	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
+	learning time.Duration
+	// falling is when the latest fallTime ends.
+	falling time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
 	chokedUntil time.Duration
-	// soundings are due at this step, and spent is how many have yet to be earned back.
+	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
 	// calm is the last step without cause for any, or the end of a break from them.
@@ -71,15 +61,16 @@ type Gate struct {
 	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
 	hopeful bool
+	close   bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, far: now, need: need{falling: now, learning: now + joinTime}}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now}
 	g.Meter.moveTo(now)
-	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
+	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -105,19 +96,16 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
 	}
 	if g.wary {
-		stock.Slots += stock.Slots / waryParts
-		stock.Winners = stock.Slots
+		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
+		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
 	}
-	g.aim()
-	g.planSoundings(elapsed)
+	g.aim(elapsed)
 	m.estimate(g.Needed())
-	if !g.isNear() {
-		g.far = now
-	}
-	g.hopeful = g.Open() || m.seemsEnough(g.neededToStart())
+	g.close = g.isClose()
+	g.planSoundings(elapsed)
+	g.hopeful = g.Open() || g.close || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 

@@ -13,10 +13,10 @@ const (
 )
 
 // usualStock is that of the usual view.
-var usualStock = Stock{Winners: 260, Slots: 420, Keeps: 23500 * time.Millisecond}
+var usualStock = Stock{Draws: 367, Slots: 420, Keeps: 23500 * time.Millisecond}
 
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
-// otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second.
+// otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second, or wholly if it is pressed.
 // It also makes the soundings that the gate asks for.
 type rig struct {
 	*Gate
@@ -44,6 +44,8 @@ func newRig(t *testing.T, seed uint64, floor int, population, live float64) *rig
 
 func (r *rig) pace() float64 {
 	switch {
+	case r.Pressed():
+		return r.Wanted(0) * r.population / r.live
 	case r.Open():
 		return 20 + min(r.missed[r.now/step%patience]/step.Seconds(), 20)
 	case r.Hopeful():
@@ -72,6 +74,7 @@ func (r *rig) step() {
 			*missed++
 		}
 	}
+	r.Spend(soundingCost*r.Soundings(), 0)
 	for range r.Soundings() {
 		r.sounded++
 		if try := r.Meter.Sound(r.now, r.population); r.random.Float64() < r.live/r.population {
@@ -208,7 +211,7 @@ func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
 		r.live = 1000
 		return r.until(true, time.Minute)
 	}
-	if short, long := heal(0), heal(30*time.Second); short < long+2*time.Second || long > ordinaryJoin {
+	if short, long := heal(0), heal(30*time.Second); short < long+500*time.Millisecond || long > ordinaryJoin {
 		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
 	}
 }

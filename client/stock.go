@@ -61,9 +61,9 @@ func (s *stock) open() {
 // ask orders so many rounds. The first will be due in so long.
 func (s *stock) ask(count uint64, dueIn time.Duration) {
 	now := s.client.now()
-	for i := range time.Duration(count) {
-		within := min(dueIn+i*s.request.Interval, peersample.MaxAhead) + fresh.Grace
-		s.asked = append(s.asked, stocked{drawn: now, within: within, drops: s.drops})
+	for range count {
+		s.asked = append(s.asked, stocked{drawn: now, within: min(dueIn, peersample.MaxAhead) + fresh.Grace, drops: s.drops})
+		dueIn += s.request.Interval
 	}
 	s.end.ask(int(count), s.drops-s.told)
 	s.told = s.drops

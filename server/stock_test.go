@@ -116,7 +116,7 @@ func (h halting) StreamInto(ctx context.Context, buffer []peersample.Peer, reque
 	return func(yield func(peersample.Event, error) bool) {
 		for event, err := range h.user.StreamInto(ctx, buffer, request) {
 			h.running.Lock()
-			if h.running.Unlock(); !yield(event, err) { //nolint:staticcheck // it only waits
+			if h.running.Unlock(); !yield(event, err) {
 				return
 			}
 		}

@@ -184,20 +184,19 @@ func spoil(packet []byte, dice uint64) []byte {
 // challenge asks the victim for count signatures, as if to seat it. With forge,
 // every other request comes from an address that is not the attackers'.
 func (g *Agent) challenge(count int, forge bool, out Outbox) {
-	p, query := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat}, wire.PollPacket{Kind: wire.ShareQuery}
+	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat}
 	cannon := g.army.attack.Uses(scenario.Cannon)
-	var room [wire.ChallengeSize]byte
 	for range count {
 		var from prefix.Host
 		from, p.Host, p.Cookie = g.nextCaller()
 		if forge && g.random.oneIn(2) {
 			from, p.Cookie = g.forgedSource(cannon), 0
 		}
-		// Half ask for a brief answer, so the victim must keep trees of both forms. Those have a fresh share too.
-		if p.Nonce = g.nonce(purposeNoise); p.Nonce[len(p.Nonce)-1]%2 == 0 {
-			p.Token, p.Nonce = p.Nonce, wire.NonceOf(p.Nonce)
-			copy(query.Share[:], p.Nonce[:])
-			p.Offer = wire.AppendOffer(room[:0], g.replay.victimID, &query)
+		// Half have a fresh share. Once the victim has shown a ticket, a quarter have that.
+		p.Nonce, p.Share, p.Ticket = g.nonce(purposeNoise), wire.Share{}, g.replay.ticket
+		form := p.Nonce[len(p.Nonce)-1] % 4
+		if p.Short = form == 1 && p.Ticket != (wire.Ticket{}); form%2 == 0 {
+			copy(p.Share[:], p.Nonce[:])
 		}
 		out.Send(from, p.Host, g.encode(&p), 0)
 	}

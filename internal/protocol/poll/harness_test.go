@@ -2,7 +2,6 @@ package poll
 
 import (
 	"bytes"
-	"crypto/sha512"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -23,28 +22,6 @@ const (
 
 var testWire = wire.NewNetwork(testNetwork)
 
-// hashScheme is a quick stand-in that still binds key and message.
-type hashScheme struct{}
-
-type hashSigner sign.Key
-
-// Signer has the seed's real ID, with which replies are sealed.
-func (hashScheme) Signer(seed [32]byte) sign.Signer {
-	return hashSigner(sign.Ed25519{}.Signer(seed).Key())
-}
-
-func (s hashSigner) Key() sign.Key { return sign.Key(s) }
-
-func (s hashSigner) Sign(message []byte) sign.Signature {
-	return sha512.Sum512(append(s[:], message...))
-}
-
-func (hashScheme) Verify(claims []sign.Claim) {
-	for i := range claims {
-		claims[i].Valid = hashSigner(claims[i].Key).Sign(claims[i].Message) == claims[i].Signature
-	}
-}
-
 type datagram struct {
 	from, to prefix.Host
 	data     []byte
@@ -55,7 +32,6 @@ type world struct {
 	t      testing.TB
 	now    time.Duration
 	random *rand.Rand
-	scheme sign.Scheme
 	nodes  map[prefix.Host]*node
 	// carry is given each packet that is sent. It delivers it at once unless a test replaces it.
 	carry func(datagram)
@@ -70,8 +46,8 @@ type event struct {
 	do func()
 }
 
-func newWorld(t testing.TB, scheme sign.Scheme) *world {
-	w := &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), scheme: scheme, nodes: map[prefix.Host]*node{}}
+func newWorld(t testing.TB) *world {
+	w := &world{t: t, now: time.Hour, random: rand.New(rand.NewPCG(1, 2)), nodes: map[prefix.Host]*node{}}
 	w.carry = func(d datagram) { w.deliverAfter(0, d) }
 	return w
 }
@@ -127,8 +103,8 @@ type node struct {
 	host   prefix.Host
 	seed   [32]byte
 	signer sign.Signer
-	// signs has its callers take it for a node of an earlier release.
-	signs   bool
+	// session is that of queryFrom.
+	session seal.Session
 	cookies keyed.Hash
 	due     time.Duration
 }
@@ -139,7 +115,7 @@ func public(i int) prefix.Host { return prefix.V4(uint32(20<<8+i)<<16|1, 7946) }
 // start adds a node that replies with its address.
 func (w *world) start(host prefix.Host) *node {
 	n := &node{world: w, host: host, seed: w.secret()}
-	n.signer = w.scheme.Signer(n.seed)
+	n.signer = sign.Ed25519{}.Signer(n.seed)
 	w.nodes[host] = n
 	n.restart()
 	return n
@@ -149,7 +125,7 @@ func (w *world) start(host prefix.Host) *node {
 func (n *node) restart() {
 	w := n.world
 	n.cookies, n.due = keyed.New(w.random), Never
-	n.Core = New(Config{Network: testNetwork, Sealer: seal.NewResponder(testWire, n.seed), Scheme: w.scheme, Signer: n.signer, Random: rand.New(rand.NewChaCha8(w.secret())), Sampler: n, Outbox: n}, w.now)
+	n.Core = New(Config{Network: testNetwork, Sealer: seal.NewResponder(testWire, n.seed), Random: rand.New(rand.NewChaCha8(w.secret())), Sampler: n, Outbox: n}, w.now)
 	n.SetReply([]byte(n.host.String()), Never)
 }
 
@@ -158,7 +134,7 @@ func (n *node) cookieFor(h prefix.Host) uint64 { return n.cookies.Sum(h.Hi, h.Lo
 func (n *node) Vet(from, _ prefix.Host, query *wire.PollPacket) Source {
 	var rules prefix.Rules
 	cookie := n.cookieFor(from)
-	return Source{Admitted: rules.Admits(from), Proven: query.Cookie == cookie, Misaddressed: query.Kind != wire.TicketQuery && query.Target != n.host, Cookie: cookie, Prefix: rules.Of(from)}
+	return Source{Admitted: rules.Admits(from), Proven: query.Cookie == cookie, Misaddressed: query.Kind.HasShare() && query.Target != n.host, Cookie: cookie, Prefix: rules.Of(from)}
 }
 
 func (n *node) KeepCookie(prefix.Host, uint64) {}
@@ -191,7 +167,7 @@ func (n *node) sampled(peers ...*node) (dealt []Peer) {
 		if p.sessions[n] == nil {
 			p.sessions[n] = new(seal.Session)
 		}
-		dealt = append(dealt, Peer{Host: p.host, Key: p.signer.Key(), Cookie: p.cookieFor(n.host), Signs: p.signs, Session: p.sessions[n]})
+		dealt = append(dealt, Peer{Host: p.host, Key: p.signer.Key(), Cookie: p.cookieFor(n.host), Session: p.sessions[n]})
 	}
 	return dealt
 }
@@ -215,10 +191,35 @@ func (n *node) poll(request Request) *Poll {
 
 // queryFrom returns a query that proves its source.
 func (n *node) queryFrom(from prefix.Host) datagram {
-	query := wire.PollPacket{Kind: wire.Query, Cookie: n.cookieFor(from), Target: n.host, Data: []byte("red or blue?")}
+	query := n.ticketQuery()
+	query.Cookie = n.cookieFor(from)
 	n.world.queries++
 	binary.LittleEndian.PutUint64(query.Nonce[:], n.world.queries)
 	return datagram{from, n.host, testWire.AppendPoll(nil, &query)}
+}
+
+// ticketQuery is in the session that a first query has left.
+func (n *node) ticketQuery() wire.PollPacket {
+	if n.session == (seal.Session{}) {
+		share := seal.NewShare([32]byte{1})
+		first := wire.PollPacket{Kind: wire.ShareQuery, Target: n.host, Share: share.Public}
+		reply, _ := n.config.Sealer.Seal(&first, 0, nil)
+		session, _ := n.opener.Agree(&share, n.signer.Key(), n.host)
+		vote, _ := n.opener.Open(session, &first, &reply)
+		n.session = vote.Next
+	}
+	return wire.PollPacket{Kind: wire.TicketQuery, Ticket: n.session.Ticket, Data: []byte("red or blue?")}
+}
+
+// voteIn opens the node's reply to a query that queryFrom has made.
+func (n *node) voteIn(d datagram) seal.Vote {
+	query, reply := n.ticketQuery(), parse(n.world.t, d)
+	query.Nonce = reply.Nonce
+	vote, opens := n.opener.Open(n.session, &query, reply)
+	if !opens {
+		n.world.t.Fatalf("%x is no vote", d.data)
+	}
+	return vote
 }
 
 func (b *Ballot) isTrueVote() bool { return b.Err == nil && string(b.Reply) == b.peer.Host.String() }

@@ -3,7 +3,6 @@ package core
 import (
 	"flag"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,8 +14,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// These measure a node under its floor, whichever way it draws. The node can't tell attackers from honest prefixes that
-// are as steady. So the counts of a window's samples by prefix give the mean and variance of any such set's share, with no formula for the draws.
+// These measure a node under its floor, in the modelled network of depths_test.go.
 
 var (
 	lapNodes  = flag.Int("laps", 0, "measure so many nodes in each case")
@@ -38,15 +36,10 @@ func numbers(list string) (all []float64) {
 	return all
 }
 
-// trial is an outage that keeps every step's samples.
+// trial is an outage with more kinds of cuts and callers.
 type trial struct {
 	*outage
 	size int
-	// taken has the prefixes of each step's samples, or -1 for those drawn while attackers were silent.
-	taken [][]int32
-	// unsteady prefixes have been out of reach or out of the memory. The first cloudy ones are in capped ASes.
-	unsteady []bool
-	cloudy   int
 	// hides, if set, hides more honest prefixes.
 	hides func(i int, forSeat bool) bool
 	// first is the step from which windows count, and flipped when the node was last not pressed.
@@ -61,9 +54,9 @@ func newTrial(t *testing.T, size int, seed uint64) *trial {
 		r.outage = newOutage(t, size, seed)
 	} else {
 		// Each cloud has four times its cap of 2%.
-		r.cloudy = *lapClouds * size * 8 / 100
-		r.outage = newOutage(t, size+r.cloudy*3/4, seed)
-		r.hostile, r.floor = size*4/10, RightFloor(size)
+		cloudy := *lapClouds * size * 8 / 100
+		r.outage = newOutage(t, size+cloudy*3/4, seed)
+		r.hostile, r.floor, r.cloudy = size*4/10, RightFloor(size), cloudy
 		r.cfg.Rules.AS = byIndex(func(i int) int {
 			if i < r.cloudy {
 				return i % *lapClouds
@@ -72,7 +65,6 @@ func newTrial(t *testing.T, size int, seed uint64) *trial {
 		})
 	}
 	r.crowd()
-	r.unsteady = make([]bool, r.prefixes)
 	honest := r.honest
 	r.honest = func(i int, request, reply *wire.Packet) time.Duration {
 		if r.hides != nil && r.hides(i, request.Flags&wire.Seat != 0) {
@@ -84,29 +76,9 @@ func newTrial(t *testing.T, size int, seed uint64) *trial {
 		if *lapBeside > 0 {
 			_, _ = r.victim.Sample(r.now, Request{Count: *lapBeside}, nil)
 		}
-		var got []int32
 		r.victim.client.Open = *lapOpen
 		for r.owed += *lapPace; r.owed >= 80; r.owed -= 80 {
-			round, _ := r.victim.Sample(r.now, Request{Count: 20, Client: &r.victim.client}, nil)
-			step := &r.steps[len(r.steps)-1]
-			step.asked += 20
-			for _, peer := range round.Peers {
-				i := int32(indexOf(peer.Host))
-				if step.all++; r.isHostile(peer.Host) {
-					step.hostile++
-				} else if r.chances[peer.Challenged] == 0 {
-					i = -1
-				}
-				got = append(got, i)
-			}
-		}
-		r.taken = append(r.taken, got)
-		if r.now%(10*time.Second) == 0 && r.serving() && r.now-r.victim.changed > 20*time.Second {
-			var hosts []prefix.Host
-			for i := r.hostile; i < r.prefixes; i++ {
-				hosts = r.victim.memory.AppendHosts(hosts[:0], r.victim.x.Rules.Of(r.host(i)))
-				r.unsteady[i] = r.unsteady[i] || i%50 == 0 || !slices.ContainsFunc(hosts, func(h prefix.Host) bool { return r.isHost(i, h) })
-			}
+			r.round(&r.victim.client)
 		}
 	}
 	return r
@@ -121,47 +93,6 @@ func (r *trial) cut(percent float64) {
 	} else {
 		r.blocked = n
 	}
-	for i := range n {
-		r.unsteady[first+i] = true
-	}
-}
-
-// scatter is what one window gives any set of steady prefixes as large as the attackers'.
-type scatter struct{ filled, mean, deviation, share float64 }
-
-func (s scatter) margin() float64 { return (15 - s.mean) / s.deviation }
-
-// spreads has a window for each second from a step on.
-func (r *trial) spreads(from int) (all []scatter) {
-	const steps = int(5 * time.Minute / Step)
-	alike := func(i int32) bool {
-		return i >= 0 && (int(i) < r.hostile || !r.unsteady[i] && (r.cloudy == 0 || int(i) < r.cloudy))
-	}
-	var n, sum, squares, live float64
-	for i := range int32(r.prefixes) {
-		if alike(i) {
-			n++
-		}
-	}
-	counts, window, a := make([]float64, r.prefixes), odds{}, float64(r.hostile)
-	enter := func(k int, times float64) {
-		window = window.plus(r.steps[k], times)
-		for _, i := range r.taken[k] {
-			if alike(i) {
-				sum, squares, counts[i] = sum+times, squares+2*times*counts[i]+1, counts[i]+times
-			}
-		}
-	}
-	for k := from; k < len(r.taken); k++ {
-		if enter(k, 1); k-from >= steps {
-			enter(k-steps, -1)
-			if live = window.all * n / max(sum, 1); k%4 == 0 && window.all > 0 {
-				variance := a * (1 - a/live) * (squares - sum*sum/n) / (n - 1)
-				all = append(all, scatter{window.all / window.asked, 100 * a / live, 100 * math.Sqrt(variance) / window.all, 100 * window.hostile / window.all})
-			}
-		}
-	}
-	return all
 }
 
 var kinds = map[string]func(r *trial, percent float64, since time.Duration){
@@ -194,7 +125,7 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 	"newcomer": func(r *trial, percent float64, since time.Duration) {
 		if r.cut(percent); since == 0 {
 			r.boot(r.cfg)
-			r.first = len(r.taken)
+			r.first = len(r.steps)
 		}
 	},
 	"silences": func(r *trial, percent float64, since time.Duration) {
@@ -272,14 +203,13 @@ func TestLapsMargins(t *testing.T) {
 				packets, flows, worst, stops float64
 				// peaks has the most packets a second that any node sent for a minute, and for 10 s.
 				peaks [2]float64
-				n, sum, squares, predicted   float64
 				// These have each node's least margin in a full window, and in a half-filled one.
 				full, half []float64
 			)
 			return func(r *trial) {
 					r.settle(r.cfg)
 					r.idle(3 * time.Minute)
-					began, stopped := len(r.taken), 0.0
+					began, stopped := len(r.steps), 0.0
 					r.packets = 0
 					sent := []float64{0}
 					for since := time.Duration(0); since < lossTime; since += Step {
@@ -290,7 +220,6 @@ func TestLapsMargins(t *testing.T) {
 						}
 						sent = append(sent, r.packets)
 					}
-					spreads := r.spreads(max(r.first, began-int(4*time.Minute/Step)))
 					lock.Lock()
 					defer lock.Unlock()
 					for _, got := range r.steps[began:] {
@@ -303,24 +232,16 @@ func TestLapsMargins(t *testing.T) {
 					}
 					packets, stops = packets+r.packets, stops+stopped
 					peaks = [2]float64{max(peaks[0], peak(sent, time.Minute)), max(peaks[1], peak(sent, 10*time.Second))}
-					least := [2]float64{99, 99}
-					for k, s := range spreads {
-						if s.filled >= 0.95 {
-							if least[0] = min(least[0], s.margin()); k >= len(spreads)-300 {
-								n, sum, squares, predicted = n+1, sum+s.share, squares+s.share*s.share, predicted+s.deviation*s.deviation
-							}
-						}
-						if s.filled >= 0.5 {
-							least[1], worst = min(least[1], s.margin()), max(worst, s.share)
-						}
-					}
-					full, half = append(full, least[0]), append(half, least[1])
+					r.steps = r.steps[max(r.first, began-int(4*time.Minute/Step)):]
+					_, margin := r.worstWindows(0.95)
+					percent, halfMargin := r.worstWindows(0.5)
+					full, half, worst = append(full, margin), append(half, halfMargin), max(worst, percent)
 				}, func() string {
 					nodes := float64(*lapNodes)
 					slices.Sort(full)
 					slices.Sort(half)
-					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets (a minute %3.0f, 10 s %3.0f), %4.0f flows; late mean %5.2f, sd seen %.3f, by counts %.3f; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
-						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), peaks[0], peaks[1], flows/nodes, sum/n, math.Sqrt(squares/n-sum*sum/n/n), math.Sqrt(predicted/n),
+					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets (a minute %3.0f, 10 s %3.0f), %4.0f flows; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
+						100*served.all/served.asked, stops/nodes, packets/nodes/lossTime.Seconds(), peaks[0], peaks[1], flows/nodes,
 						full[len(full)/2], full[0], half[len(half)/2], half[0], worst)
 				}
 		})
@@ -395,7 +316,6 @@ func TestLapsTrading(t *testing.T) {
 			return func(r *trial) {
 					own := size / plan.own
 					r.outage.prefixes, r.hostile = size-size/10+plan.stocks*own, plan.stocks*own
-					r.unsteady = make([]bool, r.prefixes)
 					lastHeld, held, spare, budget := map[int]Instant{}, map[int]bool{}, []int{}, 0.0
 					spent := map[Instant][]int{}
 					call := func(i int) { r.victim.memory.Vouch(r.victim.x.Rules.Of(r.host(i)), r.host(i)) }

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // wantServed fails the test unless so many percent of the requests were served, at least and at most.
@@ -24,16 +22,16 @@ func (o *outage) wantMargin() {
 	}
 }
 
-func TestLossOfAQuarterIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
+func TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
 	t.Parallel()
 	stops := allowMisses(t, 2)
 	for seed, prefixes := range slices.Repeat([]int{200, 1500, 12_000}, 4) {
 		o := newOutage(t, prefixes, uint64(seed))
 		o.settle(Config{})
-		if o.lose(25); !stops.wantServed(o, 7*time.Minute) {
+		if o.lose(28); !stops.wantServed(o, 7*time.Minute) {
 			continue
 		}
-		if status := o.victim.status(); !status.Pressed || status.DrawsPerSecond < 60 || status.DrawsPerSecond > 100 {
+		if status := o.victim.status(); !status.Pressed || status.DrawsPerSecond != 40*(1+oneIf(prefixes > 2500)) {
 			t.Errorf("among %d prefixes it is pressed: %v, and draws %d a second", prefixes, status.Pressed, status.DrawsPerSecond)
 		}
 		o.lose(0)
@@ -143,7 +141,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 		bears, halted float64
 	}{
 		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
-		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 21, halted: 26},
+		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 21, halted: 27},
 		"a thin link":         {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
 		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 22},
 	} {
@@ -161,19 +159,19 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 	}
 }
 
-// A loss of 22% calls for 35 samples a second, and a node may require up to a fifth more than its count calls for.
-func TestMostNodesServeTwoRoundsASecondInALossOf22Percent(t *testing.T) {
+func TestTwoRoundsASecondAreServedInALossOf22Percent(t *testing.T) {
 	t.Parallel()
-	refused := allowMisses(t, 6)
+	refused := allowMisses(t, 1)
 	for seed := range uint64(16) {
 		o := newOutage(t, 3000, *sweepSeed+seed)
 		o.settle(Config{})
 		o.askAt(40)
 		o.lose(22)
 		refused.want(o.during(5*time.Minute).isFilled(1), "siege %d", o.salt)
-		if pace := o.victim.gate.Pace(); !o.serving() || pace > 50 {
+		if pace := o.victim.gate.Pace(); !o.serving() || pace > 40 {
 			t.Errorf("siege %d: it requires a pace of %.0f: %s", o.salt, pace, o.describe())
 		}
+		o.wantMargin()
 	}
 }
 
@@ -197,22 +195,17 @@ func TestMostNodesRefuseThreePointsUnderAHigherMinReach(t *testing.T) {
 // The network has grown by a fifteenth, and the publishers have just confirmed the old floor again.
 func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{22, 24, 25.5} {
+	for _, depth := range []float64{22, 24, 26} {
 		o := newOutage(t, 3000, 1)
 		o.settle(Config{MinPrefixes: 2250})
 		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: today})
-		o.lose(30)
+		o.lose(32)
 		o.during(time.Minute)
 		o.during(5*time.Minute).wantServed(t, 0, 0)
 		o.lose(0)
 		o.during(time.Minute)
 		o.lose(depth)
-		// Beyond a quarter a node may stop by chance, so there it has until it has served one full window.
-		got := o.during(6 * time.Minute)
-		for tries := 0; depth > 25 && !got.isFilled(1) && tries < 8; tries++ {
-			got = o.during(6 * time.Minute)
-		}
-		got.wantServed(t, 100, 100)
+		o.during(6*time.Minute).wantServed(t, 100, 100)
 		o.wantMargin()
 	}
 }
@@ -243,7 +236,7 @@ func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
 	o := newOutage(t, 3000, *sweepSeed)
 	o.ask = func() {}
 	o.settle(Config{})
-	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {21, 55}, {25, 100}, {0, DefaultDraws}} {
+	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {19, 40}, {28, 80}, {0, DefaultDraws}} {
 		o.lose(float64(c.loss))
 		if o.during(6 * time.Minute); o.victim.status().DrawsPerSecond > c.draws {
 			t.Errorf("at %d%% lost it draws %d a second for nobody", c.loss, o.victim.status().DrawsPerSecond)
@@ -254,19 +247,19 @@ func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
 // Each start renews the answers that a node may lack. The cut comes as the gate opens, and is healed as it closes.
 func TestCutsAtEveryStartUnderTheFloorGainAttackersLittle(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{28, 34, 45, 90} {
+	for _, depth := range []float64{32, 38, 45, 90} {
 		o := newOutage(t, 2000, *sweepSeed)
-		o.lose(24.5)
+		o.lose(28)
 		o.join(Config{})
 		var sum odds
 		for range 10 * time.Minute / Step {
-			if o.lose(24.5); o.victim.gate.Open() {
+			if o.lose(28); o.victim.gate.Open() {
 				o.lose(depth)
 			}
 			sum = sum.plus(o.during(Step), 1)
 		}
-		// They would have 13.25% without the cuts.
-		if sum.all == 0 || sum.due > 0.137*sum.all {
+		// They would have 13.89% without the cuts.
+		if sum.all == 0 || sum.due > 0.1434*sum.all {
 			t.Errorf("in cuts of %v%% they are due %.2f%% of %.0f samples", depth, 100*sum.due/sum.all, sum.all)
 		}
 	}
@@ -291,17 +284,60 @@ func (o *outage) silence(percent float64) {
 	o.silent = false
 }
 
-func TestNodeThatStopsInALossOfOverAQuarterCanTakeMinutesToServe(t *testing.T) {
+// Among 12,000 prefixes about one node in 30 is unlucky with its answers.
+func TestServiceReturnsSoonOnce72PercentAreBack(t *testing.T) {
 	t.Parallel()
-	late := false
-	for seed := uint64(1); seed <= 60 && !late; seed++ {
-		o := newOutage(t, 12_000, seed)
-		o.settle(Config{})
-		o.silence(25.5)
-		o.during(time.Minute)
-		late = !o.serving()
+	late := allowMisses(t, 2)
+	for prefixes, limit := range map[int]time.Duration{300: 30 * time.Second, 2000: 30 * time.Second, 12_000: 45 * time.Second} {
+		onSeeds(t, fmt.Sprint(prefixes), 6, func(t *testing.T, seed uint64) {
+			o := newOutage(t, prefixes, seed)
+			o.crowd()
+			o.settle(Config{})
+			o.lose(50)
+			o.during(time.Minute)
+			o.lose(28)
+			took := o.passUntil(true, 2*limit)
+			late.want(took <= limit, "%s takes %v", t.Name(), took)
+		})
 	}
-	knownbug.Shows(t, "slow-proof-in-a-loss", late, "it still refuses after a minute: %v", late)
+}
+
+// The depths are where a node draws most, where it sounds most, and a halt.
+func TestNodeKeepsToItsPacketsAtAnyDepth(t *testing.T) {
+	t.Parallel()
+	for prefixes, most := range map[int]float64{2000: 100, 12_000: 200} {
+		for _, depth := range []float64{28, 30.5, 33, 50} {
+			t.Run(fmt.Sprint(prefixes, " ", depth), func(t *testing.T) {
+				t.Parallel()
+				o := newOutage(t, prefixes, *sweepSeed)
+				o.crowd()
+				o.settle(Config{})
+				o.lose(depth)
+				o.during(time.Minute)
+				o.packets = 0
+				if o.during(5 * time.Minute); o.packets/300 > most {
+					t.Errorf("it sends %.0f packets a second", o.packets/300)
+				}
+			})
+		}
+	}
+}
+
+// A minute of the usual haste is too little for a proof there.
+func TestStartAtTheFloorAmongAsManyDeadTakesUnderAMinute(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []int{19, 21} {
+		onSeeds(t, fmt.Sprint(depth), 4, func(t *testing.T, seed uint64) {
+			s := newSiege(t, 7000, seed)
+			s.blocked = s.prefixes * depth / 100
+			saved := s.decayedDisk(1)
+			for i := range s.prefixes * 2 / 3 {
+				saved.Hosts = append(saved.Hosts, public(s.prefixes+i))
+			}
+			s.join(Config{Saved: saved})
+			s.passUntil(true, time.Minute)
+		})
+	}
 }
 
 // Neither may be taken for a full router. The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers.

@@ -135,10 +135,10 @@ func TestVainHopeCostsNoMoreDrawsThanServing(t *testing.T) {
 		s.settle(Config{})
 		s.blocked = s.prefixes / 2
 		s.passUntil(false, notice)
-		s.blocked = s.prefixes * 31 / 100
+		s.blocked = s.prefixes * 35 / 100
 		draws += s.draws(5*time.Minute) / nodes
 	}
-	if serving := DefaultDraws / 0.69; draws > serving {
+	if serving := DefaultDraws / 0.65; draws > serving {
 		t.Errorf("it draws %.1f times a second, and would serve with %.1f", draws, serving)
 	}
 }

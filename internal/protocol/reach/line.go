@@ -33,6 +33,11 @@ const (
 	usualDraws, usualSamples = 20, 80
 	// A caller is never held to over mostPace, which leaves the usual one room for an uneven clock.
 	mostPace = 0.95 * usualSamples
+	// Attackers gain turns if they trade each prefix once it has had its own, and the more, the longer a lap is. Those who
+	// trade a tenth a minute gain tradeGain for each second that it takes to draw as many seats as the network has prefixes.
+	tradeGain = 0.0005
+	// Among up to smallSize prefixes laps are short even at the lower rate, and the line is at most smallShare.
+	smallSize, smallShare = 2500, 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -79,15 +84,18 @@ func (l laps) leastReach(draws float64) float64 {
 	return reachFor(max(noise(draws), noise(usualSamples)))
 }
 
-// line is leastReach with room for the allowance, as far as that fits under LeastShare.
+// line adds room to leastReach for the allowance, and for attackers who trade prefixes. It does so only as far as the promised loss leaves room.
 func (l laps) line(draws float64) float64 {
-	least := l.leastReach(draws)
-	return max(min(least+lineUnder, LeastShare), least)
+	least, highest := l.leastReach(draws), LeastShare
+	if l.size <= smallSize {
+		highest = smallShare
+	}
+	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if l.leastReach(usualSamples/2) <= LeastShare {
+	if l.size <= smallSize && l.leastReach(usualSamples/2) <= LeastShare {
 		return usualSamples / 2
 	}
 	return usualSamples

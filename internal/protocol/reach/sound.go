@@ -1,6 +1,9 @@
 package reach
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // The usual draws can take minutes to tell a reach just over the line from one just under it. So a node that is in doubt
 // makes more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
@@ -33,6 +36,8 @@ const (
 	suspicionLasts = time.Second
 	// A start is ruled out while the tries of hopeTicks lie vainDoubt under the line, which is two standard errors.
 	hopeTicks, vainDoubt = 60, 2.0 * 2.0 / 2
+	// A node with hope makes hastyTries in half a minute.
+	hastyTries = 1500
 	// Soundings that may have filled the link are not tried again for soundingBreak.
 	soundingBreak = 30 * time.Second
 	// soundedTicks outlast every try that is open.
@@ -50,7 +55,7 @@ func (g *Gate) Spend(sounded, drawn int) {
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/2), 1.0, 0.0
-	if g.Open() {
+	if g.Open() || g.advanced < g.learning {
 		pace = g.soundingPace()
 		earns = servingEarns / pace
 	}
@@ -81,7 +86,11 @@ func (g *Gate) isClose() bool {
 		return false
 	}
 	run := m.latest(m.patience, hopeTicks)
-	return run.tries >= hopeTries && !run.isVain(line)
+	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
+	suffices := func(t tally) bool {
+		return t.live() >= g.Needed() && t.surprise(nearMiss*g.Needed())/float64(t.tries)*hastyTries >= math.Log(proofOdds)
+	}
+	return run.tries >= hopeTries && !run.isVain(line) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start.

@@ -38,7 +38,12 @@ func (v *View) sound() {
 	if now > all.last+notice && !v.gate.Close() {
 		all.lap = lap{}
 	}
-	for n := v.gate.Soundings(); n > 0 && v.memory.Len() > 0; n-- {
+	n := v.gate.Soundings()
+	if !v.gate.Open() {
+		// A start can wait, and must not cost the nodes of a full host their rounds.
+		n = int(float64(n) * v.x.Spare())
+	}
+	for ; n > 0 && v.memory.Len() > 0; n-- {
 		s := &sounding{alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
 		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
 		v.sounded.keep(p)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -25,10 +26,16 @@ type PollSchedule struct {
 	Interval time.Duration
 	// EachVote also yields each vote as it arrives, which costs more CPU.
 	EachVote bool
+	// Behind, from 0 to MaxAhead, starts the schedule as if it had been asked for so long ago: the polls of
+	// that time are made at once. It is for a reader that has had to drop the last polls of another.
+	Behind time.Duration
 }
 
 // Validate reports why no node would serve the schedule.
 func (s PollSchedule) Validate() error {
+	if s.Behind < 0 || s.Behind > MaxAhead {
+		return fmt.Errorf("%w: behind is %v, and must be from 0 to %v", ErrInvalidRequest, s.Behind, MaxAhead)
+	}
 	return cmp.Or(s.PollRequest.Validate(), StreamRequest{Request: s.Request, Interval: s.Interval}.Validate())
 }
 
@@ -63,7 +70,7 @@ const longestSkip = 3 * time.Second
 //
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
 // until a second after its timeout is dropped. So the reader never acts on old votes.
-// The polls that are open when the date is set forward are dropped too, with one [ErrExpired].
+// The polls that are open when the date is set forward are dropped too, and made again.
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
 // and [ErrExpired] if a poll goes stale that began when an event was already overdue.
@@ -101,6 +108,8 @@ type scheduler struct {
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
+	// makeUp says that the polls since then are wanted, however late.
+	makeUp bool
 	// skipUntil is longestSkip after the latest that has an event.
 	skipUntil core.Instant
 	// changed is raised when a poll has news, and when the next is due.
@@ -118,7 +127,8 @@ type scheduledPoll struct {
 	*openPoll
 	number  uint64
 	refusal error
-	began   core.Instant
+	// It began after the sign of a pause that was then the last.
+	sign, began core.Instant
 	// arrived has the votes that have yet to be yielded singly.
 	arrived []Vote
 	// owed says that the reader gets its outcome even if it goes stale: it has seen a vote, or had already waited too long when it began.
@@ -138,7 +148,8 @@ func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *schedu
 		user:      user,
 		end:       end,
 		schedule:  schedule,
-		began:     now,
+		began:     now - schedule.Behind,
+		makeUp:    true,
 		skipUntil: now + longestSkip,
 		changed:   clock.NewSignal(),
 	}
@@ -158,7 +169,8 @@ func (s *scheduler) stop() {
 func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 	s.awaited = s.node.driver.Now()
 	for waited := false; ctx.Err() == nil; waited = true {
-		held := s.dropStale() || s.behind()
+		s.dropStale()
+		held := s.behind()
 		if !held {
 			if err := s.node.driver.AwaitVerdict(ctx); err != nil {
 				return PollEvent{}, err
@@ -201,11 +213,13 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 	if present == s.started {
 		return nil
 	}
-	count := uint64(1)
-	if waited {
-		count = min(present-s.started, 1+mostMadeUp)
+	var late uint64
+	if s.makeUp {
+		late = uint64(MaxAhead / s.schedule.Interval)
+	} else if waited {
+		late = mostMadeUp
 	}
-	first := present - count + 1
+	first := present - min(present-s.started-1, late)
 	for number := first; number <= present; number++ {
 		p := s.start(ctx, number)
 		if errors.Is(p.refusal, ErrClosed) {
@@ -221,7 +235,7 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 			break
 		}
 	}
-	s.started = present
+	s.started, s.makeUp = present, false
 	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(present)*s.schedule.Interval)
 }
 
@@ -232,7 +246,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 		request.Query = s.schedule.NextQuery()
 		s.slowQuery = s.node.driver.Now()-called > fresh.Grace/2
 	}
-	p := &scheduledPoll{number: number, refusal: request.Validate(), began: s.node.driver.Now()}
+	p := &scheduledPoll{number: number, refusal: request.Validate(), sign: s.node.driver.LastSign(), began: s.node.driver.Now()}
 	if p.refusal == nil {
 		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
@@ -244,13 +258,18 @@ func (s *scheduler) timeLeft(p *scheduledPoll) time.Duration {
 	return fresh.PollEnd(p.began, s.schedule.Timeout) - s.node.driver.Now()
 }
 
-// dropStale drops the polls that are too old. One that is owed is left, as a refusal. So is the first of those that
-// a sign of a pause has caught, which it reports: a daemon's reader must hear soon, to look at its own date.
-func (s *scheduler) dropStale() (paused bool) {
+// dropStale drops the polls that are too old, or may be, for a sign of a pause. One that is owed is left, as a refusal.
+// Those after it that the sign has caught are made again.
+func (s *scheduler) dropStale() {
+	sign, rewound := s.node.driver.LastSign(), s.started
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
-		if s.node.driver.PausedSince(p.began) {
-			p.owed, paused = p.owed || !paused, true
-		} else if s.timeLeft(p) >= 0 {
+		paused := p.sign != sign
+		if paused && !p.owed {
+			rewound = min(rewound, p.number-1)
+		} else {
+			rewound = s.started
+		}
+		if !paused && s.timeLeft(p) >= 0 {
 			return false
 		}
 		if p.refusal == nil {
@@ -259,7 +278,10 @@ func (s *scheduler) dropStale() (paused bool) {
 		}
 		return !p.owed
 	})
-	return paused
+	if rewound < s.started {
+		s.started, s.makeUp = rewound, true
+		s.changed.Raise()
+	}
 }
 
 // takeEvent returns a vote that has arrived, or the oldest poll's outcome. Outcomes keep
@@ -268,7 +290,7 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	s.dropStale()
 	for i, p := range s.open {
 		s.collect(p)
-		event = PollEvent{Number: p.number, Elapsed: p.began - s.began}
+		event = PollEvent{Number: p.number, Elapsed: p.began - s.began - s.schedule.Behind}
 		switch {
 		case len(p.arrived) > 0:
 			event.Arrived, p.arrived, p.owed = &p.arrived[0], p.arrived[1:], true

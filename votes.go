@@ -55,7 +55,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		return PollResult{}, err
 	}
 	n, changed, eager := c.node, clock.NewSignal(), show != nil
-	began := n.driver.Now()
+	sign, began := n.driver.LastSign(), n.driver.Now()
 	p, err := c.startPoll(ctx, c.caller(&c.polls), request, poll.Request{Eager: eager, Urgent: eager || request.Quorum > 0, Changed: changed.Raise})
 	if err != nil {
 		return PollResult{}, err
@@ -72,7 +72,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case n.driver.Now() > fresh.PollEnd(began, request.Timeout) || n.driver.PausedSince(began) || event.Expired(n.config.WallClock()):
+		case n.driver.Now() > fresh.PollEnd(began, request.Timeout) || n.driver.LastSign() != sign || event.Expired(n.config.WallClock()):
 			return ErrExpired
 		}
 		if voted = voted || event.Arrived != nil; event.Votes == nil && !show(event) {

@@ -42,9 +42,9 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 	s.began, s.stopListening = s.service.now(), s.call.listen(&s.dropped)
 	defer s.stopListening()
 	s.call.eachVote = s.schedule.EachVote
-	for skipped := uint64(0); ; {
+	for skipped, first := uint64(0), s.began-s.schedule.Behind; ; {
 		err := s.whileRead(ctx, u.Polls(missed.With(ctx, &s.dropped), s.schedule), skipped)
-		s.schedule.Missed = 0
+		s.schedule.Missed, s.schedule.Behind = 0, 0
 		s.share.settleAll()
 		if err != nil {
 			return err
@@ -55,16 +55,11 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 				return err
 			}
 		}
-		skipped = s.present()
-		if sleep(ctx, s.began+time.Duration(skipped)*s.schedule.Interval-s.service.now()); ctx.Err() != nil {
+		skipped = uint64((s.service.now()-first)/s.schedule.Interval) + 1
+		if sleep(ctx, first+time.Duration(skipped)*s.schedule.Interval-s.service.now()); ctx.Err() != nil {
 			return whyEnded(ctx)
 		}
 	}
-}
-
-// present returns the number of the latest poll that is due.
-func (s *pollStream) present() uint64 {
-	return uint64((s.service.now()-s.began)/s.schedule.Interval) + 1
 }
 
 // whileRead delivers a schedule's events, numbered after those skipped. If one takes so long that all behind it

@@ -2,6 +2,7 @@ package clocks
 
 import (
 	"context"
+	"flag"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,7 @@ import (
 	"github.com/tessellate/peersample/test/harness"
 )
 
-// period is that of a host which keeps setting its date.
-const period = 32 * time.Second
+var period = flag.Duration("period", 32*time.Second, "how often the dates are set")
 
 // anySpan is from 0.6 s to a year. Half of them are under 10 s.
 func anySpan(random *rand.Rand) time.Duration {
@@ -117,11 +117,11 @@ func (w *world) stepDates(near, far time.Duration) {
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	inEveryWay(t, func(w *world, random *rand.Rand) {
 		w.read().wantPace(w.t, func() {
-			for _, step := range []func(*rand.Rand) time.Duration{anySpan, eitherWay} {
-				before := between(random, 0, period/2)
+			for i := range int(64 * time.Second / *period) {
+				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, *period/2)
 				time.Sleep(before)
 				w.stepDates(step(random), step(random))
-				time.Sleep(period - before)
+				time.Sleep(*period - before)
 			}
 		})
 	})
@@ -157,6 +157,6 @@ func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
 			harness.WaitReady(w.t, w.node, time.Minute)
 		}
 		time.Sleep(2 * time.Second)
-		counts.wantPace(w.t, func() { time.Sleep(period / 2) })
+		counts.wantPace(w.t, func() { time.Sleep(16 * time.Second) })
 	})
 }

@@ -98,8 +98,8 @@ func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
 	return min(lost, unseen)
 }
 
-// PausedSince reports whether there has been a sign of a pause since an instant. Even a short one makes votes stale.
-func (d *Driver) PausedSince(since core.Instant) (paused bool) {
-	d.Do(func(*core.Core, core.Instant) { paused = since <= d.pauses.signAt })
-	return paused
+// LastSign returns when there last was a sign of a pause. If that changes during a poll, its votes may be stale.
+func (d *Driver) LastSign() (at core.Instant) {
+	d.Do(func(*core.Core, core.Instant) { at = d.pauses.signAt })
+	return at
 }

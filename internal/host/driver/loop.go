@@ -103,7 +103,7 @@ func (l *loop) step(now core.Instant) int {
 	// A resting sampler needs its packets no sooner for being a voter's, and they cost less together.
 	// But that is a few milliseconds of work, for which only a patient voter's polls can wait.
 	keeps := !samplerDue && l.voting.patient() && l.longest == core.Rest
-	if !keeps {
+	if !keeps && len(l.kept.packets) > 0 {
 		l.receive(now, l.kept.packets, false)
 		l.kept.drop(len(l.kept.packets))
 	}
@@ -156,7 +156,7 @@ func (l *loop) step(now core.Instant) int {
 
 // prepare renews the secrets at every step, since polls take their nonces from them too.
 func (l *loop) prepare(now core.Instant, samplerDue bool) {
-	l.lockLast(now)
+	l.lookAtDate(l.lockLast(now))
 	defer l.mu.Unlock()
 	l.core.Reseed(l.Entropy)
 	l.core.SetLate(now - max(l.due, l.pacer.alarm))
@@ -174,6 +174,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
 	}
 	locked := l.lockLast(now)
 	defer l.mu.Unlock()
+	l.lookAtDate(locked)
 	for i := range packets {
 		if i > 0 && l.standsBack() {
 			l.mu.Unlock()
@@ -218,8 +219,8 @@ func (l *loop) flush(now core.Instant, last bool) {
 	if l.overflow.strained && (last || l.out.calls) {
 		l.expectReplies()
 	}
-	if l.voting.active && !holdsTrial(l.out.packets) {
-		l.out.putLast(yields)
+	if l.voting.active {
+		putYieldingLast(l.out.packets)
 	}
 	count := l.spacing.allowance(now, l.out.packets, l.voting.active)
 	if count == 0 {

@@ -5,8 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -45,8 +46,6 @@ type Request struct {
 	To     prefix.Host
 	Flags  wire.Flags
 	Cookie uint64
-	// Brief is that of the Contact, and spares a Pull its padding.
-	Brief bool
 	// Body is that of a Fetch.
 	Body  []byte
 	Tries Tries
@@ -54,6 +53,8 @@ type Request struct {
 	Patience time.Duration
 	// Aside keeps the request from counting toward Slow. Many quick ones would hide that the others are late.
 	Aside bool
+	// Unchecked takes a challenge's first Answer on trust, for counting who is there. Its Peer has no Key, and must not be seated.
+	Unchecked bool
 	// Moot, if set, reports that a reply is no longer worth a repeat.
 	Moot func() bool
 	// Done is called once: with the reply, which is good until it returns, or with nil.
@@ -85,8 +86,6 @@ type Contact struct {
 	// Direct is set if that is the local address at which the reply arrived.
 	Observed prefix.Host
 	Direct   bool
-	// Brief is set if the peer has sent a brief Answer, and so reads brief Pulls.
-	Brief bool
 }
 
 // requests holds what the node has asked.
@@ -100,17 +99,17 @@ type requests struct {
 	lateness lateness
 	load
 	edition wire.Edition
-	// far is nil until a host is marked.
-	far *limit.Recent
 }
 
 type request struct {
 	Request
-	// token is set only in a challenge.
-	nonce, token wire.Nonce
-	doubt        doubt
-	offer        *offer
-	tries        uint8
+	// echo is that of a long challenge, which a Cookie repeats.
+	nonce, echo wire.Nonce
+	// kept is the host's key, and short is set while the challenge is sent with that. Otherwise it offers a share, if offers is set.
+	kept          *keyring.Key
+	share         *keyring.Share
+	short, offers bool
+	tries         uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
 	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
@@ -128,11 +127,11 @@ func (x *Exchange) Ask(ask Request) {
 	}
 	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
 	if r.Kind == wire.Challenge {
-		r.token, r.Flags = x.newNonce(), r.Flags|wire.WantsFacts
-		r.nonce, r.offer = wire.NonceOf(r.token), x.offerTo(r.To)
+		r.Flags |= wire.WantsFacts
+		x.chooseProof(&r)
 	}
 	x.requests.open, x.requests.marks = append(x.requests.open, r), append(x.requests.marks, uint32(r.To.Lo))
-	x.try(&r)
+	x.transmit(&x.requests.open[len(x.requests.open)-1])
 }
 
 func (x *Exchange) newNonce() (nonce wire.Nonce) {
@@ -150,17 +149,15 @@ func (x *Exchange) Ping(to prefix.Host, done func(*Reply)) {
 }
 
 func (x *Exchange) transmit(r *request) {
+	p := wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: true, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body}
 	if r.Kind == wire.Challenge {
 		x.Counters.Challenges++
+		x.addProof(r, &p)
 	}
-	if x.offer = x.offer[:0]; r.offer != nil {
-		x.offer = wire.AppendOffer(x.offer, r.offer.id, new(r.query()))
-	}
-	x.Call(r.To, &wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: r.Brief, Nonce: r.nonce, Token: r.token, Offer: x.offer, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body})
+	x.Call(r.To, &p)
 }
 
-// AbandonPing gives up a ping at once, and reports whether the node had it open. No other
-// request ends so, since the nonce of a challenge can leak.
+// AbandonPing gives up a ping at once, and reports whether the node had it open.
 func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	i := x.requests.find(nonce, peer)
 	if i < 0 || x.requests.open[i].Kind != wire.Ping {
@@ -170,13 +167,13 @@ func (x *Exchange) AbandonPing(nonce wire.Nonce, peer prefix.Host) bool {
 	return true
 }
 
-// find returns the position of the open request with this peer, and this nonce or token, or -1.
+// find returns the position of the open request with this peer to which a reply with this nonce may belong, or -1.
 func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
 	for i, mark := range q.marks {
 		if mark != uint32(peer.Lo) {
 			continue
 		}
-		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.Kind == wire.Challenge && r.token == nonce) {
+		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce && nonce != wire.Nonce{} || r.kept != nil && r.nonce.Short() == nonce) {
 			return i
 		}
 	}
@@ -200,15 +197,13 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 	r, reply := &x.requests.open[i], &x.reply
 	*reply = Reply{Flags: p.Flags, Took: x.now - r.sent, Contact: Contact{Host: from, Cookie: p.Cookie}}
 	if p.Kind == wire.Cookie || p.Kind == wire.Answer {
-		reply.Observed, reply.Direct, reply.Brief = p.Host, p.Host == local, p.Brief
+		reply.Observed, reply.Direct = p.Host, p.Host == local
 	}
 	switch {
-	case r.answered || p.Nonce != r.nonce && p.Kind != wire.Cookie:
+	case r.answered || !r.isRepeatedBy(p):
 		return Unrequested
-	case p.Nonce != r.nonce:
-		x.onCookie(r, p.Cookie)
 	case r.Kind == wire.Challenge && p.Kind == wire.Answer:
-		return x.onAnswer(r, reply, p)
+		x.onAnswer(r, reply, p)
 	case r.Kind == wire.Pull && p.Kind == wire.Peers:
 		x.Counters.PullsAnswered++
 		reply.Tips = p.Tips
@@ -227,6 +222,14 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 		return Unrequested
 	}
 	return Taken
+}
+
+// isRepeatedBy reports whether a reply has the form of the nonce that its kind needs. Only the peer knows the whole, or its short part.
+func (r *request) isRepeatedBy(p *wire.Packet) bool {
+	if p.Short {
+		return r.kept != nil && p.Nonce == r.nonce.Short()
+	}
+	return p.Nonce == r.nonce || p.Kind == wire.Cookie
 }
 
 // reflected reports whether a reply is the node's own. A host that only echoes returns a request, and
@@ -276,13 +279,15 @@ func (x *Exchange) retryRequests() {
 		case int(r.tries) == len(waits) && r.putOff:
 			r.putOff, r.due = false, max(r.due+slowLastWait-waits[len(waits)-1], x.now+waits[0])
 			if r.Moot == nil || !r.Moot() {
-				x.try(r)
+				x.transmit(r)
 			}
 		case int(r.tries) == len(waits) && x.now < r.sent+r.Patience:
 			r.due = r.sent + r.Patience
 		case int(r.tries) == len(waits):
 			if r.Kind == wire.Pull {
 				x.Counters.PullsLost++
+			} else if r.short {
+				x.dropKey(r, sign.Key{}) // no long try has followed
 			}
 			q.close(i).Done(nil)
 		default:
@@ -296,7 +301,7 @@ func (x *Exchange) retryRequests() {
 			insists := r.Tries == Insist && (last || !slow)
 			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {
-				x.try(r)
+				x.transmit(r)
 			}
 		}
 	}

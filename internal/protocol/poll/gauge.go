@@ -28,8 +28,8 @@ type gauge struct {
 	// high says what the last reading was, and highAt when one last was so.
 	high   bool
 	highAt time.Duration
-	// allLate is set if no ping of it was prompt. A queue delays them all, while a split leaves some.
-	allLate bool
+	// It was taken at read. A ping or a vote last came back promptly at heard.
+	read, heard time.Duration
 	// These are round trips.
 	usual, latest time.Duration
 }
@@ -61,10 +61,18 @@ func (g *gauge) finish(read time.Duration) (high bool) {
 	if g.open, g.high = nil, v.answers < Witnesses/2; g.high {
 		g.highAt = read
 	}
-	g.allLate = v.answers == 0
+	if g.read = v.sent; v.answers > 0 {
+		g.hear(v.sent)
+	}
 	g.learn(v, usualDrift)
 	return g.high
 }
+
+func (g *gauge) hear(sent time.Duration) { g.heard = max(g.heard, sent) }
+
+// queued reports whether a high reading is of a queue, and not of a split. A queue delays
+// everything, while a split leaves some peers prompt. On a link that is known to be thin, it is a queue.
+func (g *gauge) queued(thin bool) bool { return g.high && (thin || g.heard < g.read) }
 
 func (g *gauge) learn(v *volley, drift time.Duration) {
 	if took := v.median(); took != Never {

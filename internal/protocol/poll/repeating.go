@@ -65,8 +65,11 @@ func (c *Core) BurstCut() bool { return c.burstCut }
 func (c *Core) repeat(now time.Duration, p *Poll) {
 	c.tail.watch(p)
 	waited, timeout := p.due-p.began, p.request.Timeout
+	if waited <= longestPatience && len(p.Settled) > 0 {
+		c.uplink.gauge.hear(now)
+	}
 	lastChance := p.repeats == 0 && waited >= timeout/3
-	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.queued(p) {
+	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.uplink.gauge.queued(c.uplink.limited(now)) {
 		c.askSilent(p)
 	}
 	next := (now - p.began) * 3 / 2
@@ -78,11 +81,6 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 		next = max(next, timeout/2)
 	}
 	p.due = min(p.began+next, p.deadline())
-}
-
-// queued reports whether the node has measured a queue on its link. That would hold up all of a poll's replies, and its pings too.
-func (c *Core) queued(p *Poll) bool {
-	return c.LinkStrained() || c.uplink.gauge.high && len(p.Settled) == 0
 }
 
 func (c *Core) askSilent(p *Poll) {

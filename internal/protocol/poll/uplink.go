@@ -91,7 +91,7 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 		capacity: newCapacity(now),
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		overdue:  overdueWatch{judged: now},
-		gauge:    gauge{began: past, highAt: past, usual: longestUsual},
+		gauge:    gauge{began: past, highAt: past, heard: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
 }
@@ -209,7 +209,7 @@ func (u *uplink) addUnchecked(bytes float64) {
 // On a clear link the doubt goes to the caller, unless a trial has delayed the reply.
 func (u *uplink) underWay(now, left time.Duration) bool {
 	g := &u.gauge
-	if g.high && (g.allLate || u.limited(now)) {
+	if g.queued(u.limited(now)) {
 		return now-left < max(g.latest, g.usual+margin)
 	}
 	return left == u.released && now-left < g.latest

@@ -28,8 +28,9 @@ const hungAfter = 5 * time.Second
 // goroutine, and must neither wait for the network nor change the round.
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
-// round is also dropped if one of its peers has expired, or if the reader comes
-// so late that the next is due, and 250 ms at least. The source is told how many rounds can be held, and of each that is dropped,
+// round is also dropped if one of its peers has expired, or if the reader comes so late that the next is due, and 250 ms
+// at least. Those that a step of the date expires before they are due are drawn again, and shown to early again.
+// The source is told how many rounds can be held, and of each that is dropped,
 // also as the loop ends. So the rounds that a slow reader does get are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
@@ -56,18 +57,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		awaitTurn := turns.Take()
 		reader.Go(func() {
 			awaitTurn()
-			for event, err := range source.Stream(reading, request) {
-				if err != nil {
-					h.end(err)
-					return
-				}
-				if event.Refusal == nil && early != nil {
-					early(event.Round)
-				}
-				h.add(event)
-				h.restWhileHung(reading)
-			}
-			h.end(ErrClosed)
+			h.end(h.read(reading, source, request, early))
 		})
 		for {
 			if h.comeBack(); ctx.Err() != nil {
@@ -98,6 +88,44 @@ type held struct {
 	back         chan struct{}
 	restingSince time.Time
 	err          error
+}
+
+// read returns why the stream has ended. A step of the date can expire the rounds that are held, and a new stream then replaces them.
+func (h *held) read(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) error {
+	var skipped uint64
+	var before time.Duration
+streams:
+	for {
+		for event, err := range source.Stream(ctx, request) {
+			if err != nil {
+				return err
+			}
+			caughtUp := time.Duration(event.Number-1)*h.interval > request.Behind
+			event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
+			if event.Refusal == nil && early != nil {
+				early(event.Round)
+			}
+			h.add(event)
+			if first := h.dropExpired(caughtUp); first.Number > 0 {
+				skipped, before = first.Number-1, event.Elapsed
+				request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(first.DueAt), 0), MaxAhead)
+				continue streams
+			}
+			h.restWhileHung(ctx)
+		}
+		return ErrClosed
+	}
+}
+
+// dropExpired drops all rounds, if it may and the oldest has expired. It then returns that one.
+func (h *held) dropExpired(may bool) (first Event) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if may && len(h.rounds) > 0 && h.rounds[0].Expired(time.Now()) {
+		first = h.rounds[0]
+		h.dropWhile(func() bool { return true })
+	}
+	return first
 }
 
 func (h *held) add(event Event) {

@@ -280,3 +280,41 @@ func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
 		}
 	})
 }
+
+// stepped is a node whose rounds all expire at a step of the date, if they were drawn before it.
+type stepped struct {
+	*peersample.Node
+	step time.Time
+}
+
+func (s stepped) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range s.Node.Stream(ctx, request) {
+			if err == nil && event.DrawnAt.Before(s.step) {
+				event.Peers[0].ExpiresAt = s.step
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestHeldRoundsThatAStepOfTheDateExpiresAreDrawnAgain(t *testing.T) {
+	harness.AmongPuppets(t, 600, func(t *testing.T, p *harness.Puppets) {
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Ahead: peersample.MaxAhead}
+		first, count := time.Now().Add(request.Ahead), uint64(0)
+		for event, err := range peersample.WhenDue(t.Context(), stepped{p.Node, first.Add(5100 * time.Millisecond)}, request, nil) {
+			due := first.Add(time.Duration(event.Number-1) * peersample.DefaultInterval)
+			if err != nil || event.Refusal != nil || event.Expired(time.Now()) || time.Since(due).Abs() > time.Millisecond {
+				t.Fatalf("round %d comes %v late, expired or with %v, %v", event.Number, time.Since(due), err, event.Refusal)
+			}
+			if count++; event.Number >= 60 {
+				break
+			}
+		}
+		if count < 59 {
+			t.Errorf("%d of 60 rounds came", count)
+		}
+	})
+}

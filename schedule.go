@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -26,17 +25,13 @@ type PollSchedule struct {
 	Interval time.Duration
 	// EachVote also yields each vote as it arrives, which costs more CPU.
 	EachVote bool
-	// Behind, from 0 to MaxAhead, starts the schedule as if it had been asked for so long ago: the polls of
-	// that time are made at once. It is for a reader that has had to drop the last polls of another.
+	// Behind is as in StreamRequest: the polls of that time are made at once.
 	Behind time.Duration
 }
 
 // Validate reports why no node would serve the schedule.
 func (s PollSchedule) Validate() error {
-	if s.Behind < 0 || s.Behind > MaxAhead {
-		return fmt.Errorf("%w: behind is %v, and must be from 0 to %v", ErrInvalidRequest, s.Behind, MaxAhead)
-	}
-	return cmp.Or(s.PollRequest.Validate(), StreamRequest{Request: s.Request, Interval: s.Interval}.Validate())
+	return cmp.Or(s.PollRequest.Validate(), StreamRequest{Request: s.Request, Interval: s.Interval, Behind: s.Behind}.Validate())
 }
 
 // PollEvent is the result of a poll, the reason for none, its round, or a vote that has just arrived.

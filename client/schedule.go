@@ -39,7 +39,7 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 				s.open[1] = openPoll{pollStart{moment: s.asked}, true} // a daemon that is always too late must not look idle
 			}
 			if s.giveUp(^uint64(0)); !s.stopped {
-				err = c.sleep(ctx, s.skip(s.schedule.Interval, s.last))
+				err = c.sleep(ctx, s.skip())
 			}
 		}
 		if err != nil && !s.stopped {
@@ -89,10 +89,14 @@ type opening struct {
 	skipped uint64
 }
 
-// skip moves on to the next stream, given the last number that this one used. It returns how long it is until that may begin.
-func (o *opening) skip(interval time.Duration, last uint64) time.Duration {
-	elapsed := clock.Now() - o.asked.at
-	o.skipped += max(last, uint64(elapsed/interval)+1)
+// skip moves on to the next stream, and returns how long it is until that may begin. It makes up for the polls that a step of the date has cost.
+func (s *pollStream) skip() time.Duration {
+	interval, elapsed := s.schedule.Interval, clock.Now()-s.asked.at+s.schedule.Behind
+	due, again := max(s.last, uint64(elapsed/interval)+1), uint64(0)
+	if s.client.frozenSince(s.asked) {
+		again = min(due-s.last, uint64(peersample.MaxAhead/interval))
+	}
+	s.skipped, s.schedule.Behind = s.skipped+due-again, time.Duration(again)*interval
 	return interval - elapsed%interval
 }
 
@@ -206,7 +210,7 @@ func (s *pollStream) nextQuery() []byte {
 func (s *pollStream) untilNextQuery() time.Duration {
 	interval := s.schedule.Interval
 	lead := min(queryLead, interval/4)
-	return interval - (clock.Now()-s.asked.at+lead)%interval
+	return interval - (clock.Now()-s.asked.at+s.schedule.Behind+lead)%interval
 }
 
 // deliver yields a message if it is of use, and reports whether the stream is to be kept.

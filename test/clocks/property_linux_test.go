@@ -2,7 +2,6 @@ package clocks
 
 import (
 	"context"
-	"flag"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -15,7 +14,8 @@ import (
 	"github.com/tessellate/peersample/test/harness"
 )
 
-var period = flag.Duration("period", 32*time.Second, "how often the dates are set")
+// period is that of a host which keeps setting its date.
+const period = 4 * time.Second
 
 // anySpan is from 0.6 s to a year. Half of them are under 10 s.
 func anySpan(random *rand.Rand) time.Duration {
@@ -117,11 +117,11 @@ func (w *world) stepDates(near, far time.Duration) {
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	inEveryWay(t, func(w *world, random *rand.Rand) {
 		w.read().wantPace(w.t, func() {
-			for i := range int(64 * time.Second / *period) {
-				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, *period/2)
+			for i := range int(64 * time.Second / period) {
+				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, period/2)
 				time.Sleep(before)
 				w.stepDates(step(random), step(random))
-				time.Sleep(*period - before)
+				time.Sleep(period - before)
 			}
 		})
 	})

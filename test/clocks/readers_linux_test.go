@@ -73,10 +73,14 @@ func (w *world) allReaders(ctx context.Context) map[string]reader {
 		}
 	}
 	rounds := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(twenty), Ahead: durationpb.New(ahead)}
-	polls := &pb.StreamPollsRequest{Poll: &pb.PollRequest{Count: 20}}
 	for protocol, date := range protocols {
-		readers["rounds by "+protocol] = checked(date, roundLimit, decoded(stream[pb.StreamRoundsResponse](ctx, w.socket, protocol, "StreamRounds", rounds), apiconv.DecodeEvent, ofRound))
-		readers["polls by "+protocol] = checked(date, pollLimit, decoded(stream[pb.StreamPollsResponse](ctx, w.socket, protocol, "StreamPolls", polls), apiconv.DecodePollEvent, ofPoll))
+		readers["rounds by "+protocol] = checked(date, roundLimit, func(time.Duration) reader {
+			return decoded(stream[pb.StreamRoundsResponse](ctx, w.socket, protocol, "StreamRounds", rounds), apiconv.DecodeEvent, ofRound)
+		})
+		readers["polls by "+protocol] = checked(date, pollLimit, func(behind time.Duration) reader {
+			polls := &pb.StreamPollsRequest{Poll: &pb.PollRequest{Count: 20}, Behind: durationpb.New(behind)}
+			return decoded(stream[pb.StreamPollsResponse](ctx, w.socket, protocol, "StreamPolls", polls), apiconv.DecodePollEvent, ofPoll)
+		})
 	}
 	return readers
 }
@@ -89,13 +93,13 @@ func (w *world) client(d *date) *client.Client {
 	return c
 }
 
-// checked is the check of docs/reference.md, "Stale rounds". Each range over messages opens a new stream.
-func checked(date *date, limit time.Duration, messages reader) reader {
+// checked is the check of docs/reference.md, "Stale rounds".
+func checked(date *date, limit time.Duration, open func(behind time.Duration) reader) reader {
 	return func(yield func(event, error) bool) {
-		for {
+		for next := clock.Now(); ; {
 			start, asked := clock.Now(), clock.Now()
 			askedOn := date.now()
-			for e, err := range messages {
+			for e, err := range open(min(max(start-next, 0), peersample.MaxAhead)) {
 				now := clock.Now()
 				start = min(start, now-e.elapsed)
 				age := now - (start + e.elapsed)
@@ -106,7 +110,7 @@ func checked(date *date, limit time.Duration, messages reader) reader {
 				if err == nil && stale {
 					break
 				}
-				if !yield(e, err) || err != nil {
+				if next = start + e.elapsed + peersample.DefaultInterval; !yield(e, err) || err != nil {
 					return
 				}
 			}

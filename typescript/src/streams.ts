@@ -8,6 +8,7 @@ import type { Peer, PollEvent, PollResult, PollSchedule, RoundEvent, RoundSchedu
 
 const DEFAULT_INTERVAL_MS = 250;
 const DEFAULT_TIMEOUT_MS = 700;
+const MAX_BEHIND_MS = 3000;
 
 /** Returns how long a poll may take. */
 export const timeoutOf = (request: { timeoutMs?: number }) => request.timeoutMs || DEFAULT_TIMEOUT_MS;
@@ -19,7 +20,7 @@ interface Stream<Message, Event> {
   method: string;
   /** The time from a draw until its message is due. */
   takesMs: number;
-  request(missed?: number): object;
+  request(missed: number | undefined, behindMs: number): object;
   decode(message: Message, drawn: Moment): { event: Event; peers: Peer[] };
   /** Runs between the reader's turn and the next draw. */
   prepare?(): Promise<void>;
@@ -33,14 +34,16 @@ async function* paced<Message extends Timed, Event>(
   schedule: RoundSchedule,
   stream: Stream<Message, Event>,
 ): AsyncGenerator<Event | { refusal: Refusal }, void, void> {
-  const dueMs = (schedule.intervalMs || DEFAULT_INTERVAL_MS) + stream.takesMs;
+  const intervalMs = schedule.intervalMs || DEFAULT_INTERVAL_MS;
+  const dueMs = intervalMs + stream.takesMs;
   const call = daemon.begin(schedule.signal);
   try {
-    for (let missed = schedule.missed; ; missed = 0) {
+    for (let missed = schedule.missed, behindMs = 0; ; missed = 0) {
+      let next = performance.now() - behindMs;
       const { pipe, stopwatch, first } = await persist(call, async () => {
         const pipe = await daemon.openPipe(call, stream.method, { "peersample-paced": "1" });
         const stopwatch = new Stopwatch();
-        pipe.send(stream.request(missed));
+        pipe.send(stream.request(missed, behindMs));
         pipe.owesRound = true;
         return { pipe, stopwatch, first: await call.wait(pipe.receive<Message>(), stream.takesMs) };
       });
@@ -49,7 +52,12 @@ async function* paced<Message extends Timed, Event>(
         const { event, peers } = message.refusal
           ? { event: { refusal: messages.decodeRefusal(message.refusal) }, peers: [] }
           : stream.decode(message, drawn);
-        if (!drawn.isFresh(peers, stream.takesMs + GRACE_MS)) break;
+        if (!drawn.isFresh(peers, stream.takesMs + GRACE_MS)) {
+          // The next stream makes up for what a step of the date has cost.
+          behindMs = drawn.ageMs() === Infinity ? Math.min(performance.now() - next, MAX_BEHIND_MS) : 0;
+          break;
+        }
+        next = performance.now() - drawn.ageMs() + intervalMs;
         pipe.owesRound = false;
         yield event;
         call.throwIfCancelled();
@@ -89,10 +97,11 @@ export function polls(daemon: Daemon, schedule: PollSchedule): AsyncGenerator<Po
   return paced(daemon, schedule, {
     method: "StreamPolls",
     takesMs: timeoutOf(schedule),
-    request(missed): api.StreamPollsRequestJson {
+    request(missed, behindMs): api.StreamPollsRequestJson {
       const poll = messages.encodePollRequest({ ...schedule, missed, query: nextQuery() });
       asking = poll.query;
-      return { poll, name, interval: messages.encodeDuration(schedule.intervalMs) };
+      const behind = behindMs > 0 ? messages.encodeDuration(behindMs) : undefined;
+      return { poll, name, interval: messages.encodeDuration(schedule.intervalMs), behind };
     },
     decode(message: api.StreamPollsResponseJson, drawn) {
       const result = messages.decodeResult(message.result ?? {}, drawn);

@@ -1237,7 +1237,9 @@ type StreamPollsRequest struct {
 	// Also send each vote as it arrives.
 	EachVote bool `protobuf:"varint,3,opt,name=each_vote,json=eachVote,proto3" json:"each_vote,omitempty"`
 	// Lets SetQuery change the query. It changes that of every open stream with the name.
-	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Up to 3 s. The stream starts as if it had been asked for so long ago, and makes the polls of that time at once.
+	Behind        *durationpb.Duration `protobuf:"bytes,5,opt,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1300,13 @@ func (x *StreamPollsRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *StreamPollsRequest) GetBehind() *durationpb.Duration {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 type StreamPollsResponse struct {
@@ -4607,12 +4616,13 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05asked\x18\x01 \x01(\v2\x1d.peersample.v1.SampleResponseH\x00R\x05asked\x12/\n" +
 	"\aarrived\x18\x02 \x01(\v2\x13.peersample.v1.VoteH\x00R\aarrived\x125\n" +
 	"\x06result\x18\x03 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06resultB\a\n" +
-	"\x05event\"\xac\x01\n" +
+	"\x05event\"\xdf\x01\n" +
 	"\x12StreamPollsRequest\x12.\n" +
 	"\x04poll\x18\x01 \x01(\v2\x1a.peersample.v1.PollRequestR\x04poll\x125\n" +
 	"\binterval\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\binterval\x12\x1b\n" +
 	"\teach_vote\x18\x03 \x01(\bR\beachVote\x12\x12\n" +
-	"\x04name\x18\x04 \x01(\tR\x04name\"\x85\x02\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x121\n" +
+	"\x06behind\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x06behind\"\x85\x02\n" +
 	"\x13StreamPollsResponse\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x125\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.peersample.v1.PollResponseH\x00R\x06result\x122\n" +
@@ -5036,81 +5046,82 @@ var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	10, // 21: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 22: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
 	57, // 23: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
-	10, // 24: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
-	4,  // 25: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
-	11, // 26: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
-	4,  // 27: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
-	19, // 28: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
-	57, // 29: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
-	23, // 30: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
-	26, // 31: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
-	23, // 32: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
-	25, // 33: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	57, // 34: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
-	4,  // 35: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	57, // 36: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	50, // 37: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	33, // 38: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	57, // 39: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	57, // 40: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
-	31, // 41: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	57, // 42: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	55, // 43: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	32, // 44: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	39, // 45: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	57, // 46: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	38, // 47: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	38, // 48: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	39, // 49: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	40, // 50: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	41, // 51: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	37, // 52: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	36, // 53: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	38, // 54: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
-	38, // 55: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
-	57, // 56: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	57, // 57: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 58: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 59: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 60: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	27, // 61: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
-	29, // 62: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	34, // 63: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	42, // 64: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	44, // 65: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	48, // 66: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	51, // 67: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	53, // 68: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 69: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 70: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 71: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 72: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	20, // 73: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	22, // 74: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	46, // 75: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 76: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 77: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 78: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	28, // 79: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
-	30, // 80: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	35, // 81: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	43, // 82: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	45, // 83: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	49, // 84: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	52, // 85: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	54, // 86: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 87: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 88: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 89: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 90: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	21, // 91: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	24, // 92: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	47, // 93: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	76, // [76:94] is the sub-list for method output_type
-	58, // [58:76] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	57, // 24: peersample.v1.StreamPollsRequest.behind:type_name -> google.protobuf.Duration
+	10, // 25: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
+	4,  // 26: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
+	11, // 27: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
+	4,  // 28: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
+	19, // 29: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
+	57, // 30: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	23, // 31: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
+	26, // 32: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
+	23, // 33: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
+	25, // 34: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
+	57, // 35: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
+	4,  // 36: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
+	57, // 37: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	50, // 38: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	33, // 39: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	57, // 40: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	57, // 41: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	31, // 42: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	57, // 43: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	55, // 44: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	32, // 45: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	39, // 46: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	57, // 47: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	38, // 48: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	38, // 49: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	39, // 50: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	40, // 51: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	41, // 52: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	37, // 53: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	36, // 54: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	38, // 55: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	38, // 56: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	57, // 57: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	57, // 58: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 59: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 60: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 61: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	27, // 62: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
+	29, // 63: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	34, // 64: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	42, // 65: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	44, // 66: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	48, // 67: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	51, // 68: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	53, // 69: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 70: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 71: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 72: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 73: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	20, // 74: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	22, // 75: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	46, // 76: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 77: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 78: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 79: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	28, // 80: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
+	30, // 81: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	35, // 82: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	43, // 83: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	45, // 84: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	49, // 85: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	52, // 86: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	54, // 87: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 88: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 89: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 90: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 91: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	21, // 92: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	24, // 93: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	47, // 94: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	77, // [77:95] is the sub-list for method output_type
+	59, // [59:77] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }

@@ -33,12 +33,12 @@ func DecodePollRequest(m *pb.PollRequest) peersample.PollRequest {
 
 // EncodeSchedule needs a valid schedule.
 func EncodeSchedule(s peersample.PollSchedule) *pb.StreamPollsRequest {
-	return &pb.StreamPollsRequest{Poll: EncodePollRequest(s.PollRequest), Interval: durationpb.New(s.Interval), EachVote: s.EachVote}
+	return &pb.StreamPollsRequest{Poll: EncodePollRequest(s.PollRequest), Interval: durationpb.New(s.Interval), EachVote: s.EachVote, Behind: durationpb.New(s.Behind)}
 }
 
 // DecodeSchedule is the inverse of EncodeSchedule. It does not validate.
 func DecodeSchedule(m *pb.StreamPollsRequest) peersample.PollSchedule {
-	return peersample.PollSchedule{PollRequest: DecodePollRequest(m.GetPoll()), Interval: m.GetInterval().AsDuration(), EachVote: m.GetEachVote()}
+	return peersample.PollSchedule{PollRequest: DecodePollRequest(m.GetPoll()), Interval: m.GetInterval().AsDuration(), EachVote: m.GetEachVote(), Behind: m.GetBehind().AsDuration()}
 }
 
 // EncodePollResult returns the message for a poll's result.

@@ -199,3 +199,20 @@ func TestASuddenLossGivesAttackersClocksNoMoreSay(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Each is too short for peers' clocks to show, but a proof outlasts several.
+func TestShortFreezesDoNotAddUpUnseen(t *testing.T) {
+	t.Parallel()
+	const each, gap = 1200 * time.Millisecond, 12500 * time.Millisecond
+	for seed := range uint64(6) {
+		c := newClocks(t, 5000, seed, dates["right dates"])
+		c.passWhile(true, Validity)
+		for range 2 {
+			c.lost += each
+			c.idle(gap)
+		}
+		if c.voided == 0 {
+			t.Errorf("seed %d: peers have become %v older than they seem", seed, c.lost)
+		}
+	}
+}

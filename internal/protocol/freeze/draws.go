@@ -10,8 +10,9 @@ import (
 
 const (
 	// keptEach random draws are kept of each of the last keptPeriods. A proof waits for the end of its first one, so they are short.
+	// They reach back beyond the oldest proof that is dealt, or short freezes could add up unseen.
 	period                = 250 * time.Millisecond
-	keptEach, keptPeriods = mostWitnesses, int64(12 * time.Second / period)
+	keptEach, keptPeriods = mostWitnesses, int64(28 * time.Second / period)
 	// The draws of the latestPeriods, the present one included, are no witnesses. They may follow the freeze.
 	latestPeriods = int64(1750 * time.Millisecond / period)
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.
@@ -48,7 +49,7 @@ type witness struct {
 func (d *draws) at(number int64) *batch {
 	b := &d.periods[uint64(number)%uint64(keptPeriods)]
 	if b.number != number {
-		*b = batch{number: number}
+		*b = batch{number: number, kept: b.kept[:0]}
 	}
 	return b
 }
@@ -95,7 +96,7 @@ func (d *draws) latest(now time.Duration, lead int32) (all, ahead int) {
 
 // witnesses appends the oldest to an empty list.
 func (d *draws) witnesses(now time.Duration, list []witness) []witness {
-	for ago := keptPeriods - 1; ago >= latestPeriods; ago-- {
+	for ago := keptPeriods - 1; ago >= latestPeriods && len(list) < mostWitnesses; ago-- {
 		b := d.at(int64(now/period) - ago)
 		list = append(list, b.kept[:min(len(b.kept), mostWitnesses-len(list))]...)
 	}

@@ -3,7 +3,7 @@
 // A virtual machine's clocks can stop while it is frozen. Every proof then seems younger than it is, and
 // the node would return peers that are long gone. Peers' clocks have run on, and each Answer states one.
 //
-//	A check challenges 24 witnesses, which are peers that the node drew about 11 seconds ago. It compares each one's
+//	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
 //	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
 //
 // So no date has to be right. A check begins when the host has seen a sign of a pause, or when

@@ -41,7 +41,9 @@ type options struct {
 	world.Options
 	name, use, via, application string
 	// folder is empty unless the program is one.
-	folder                      string
+	folder string
+	// ages are those of the daemons in turn.
+	ages                        []time.Duration
 	mix                         bool
 	daemons, count, quorum, nth int
 	replyBytes                  uint
@@ -69,7 +71,8 @@ func (o *options) flags() *flag.FlagSet {
 	flags := flag.NewFlagSet("steady", flag.ContinueOnError)
 	o.AddFlags(flags)
 	flags.BoolVar(&o.Public, "public", true, "use real /16s, in a network namespace; with false, /22s of loopback")
-	flags.DurationVar(&o.Age, "age", 0, "first let each daemon live so long in virtual time, among far peers that call it as it calls them; needs -life and a folder")
+	flags.Func("age", "first let the daemons live for these `times`, such as 4m+16m, in virtual time and among far peers that call them as they call; "+
+		"needs -life and a folder", o.setAges)
 	flags.StringVar(&o.use, "use", "stream", "what the client does: stream (a second ahead), call (for each round), vote (by a schedule), poll (a call for each), idle, "+
 		"or program, which leaves the voting to the application")
 	flags.StringVar(&o.via, "via", "", "json, grpc or library, in place of the Go client")
@@ -86,6 +89,18 @@ func (o *options) flags() *flag.FlagSet {
 	flags.DurationVar(&o.warmUp, "warmup", 25*time.Second, "how long all serve before they are measured")
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "how long they are measured")
 	return flags
+}
+
+func (o *options) setAges(list string) error {
+	o.ages = nil
+	for text := range strings.SplitSeq(list, "+") {
+		age, err := time.ParseDuration(text)
+		if err != nil || age <= 0 {
+			return errors.New("want positive times")
+		}
+		o.ages = append(o.ages, age)
+	}
+	return nil
 }
 
 func (o *options) polls() bool { return o.use == "vote" || o.use == "poll" || o.use == "program" }
@@ -133,7 +148,7 @@ func (o *options) findProgram() error {
 	if info, err := os.Stat(o.Program); err == nil && info.IsDir() {
 		o.folder = o.Program
 	}
-	aged := o.Age > 0
+	aged := o.ages != nil
 	switch o.Far, o.Mirror = aged, aged; {
 	case aged && (o.folder == "" || o.Life == 0):
 		return errors.New("-age needs -life, and a folder that bench/build has made")

@@ -56,6 +56,9 @@ func (b *build) start(ctx context.Context, index int, demand float64, dir string
 	context.AfterFunc(ctx, func() { _ = n.link.Close() })
 	n.voters.queriesPerSecond = demand * b.Challenges / world.UsualDraws * b.rounds * float64(b.count)
 	o := b.Options
+	if b.ages != nil {
+		o.Age = b.ages[index%len(b.ages)]
+	}
 	o.Challenges, o.Pulls = demand*o.Challenges, demand*o.Pulls
 	if b.polls() {
 		o.Seated, o.Votes = n.voters.seated, true

@@ -139,7 +139,7 @@ func (b *build) reportHits(out io.Writer) {
 		lifelong.Add(ever)
 	}
 	fmt.Fprintf(out, "  its peers proved their keys: %v", counted)
-	if b.Age > 0 {
+	if b.ages != nil {
 		fmt.Fprintf(out, "; over its life: %v", lifelong)
 	}
 	fmt.Fprintln(out)

@@ -82,9 +82,6 @@ func (c Challenge) Box(network *wire.Network, seed [32]byte, at prefix.Host, tra
 	return box
 }
 
-// IsBox reports whether an Answer has a box in its signature's place.
-func IsBox(s sign.Signature) bool { return s[len(s)-1] == boxMark }
-
 // Open returns the session for later queries, if a box was sealed for this challenge in the session that it offered.
 func (c Challenge) Open(session seal.Session, box sign.Signature, transcript []byte) (_ seal.Session, ok bool) {
 	size := 1 + chacha20poly1305.Overhead

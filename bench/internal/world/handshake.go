@@ -31,8 +31,8 @@ const mostHolders = 1 << 15
 type handshakes struct {
 	tree   wire.Tree
 	opener *seal.Caller
-	// offers says that the daemon offers anyone a share, and so the others do too.
-	offers bool
+	// offers says that the daemon offers shares, and former that it does so as release 0.8 did. Its callers then do too.
+	offers, former bool
 	// holders are callers that have agreed a key with the daemon.
 	holders []holder
 	// keys spares an ageing world from working out a node's keys at each meeting.
@@ -43,13 +43,16 @@ type offer struct {
 	form    form
 	share   seal.Share
 	session seal.Session
-	// sent is the challenge.
+	secret  seal.Secret
+	// sent is the challenge, and echo what a Cookie would repeat of it.
 	sent []byte
+	echo wire.Nonce
 }
 
 type holder struct {
 	host    prefix.Host
 	session seal.Session
+	secret  seal.Secret
 }
 
 type nodeKeys struct {
@@ -60,7 +63,8 @@ type nodeKeys struct {
 // fake is an attacker's key at one address. It takes a fresh one for each meeting, unless it may still hold a seat and wants its votes to count.
 type fake struct {
 	number uint64
-	met    time.Duration
+	// It has had that key since taken, and was last challenged at met.
+	taken, met time.Duration
 }
 
 // seedOf returns the secret of the node at an address.
@@ -79,9 +83,9 @@ func (w *world) meet(at prefix.Host) *nodeKeys {
 		last, _ := w.polls.rekeyed.Load(at)
 		f, known := last.(fake)
 		if !known || w.now-f.met > seatedFor+time.Second {
-			f.number, keys = f.number+1, nil
+			f.number, f.taken = f.number+1, w.now
 		}
-		w.polls.rekeyed.Store(at, fake{f.number, w.now})
+		w.polls.rekeyed.Store(at, fake{f.number, f.taken, w.now})
 	}
 	if keys == nil {
 		seed := w.polls.seedOf(at)
@@ -96,9 +100,14 @@ func (w *world) meet(at prefix.Host) *nodeKeys {
 	return keys
 }
 
-// answer takes up any offer that it can. A signed Answer gets the longest path, since most draws go to the busiest nodes.
-// It returns what the challenge asked for, and what it got.
-func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) (_ []byte, asked, given form) {
+// isRekeyed reports whether an attacker has just taken a fresh key.
+func (w *world) isRekeyed(at prefix.Host) bool {
+	last, known := w.polls.rekeyed.Load(at)
+	return known && last.(fake).taken == w.now
+}
+
+// answer returns a node's Answer, and how that proves its key. A signed one gets the longest path, since most draws go to the busiest nodes.
+func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([]byte, form) {
 	keys := w.meet(at)
 	answer := wire.Packet{Kind: wire.Answer, Flags: wire.Seals, Nonce: challenge.Nonce, Cookie: at.Lo, Host: w.daemon, Key: keys.Key()}
 	if w.Service != nil {
@@ -107,21 +116,31 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) (_
 	if challenge.Flags&wire.WantsFacts != 0 {
 		answer.Facts = wire.Facts{Clock: uint32((time.Duration(w.born.UnixNano()) + w.now) / (time.Second / wire.ClockTicks)), Size: uint16(w.Prefixes)}
 	}
-	old := former.Challenge(packet)
-	w.offers = w.offers || old.IsFor(sign.Key{})
-	if asked = map[wire.Kind]form{wire.ShareQuery: withShare, wire.TicketQuery: withTicket}[old.Kind()]; old.IsFor(answer.Key) {
+	old, given := former.Challenge(packet), withShare
+	w.former = w.former || old.Kind() != 0
+	w.offers = w.offers || old.IsFor(sign.Key{}) || challenge.Share != wire.Share{}
+	switch {
+	case old.IsFor(answer.Key):
 		answer.Signature = old.Box(w.network, w.polls.seedOf(at), at, w.network.AppendTranscript(nil, &answer, at))
-		return w.network.AppendMarshal(nil, &answer), asked, asked
+		if old.Kind() == wire.TicketQuery {
+			given = withTicket
+		}
+	case challenge.Short:
+		answer.Short, given = true, withTicket
+		keys.Tag(&answer, challenge.Ticket, at)
+	case challenge.Share != wire.Share{} && w.agrees(at):
+		keys.Box(&answer, challenge.Share, at)
+	default:
+		w.tree.Build(slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey)))
+		w.tree.Address(&answer, 0)
+		answer.Signature, given = keys.Sign(w.network.AppendTranscript(nil, &answer, at)), signed
 	}
-	w.tree.Build(slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey)))
-	w.tree.Address(&answer, 0)
-	answer.Signature = keys.Sign(w.network.AppendTranscript(nil, &answer, at))
-	return w.network.AppendMarshal(nil, &answer), asked, signed
+	return w.network.AppendMarshal(nil, &answer), given
 }
 
 // usualForm is that of a caller that has never met the daemon.
 func (w *world) usualForm() form {
-	if w.offers {
+	if w.offers && w.Seated != nil {
 		return withShare
 	}
 	return signed
@@ -132,7 +151,7 @@ func (w *world) challenger(f form) (prefix.Host, offer) {
 	for f == withTicket && len(w.holders) > 0 {
 		i, last := w.random.IntN(len(w.holders)), len(w.holders)-1
 		if h := w.holders[i]; w.answers(h.host) {
-			return h.host, offer{form: f, session: h.session}
+			return h.host, offer{form: f, session: h.session, secret: h.secret}
 		}
 		w.holders[i], w.holders = w.holders[last], w.holders[:last]
 	}
@@ -150,13 +169,18 @@ func freshOffer(f form) offer {
 // challenge returns a request's packet and its nonce.
 func (w *world) challenge(cookie uint64, o *offer) ([]byte, wire.Nonce) {
 	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat | wire.WantsFacts, Cookie: cookie, Nonce: w.nonce(), Host: w.daemon}
-	o.sent = w.network.AppendMarshal(nil, &p)
-	switch o.form {
-	case withTicket:
+	if !w.former {
+		p.Short, p.Ticket, p.Share = o.form == withTicket, o.session.Ticket, o.share.Public
+	}
+	if p.Short {
+		p.Nonce = p.Nonce.Short()
+	}
+	o.echo = p.Echo()
+	switch o.sent = w.network.AppendMarshal(nil, &p); {
+	case w.former && o.form == withTicket:
 		former.Challenge(o.sent).Offer(wire.TicketQuery, *w.polls.id.Load(), o.session.Ticket[:])
-	case withShare:
+	case w.former && o.form == withShare:
 		former.Challenge(o.sent).Offer(wire.ShareQuery, sign.Key{}, o.share.Public[:])
-	case signed:
 	}
 	return o.sent, p.Nonce
 }
@@ -164,7 +188,7 @@ func (w *world) challenge(cookie uint64, o *offer) ([]byte, wire.Nonce) {
 // hostileChallenge is one of a flood. Its share has no secret, since nobody opens the Answer.
 func (w *world) hostileChallenge(from caller) []byte {
 	var o offer
-	if w.offers || w.FloodKind == Shares {
+	if w.FloodKind == Shares {
 		o.form = withShare
 		binary.LittleEndian.PutUint64(o.share.Public[1:], w.random.Uint64())
 	}
@@ -175,24 +199,33 @@ func (w *world) hostileChallenge(from caller) []byte {
 // verifies reports whether the daemon's Answer proves its key, and leaves any session to the caller's polls.
 func (w *world) verifies(at prefix.Host, answer *wire.Packet, o offer) bool {
 	w.polls.met.Delete(at)
-	transcript := w.network.AppendTranscript(nil, answer, w.daemon)
-	if !former.IsBox(answer.Signature) {
+	transcript, proved := w.network.AppendTranscript(nil, answer, w.daemon), false
+	switch _, boxed := answer.Box(); {
+	case answer.Short:
+		proved = w.opener.HasTag(answer, &o.secret, w.daemon)
+	case !boxed:
 		// Most of an ageing world's time would go into signatures that a measured one checks anyway.
 		claim := []sign.Claim{{Key: answer.Key, Signature: answer.Signature, Message: transcript, Valid: w.ageing}}
 		if !w.ageing {
 			sign.Ed25519{}.Verify(claim)
 		}
 		return claim[0].Valid
+	case w.ageing && isHostile(prefixOf(at)):
+		return true
+	case w.former:
+		if o.form == withShare {
+			o.session, _ = w.opener.Agree(&o.share, answer.Key, w.daemon)
+		}
+		o.session, proved = former.Challenge(o.sent).Open(o.session, answer.Signature, transcript)
+	default:
+		o.secret, proved = w.opener.Unbox(answer, &o.share, w.daemon)
+		o.session = o.secret.Session(seal.TicketOf(o.share.Public))
 	}
-	if o.form == withShare {
-		o.session, _ = w.opener.Agree(&o.share, answer.Key, w.daemon)
+	if proved && w.Seated != nil && !w.ageing {
+		w.polls.met.Store(at, o.session)
 	}
-	session, opened := former.Challenge(o.sent).Open(o.session, answer.Signature, transcript)
-	if opened && w.Seated != nil && !w.ageing {
-		w.polls.met.Store(at, session)
+	if proved && o.form == withShare && !isHostile(prefixOf(at)) {
+		w.holders = append(w.holders[max(0, len(w.holders)-mostHolders):], holder{at, o.session, o.secret})
 	}
-	if opened && o.form == withShare && !isHostile(prefixOf(at)) {
-		w.holders = append(w.holders[max(0, len(w.holders)-mostHolders):], holder{at, session})
-	}
-	return opened
+	return proved
 }

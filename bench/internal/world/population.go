@@ -39,7 +39,7 @@ func (w *world) populate() {
 			size = max(1, w.Nodes/w.Prefixes)
 		}
 		for range size {
-			w.places = append(w.places, place{inPrefix: p, leaves: lifetime(w.Life, w.random)})
+			w.places = append(w.places, place{inPrefix: p, born: -lifetime(w.Life, w.random), leaves: lifetime(w.Life, w.random)})
 		}
 	}
 	w.firsts = append(w.firsts, len(w.places))
@@ -88,5 +88,10 @@ func (w *world) answers(h prefix.Host) bool {
 	if p >= w.Prefixes || w.isCut(h) {
 		return false
 	}
-	return isHostile(p) || h == w.hostAt(w.firsts[p]+w.numberOf(h)%w.sizeOf(p), 0)
+	return isHostile(p) || h == w.hostAt(w.placeOf(h), 0)
+}
+
+func (w *world) placeOf(honest prefix.Host) int {
+	p := prefixOf(honest)
+	return w.firsts[p] + w.numberOf(honest)%w.sizeOf(p)
 }

@@ -31,7 +31,7 @@ func (p *Polls) Ask(from prefix.Host, cookie uint64, query []byte) *Question {
 	_, _ = rand.Read(q.Nonce[:wire.ShortNonce]) // documented never to fail
 	if session, agreed := p.Queue.met.Load(from); agreed {
 		q.session = session.(seal.Session)
-		q.Kind, q.Ticket = wire.TicketQuery, q.session.Ticket
+		q.Kind, q.Ticket = q.session.Kind(), q.session.Ticket
 		return q
 	}
 	share := seal.NewShare(keyed.Fresh())

@@ -210,10 +210,10 @@ func (w *world) call(elapsed time.Duration) {
 	}
 }
 
-// challengeAs sends a challenge. An attacker brings a fresh share wherever an honest caller would bring any key.
+// challengeAs sends a challenge. An attacker always brings a fresh share.
 func (w *world) challengeAs(f form, hostile bool) {
 	if hostile {
-		w.ask(caller{host: w.fake()}, request{kind: wire.Challenge, offer: freshOffer(f)})
+		w.ask(caller{host: w.fake()}, request{kind: wire.Challenge, offer: freshOffer(withShare)})
 		return
 	}
 	from, offer := w.challenger(f)
@@ -259,6 +259,7 @@ func (w *world) ask(from caller, r request) {
 	case wire.Challenge:
 		var packet []byte
 		packet, p.Nonce = w.challenge(from.cookie, &r.offer)
+		w.open[r.offer.echo] = r
 		w.post(from.host, packet)
 	case wire.Pull:
 		p.Flags, p.Brief = wire.Long, true
@@ -299,10 +300,13 @@ func (w *world) serve(at prefix.Host, p *wire.Packet, packet []byte) {
 		ping := wire.Packet{Kind: wire.Ping, Flags: p.Flags & wire.Seat, Nonce: w.nonce(), Host: w.daemon}
 		w.mirror(func() { w.send(w.honestHost(), &ping) })
 	case p.Kind == wire.Challenge:
-		answer, asked, given := w.answer(at, p, packet)
+		answer, given := w.answer(at, p, packet)
 		w.after(delay, func() { w.post(at, answer) })
-		w.noteProof(given)
-		w.mirror(func() { w.challengeAs(asked, hostile) })
+		// Under a fresh key that Answer is of no use, and a long Challenge follows.
+		if !p.Short || !hostile || !w.isRekeyed(at) {
+			w.noteProof(given)
+			w.mirror(func() { w.challengeAs(given, hostile) })
+		}
 	case p.Kind == wire.Pull && hostile:
 		reply.Kind, reply.Tips = wire.Peers, list(w.fake)
 		w.after(delay, func() { w.send(at, &reply) })
@@ -316,6 +320,7 @@ func (w *world) serve(at prefix.Host, p *wire.Packet, packet []byte) {
 func (w *world) settle(at prefix.Host, p *wire.Packet) {
 	r, open := w.open[p.Nonce]
 	delete(w.open, p.Nonce)
+	delete(w.open, r.offer.echo)
 	switch {
 	case !open:
 		return
@@ -330,7 +335,9 @@ func (w *world) settle(at prefix.Host, p *wire.Packet) {
 	case !w.verifies(at, p, r.offer):
 		return
 	default:
-		w.polls.id.Store(new(p.Key))
+		if !p.Short {
+			w.polls.id.Store(new(p.Key))
+		}
 		if !isHostile(prefixOf(at)) {
 			w.holder = caller{at, p.Cookie}
 		}

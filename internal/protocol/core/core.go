@@ -91,6 +91,7 @@ func New(cfg Config, now Instant) *Core {
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
 		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
+		Witnessed:     func() Instant { return c.freeze.Covered() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
@@ -109,12 +110,15 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.SetUse(exchange.Use{Prefixes: max(c.memory.Len(), int(c.gate.Size.Required())), Votes: c.polls != nil || c.NetworkVotes(), Serving: c.serving})
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
-	c.freeze.Advance()
-	c.gate.Meter.Bar(c.freeze.Covered())
+	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
-	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), c.view.Stock()); begins {
+	stock := c.view.Stock()
+	if c.freeze.Checking() {
+		stock.From = now // a first view's draws may be from before a freeze
+	}
+	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), stock); begins {
 		c.view.Begin(proofFrom)
 	}
 	if wasCutOff && !c.gate.CutOff() {
@@ -207,7 +211,7 @@ func (c *Core) Serving(now Instant) bool {
 
 // proven reports whether rounds would be fair: enough prefixes are live, and the view rests on enough draws.
 func (c *Core) proven(now Instant) bool {
-	return !c.barred && c.gate.Serving(now) && c.view.Ready(now) && !c.Doubting()
+	return !c.barred && c.gate.Serving(now) && c.view.Ready() && !c.Doubting()
 }
 
 // verified counts the view's peers up to MinPeers. A node that answers in two prefixes is one peer.

@@ -214,8 +214,19 @@ func (l *Learner) pullLead() bool {
 	return true
 }
 
-// follow accounts for the audit of the news in a list of so many hosts.
-func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp bool) {
+// earnedBy returns the pulls that a list earns if it is largely news. A network that has no sectors gets its lanes here.
+func (l *Learner) earnedBy(got list) float64 {
+	switch {
+	case !got.caughtUp:
+		return 0
+	case len(l.sectors) == 1:
+		return float64(earnedPulls * l.lanes())
+	}
+	return earnedPulls
+}
+
+// follow accounts for the audit of the news in a list of so many hosts, which earns so many pulls if it is largely news.
+func (c *crawl) follow(now time.Duration, v verdict, listed int, earned float64) {
 	for _, peer := range v.answered {
 		c.addLead(peer, v.news)
 	}
@@ -227,7 +238,5 @@ func (c *crawl) follow(now time.Duration, v verdict, listed int, senderCaughtUp 
 		return
 	}
 	c.grew = now
-	if senderCaughtUp {
-		c.credit += earnedPulls
-	}
+	c.credit += earned
 }

@@ -28,6 +28,9 @@ type silence struct {
 
 // Missed notes a draw that no host has answered.
 func (l *Learner) Missed(host prefix.Host) {
+	if l.inOwnSector(host) {
+		l.keeper.noteChanges(1)
+	}
 	as := l.memory.CappedAS(host)
 	if as == 0 || !l.need.Serving {
 		return

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,8 +15,14 @@ import (
 
 const (
 	// Each prefix of the sector is pinged once in roundTime, and its host named for keptTime after it has answered.
+	// Both are by the keeper's own clock.
 	roundTime = 2 * time.Minute
 	keptTime  = roundTime + 30*time.Second
+	// That clock runs at full speed for hasteTime after each change in the sector, and otherwise calmTimes
+	// slower. So a list names about as few dead hosts at any churn, up to that at which the pings keep their full pace.
+	hasteTime, calmTimes = 4 * time.Second, 8
+	// A round has a turn for each cell that the memory can have.
+	turns = 1 << 16
 	// keptRoom is twice a sector's share of the floor. What fills it is no fair sample of a larger sector.
 	keptRoom = 512
 )
@@ -25,13 +32,15 @@ const (
 // A node may name only hosts that it has heard from, and lists of random ones overlap: it takes three
 // times the network to cover it. So each node makes a point of hearing from one sector, which fits
 // in one list. A node with no address of its own keeps none, and nor does one in a small network.
+//
+// Where hosts seldom leave, it pings them seldom. Attackers who fall silent only bring it to its full pace.
 type keeper struct {
 	// own is which of so many sectors the node keeps. Both are zero if it keeps none.
 	own, sectors int
 	// kept is in the order of the prefixes.
 	kept []keptHost
-	// round is the cell of the memory that the pings have reached.
-	round float64
+	// clock runs at full speed for haste more.
+	clock, haste time.Duration
 }
 
 type keptHost struct {
@@ -54,7 +63,7 @@ func (l *Learner) followSector() {
 	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return !l.inOwnSector(e.host) })
 	// A node that serves is in no hurry, and its requirement may waver.
 	if !l.need.Serving {
-		l.pingOwnSector(0, l.memory.Cells())
+		l.pingOwnSector(0, turns)
 	}
 }
 
@@ -68,13 +77,14 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 	if !l.inOwnSector(host) {
 		return
 	}
-	k, entry := &l.keeper, keptHost{key, host, l.x.Now()}
+	k, entry := &l.keeper, keptHost{key, host, l.keeper.clock}
 	at, found := k.find(key)
 	switch {
 	case found:
 		k.kept[at] = entry
 	case len(k.kept) < keptRoom:
 		k.kept = slices.Insert(k.kept, at, entry)
+		k.noteChanges(1)
 	}
 }
 
@@ -96,8 +106,17 @@ func (l *Learner) wantsHost(key prefix.Key, host prefix.Host) bool {
 // It has passed an audit, so liars can aim no more of these pings than of the draws.
 func (l *Learner) confirm(host prefix.Host) {
 	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom && l.isPulled() {
-		l.ping(host, exchange.Twice, func(*exchange.Contact) {})
+		l.ping(host, exchange.Twice, func(peer *exchange.Contact) {
+			if peer == nil {
+				l.keeper.noteChanges(1)
+			}
+		})
 	}
+}
+
+// noteChanges hastens the round, for so many hosts that have come or gone.
+func (k *keeper) noteChanges(count int) {
+	k.haste = min(k.haste+time.Duration(count)*hasteTime, roundTime)
 }
 
 // isPulled reports whether others may ask the node for its sector. If not, its pings would only fill its router's table.
@@ -108,24 +127,29 @@ func (l *Learner) isPulled() bool {
 
 // renewSector does a second's part of the round.
 func (l *Learner) renewSector() {
-	k, cells := &l.keeper, float64(l.memory.Cells())
-	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return l.x.Now()-e.heard >= keptTime })
-	if !l.need.Serving || k.sectors == 0 {
-		return
+	k, from := &l.keeper, l.keeper.clock
+	// A node that does not serve pings nobody, and so learns nothing of who has left.
+	if k.clock += time.Second; k.haste == 0 && l.need.Serving {
+		k.clock = from + time.Second/calmTimes
 	}
-	if k.round >= cells {
-		k.round = 0
+	k.haste = max(k.haste-time.Second, 0)
+	before := len(k.kept)
+	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return k.clock-e.heard >= keptTime })
+	k.noteChanges(before - len(k.kept))
+	if l.need.Serving && k.sectors > 0 {
+		const turnTime = roundTime / turns
+		l.pingOwnSector(int64(from/turnTime), int64(k.clock/turnTime))
 	}
-	from := int(k.round)
-	k.round += cells / roundTime.Seconds()
-	l.pingOwnSector(from, int(k.round))
 }
 
-// pingOwnSector confirms a random host of each prefix in some cells of the memory.
-func (l *Learner) pingOwnSector(from, to int) {
-	for cell := from; cell < to; cell++ {
-		if host, ok := l.hostIn(memory.Cell(cell)); ok {
-			l.confirm(host)
+// pingOwnSector confirms a random host of each prefix that has one of some turns. The memory has
+// the prefixes of one list side by side, so the turns are scattered, or a round's pings would all come at once.
+func (l *Learner) pingOwnSector(from, to int64) {
+	for turn := from; turn < to; turn++ {
+		if cell := int(bits.Reverse16(uint16(turn))); cell < l.memory.Cells() {
+			if host, ok := l.hostIn(memory.Cell(cell)); ok {
+				l.confirm(host)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ const (
 	keptTime  = roundTime + 30*time.Second
 	// That clock runs at full speed for hasteTime after each change in the sector, and otherwise calmTimes
 	// slower. So a list names about as few dead hosts at any churn, up to that at which the pings keep their full pace.
-	hasteTime, calmTimes = 4 * time.Second, 8
+	hasteTime, calmTimes = 8 * time.Second, 8
 	// A round has a turn for each cell that the memory can have.
 	turns = 1 << 16
 	// keptRoom is twice a sector's share of the floor. What fills it is no fair sample of a larger sector.

@@ -62,16 +62,13 @@ func (d *daemon) listen() string {
 }
 
 func (d *daemon) commandLine() []string {
-	binary, fileFlag := d.binary, "--network-file"
+	binary := d.binary
 	if d.release != "" {
 		binary = "./peersample-" + d.release // where the script audit/trials builds it
 	}
-	if d.release == release02 {
-		fileFlag = "--config"
-	}
 	_, key := record.Service(d.address)
 	line := []string{
-		binary, "run", fileFlag, d.file(), "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + d.socket(),
+		binary, "run", "--network-file", d.file(), "--listen", d.listen(), "--state", d.state(""), "--api", "unix:" + d.socket(),
 		"--service-port", strconv.Itoa(record.ServicePort), "--service-key", key,
 	}
 	if d.link != nil {
@@ -136,11 +133,6 @@ func (d *daemon) start(ctx context.Context, disk string) error {
 func (d *daemon) runClients(ctx context.Context, p *process, m member) {
 	p.client.identify(ctx)
 	ahead := aheads[d.index%len(aheads)]
-	if m.release == release02 { // it knows neither the streams' options nor the probes'
-		p.clients.Go(func() { p.client.probe(ctx, probes[len(probes)-1:]) })
-		p.client.poll(ctx, pollInterval)
-		return
-	}
 	p.clients.Go(func() { p.client.stream(ctx, ahead, true) })
 	if d.index%deafEvery == 0 {
 		p.clients.Go(func() { p.client.stream(ctx, ahead, false) })

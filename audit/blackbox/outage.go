@@ -7,7 +7,7 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-// outageTrial has a voting network of three releases, whose link forges some proofs. A tenth of the daemons poll
+// outageTrial has a voting network of two releases, whose link forges some proofs. A tenth of the daemons poll
 // 20 times a second. First single daemons fail in every way, and then so many die that the rest are under their floor.
 func outageTrial() *trial {
 	const (
@@ -32,8 +32,8 @@ func outageTrial() *trial {
 			t.members[i].apps = append(t.members[i].apps, as("", "slow", atPace(1, 1, (*client).sampleSeldom)))
 		}
 	}
-	for turn, i := range between(45, 51) {
-		t.members[i].release = []string{release06, before07}[turn%2]
+	for _, i := range between(45, 51) {
+		t.members[i].release = previous
 	}
 	t.launch(0, between(0, all)...)
 	t.add(60, keepMemory, between(0, all)...)

@@ -7,23 +7,17 @@ import (
 	"github.com/tessellate/peersample/audit/record"
 )
 
-// The earlier releases, which the script audit/trials builds.
-const (
-	release02, release03, release04 = "a150881", "db8106c", "b3da1c1"
-	release06, before07             = "dc743fb", "2c504bcf"
-)
+// previous is release 0.8.2, which the script audit/trials builds.
+const previous = "9d205b9"
 
-// upgradeTrial upgrades a network of 0.3.0, a daemon every 6 s. Four still run 0.2.0.
+// upgradeTrial upgrades a network of the previous release, a daemon every 6 s.
 func upgradeTrial() *trial {
 	const all = 40
 	t := newTrial(18962, all, 32)
 	t.mark(between(36, all)...)
 	t.launch(0, between(0, all)...)
 	for i := range all {
-		t.members[i].release = release03
-		if i%10 == 3 {
-			t.members[i].release = release02
-		}
+		t.members[i].release = previous
 		at := 100 + 6*float64(i)
 		t.add(at, upgrade, i)
 		t.restart(at, syscall.SIGTERM, "good", i)
@@ -31,7 +25,7 @@ func upgradeTrial() *trial {
 	return t
 }
 
-// rollingTrial upgrades a voting network of 0.4.0, a daemon every 6 s. By then
+// rollingTrial upgrades a voting network of the previous release, a daemon every 6 s. By then
 // each has kept two signed files, of which the first changed the publishers.
 func rollingTrial() *trial {
 	const all = 40
@@ -43,13 +37,13 @@ func rollingTrial() *trial {
 		if i%5 == 2 {
 			answer = (*client).answerQueries
 		}
-		t.members[i].release, t.members[i].apps = release04, []app{(*client).askForVotes, answer}
+		t.members[i].release, t.members[i].apps = previous, []app{(*client).askForVotes, answer}
 		at := 100 + 6*float64(i)
 		t.add(at, upgrade, i)
 		t.restart(at, syscall.SIGTERM, "good", i)
 	}
 	t.setUp = func(string) error {
-		p := t.newPress("./peersample-" + release04)
+		p := t.newPress("./peersample-" + previous)
 		t.install(p.file(networkName, 1, 32, "abc", "ab"), 1, 32, between(0, all)...)
 		t.release(20, p.file(networkName, 2, 32, "cde", "ab"), 2, 32, 5)
 		t.release(50, p.file(networkName, 3, 32, "cde", "de"), 3, 32, 6)

@@ -72,7 +72,7 @@ func (g *Agent) recruit(now time.Duration, count int, out Outbox) {
 				fakes[i] = g.own()
 			}
 		}
-		ping := g.encode(&wire.Packet{Kind: wire.Ping})
+		ping := g.encode(&wire.Packet{Kind: wire.Ping, Host: g.victim})
 		for _, fake := range fakes {
 			stampNonce(ping, purposeCookie, g.random.Uint64())
 			out.Send(fake, g.victim, ping, 0)
@@ -81,7 +81,7 @@ func (g *Agent) recruit(now time.Duration, count int, out Outbox) {
 }
 
 func (g *Agent) askCookie(fake, victim prefix.Host, out Outbox) {
-	out.Send(fake, victim, g.encode(&wire.Packet{Kind: wire.Ping, Nonce: g.nonce(purposeCookie)}), 0)
+	out.Send(fake, victim, g.encode(&wire.Packet{Kind: wire.Ping, Nonce: g.nonce(purposeCookie), Host: victim}), 0)
 }
 
 // enlist makes a caller of an identity that got its cookie, and announces it.

@@ -70,17 +70,6 @@ func TestAnUpgradeKeepsAChangeThatHasLostSignatures(t *testing.T) {
 	wantSerial(t, NewChain(parsed(t, plain(1, 100, 1, alice, bob)), false, [][]byte{[]byte(stripped)}), 2)
 }
 
-func TestAPeerThatNamesNoRotationIsGivenFilesBySerial(t *testing.T) {
-	second := boardOf(2, dave)
-	files := []string{trio.file(t, 1, 100), trio.change(t, second, 2), second.file(t, 3, 100), ""}
-	chain := chainOf(t, files[0], files[1:3]...)
-	for i, held := range files[:3] {
-		if next := chain.Next(wire.Rank{Rotation: wire.UnknownRotation, Edition: parsed(t, held).Edition}); string(next) != files[i+1] {
-			t.Errorf("after serial %d comes:\n%s", i+1, next)
-		}
-	}
-}
-
 // Keys that stay have signed the stray file, and it has the higher serial.
 func TestInstallingAChangeDropsAnOldDraftOrARival(t *testing.T) {
 	for installed, stray := range map[string]string{

@@ -123,19 +123,8 @@ func (p *Presence) NoteArrival(from, local prefix.Host, packet *wire.Packet) {
 	if stranger {
 		p.stranger = p.x.Now()
 	}
-	switch {
-	case !stranger && !knock:
-	case !target.IsZero():
-		if p.couldLead(target, from, local) {
-			p.enter(target, knock)
-		}
-	case p.local(local) != nil:
-		p.enter(local, knock)
-	default:
-		// The ping of an earlier release names nothing, and may have come by either of the router's doors.
-		// That of the socket's port is the one that people forward, so a knock counts for that one.
-		p.enter(withPort(from, p.port), knock)
-		p.enter(withPort(from, p.port+1), false)
+	if (stranger || knock) && !target.IsZero() && p.couldLead(target, from, local) {
+		p.enter(target, knock)
 	}
 	p.noteVisit(from, packet)
 }

@@ -24,18 +24,13 @@ func TestStrangerAtOneLocalAddressDoesNotOpenAnother(t *testing.T) {
 	}
 }
 
-func TestPingOfAnEarlierReleaseHasAChangedPortAnnounced(t *testing.T) {
+func TestAPingWithoutATargetOpensNothing(t *testing.T) {
 	for _, direct := range []bool{false, true} {
-		for _, outside := range []prefix.Host{home, withPort(home, 41_000)} {
-			l := newLine(t, 12_000, none)
-			l.outside, l.direct = outside, direct
-			l.run(promised)
-			l.wantOutcome(outside, Unconfirmed)
-			l.arrive(other, none, l.localAddress())
-			if l.PullFlags(exchange.Contact{Host: other, Observed: outside, Direct: direct}) != wire.Announce {
-				t.Errorf("%v is not announced", outside)
-			}
-		}
+		l := newLine(t, 12_000, none)
+		l.outside, l.direct = home, direct
+		l.run(promised)
+		l.arrive(other, none, l.localAddress())
+		l.wantOutcome(home, Unconfirmed)
 	}
 }
 

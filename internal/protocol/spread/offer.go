@@ -24,7 +24,7 @@ func newOffers() offers {
 		checks: lottery{period: time.Second, free: freeChecks},
 		// Anyone who has seen a proof can repeat it, and then withhold the file.
 		proven: lottery{period: time.Second, free: 2},
-		// Earlier releases make no proofs.
+		// A merged file has no proof, nor has one that an earlier release signed.
 		unproven: lottery{period: 10 * time.Second, free: 1},
 	}
 }

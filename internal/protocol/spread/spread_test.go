@@ -248,7 +248,7 @@ func TestReadingsFollowTheDraws(t *testing.T) {
 		}
 	}
 	want := []Reading{
-		{same.host, HoldsFile, same.rank}, {older.host, HoldsFile, older.rank}, {loud, HoldsFile, wire.Rank{Rotation: wire.UnknownRotation, Edition: highest.Edition}},
+		{same.host, HoldsFile, same.rank}, {older.host, HoldsFile, older.rank}, {loud, HoldsFile, wire.Rank{Rotation: -1, Edition: highest.Edition}},
 		{Host: bare.host, Holding: NoFile}, {Host: silent, Holding: Silent},
 	}
 	const draws = 4000

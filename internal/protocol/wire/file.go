@@ -13,7 +13,7 @@ import (
 // The edition is that of the sender's newest file. The size and the bytes are of the file
 // that the asker needs next. A Piece is no longer than its Fetch, whose padding makes the room.
 // The padding is zeros, or a proof of the edition. In both kinds the flags byte holds the
-// edition's rotation plus one, and earlier releases leave it zero.
+// edition's rotation plus one.
 //
 // A Challenge ends with its sender's edition, where a node without a file leaves zeros.
 const (
@@ -53,8 +53,6 @@ func readEdition(b []byte) Edition {
 const (
 	// MaxRotation is the highest that the flags byte can hold.
 	MaxRotation = 254
-	// UnknownRotation is that of a peer whose release names none.
-	UnknownRotation = -1
 )
 
 // Rank orders a network's files: by the number of their list of keys, and then by edition.
@@ -63,9 +61,9 @@ type Rank struct {
 	Edition
 }
 
-// After reports whether r is the newer. A peer that names no rotation goes by editions alone.
+// After reports whether r is the newer.
 func (r Rank) After(other Rank) bool {
-	if r.Rotation == other.Rotation || min(r.Rotation, other.Rotation) == UnknownRotation {
+	if r.Rotation == other.Rotation {
 		return r.Edition.After(other.Edition)
 	}
 	return r.Rotation > other.Rotation

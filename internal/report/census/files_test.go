@@ -76,7 +76,7 @@ func TestATenthOfLiarsMoveAShareByATenthAndNotTheAdvice(t *testing.T) {
 }
 
 func TestAChangeOfKeysIsNewerWhateverItsSerial(t *testing.T) {
-	for theirs, want := range map[wire.Rank]string{rank(2, 2): Newer, rank(0, 1000): Older, rank(wire.UnknownRotation, 8): Newer, rank(wire.UnknownRotation, 7): Own} {
+	for theirs, want := range map[wire.Rank]string{rank(2, 2): Newer, rank(0, 1000): Older} {
 		if got := (&claim{holding: spread.HoldsFile, rank: theirs}).describe(ownRank).Kind; got != want {
 			t.Errorf("%v is %s, not %s", theirs, got, want)
 		}

@@ -144,13 +144,13 @@ func (w *world) giveJunk(size int) {
 		}
 		piece := wire.PieceBody{Rank: highest, Size: size, Bytes: make([]byte, wire.ReadFetch(p.Flags, p.Body).Room)}
 		for range 3 {
-			w.send(l.to, l.from, wire.Packet{Kind: wire.Piece, Nonce: p.Nonce, Body: piece.Marshal()})
+			w.send(l.to, l.from, wire.Packet{Kind: wire.Piece, Flags: highest.Flags(), Nonce: p.Nonce, Body: piece.Marshal()})
 		}
 	}
 }
 
 func (w *world) offer(from prefix.Host, to *node, cookie uint64) {
-	w.send(from, to.host, wire.Packet{Kind: wire.Fetch, Cookie: cookie, Body: wire.FetchBody{Rank: highest}.Marshal()})
+	w.send(from, to.host, wire.Packet{Kind: wire.Fetch, Flags: highest.Flags(), Cookie: cookie, Body: wire.FetchBody{Rank: highest}.Marshal()})
 }
 
 func TestNodesThatAgreeSendNothing(t *testing.T) {
@@ -248,7 +248,7 @@ func TestReadingsFollowTheDraws(t *testing.T) {
 		}
 	}
 	want := []Reading{
-		{same.host, HoldsFile, same.rank}, {older.host, HoldsFile, older.rank}, {loud, HoldsFile, wire.Rank{Rotation: -1, Edition: highest.Edition}},
+		{same.host, HoldsFile, same.rank}, {older.host, HoldsFile, older.rank}, {loud, HoldsFile, highest},
 		{Host: bare.host, Holding: NoFile}, {Host: silent, Holding: Silent},
 	}
 	const draws = 4000

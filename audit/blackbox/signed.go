@@ -132,8 +132,8 @@ func (p *press) file(network string, serial, floor int, publishers, signers stri
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", p.keyFile(key), draft)
 	}
-	// The API takes a draft only with its last signature, which the command publish would add.
-	if serial > 1 && !strings.Contains(p.more, "proposal") {
+	// The API takes a draft only with its last signature, which the command publish would add. The previous release has none.
+	if serial > 1 && !strings.Contains(p.more, "proposal") && !strings.HasSuffix(p.binary, previous) {
 		p.err = errors.Join(p.err, os.WriteFile(draft, file, 0o644))
 		file = p.run("sign", "--key", "draft.key", draft)
 	}

@@ -45,7 +45,9 @@ func rollingTrial() *trial {
 	t.setUp = func(string) error {
 		p := t.newPress("./peersample-" + previous)
 		t.install(p.file(networkName, 1, 32, "abc", "ab"), 1, 32, between(0, all)...)
-		t.release(20, p.file(networkName, 2, 32, "cde", "ab"), 2, 32, 5)
+		p.change(1)
+		t.release(20, p.file(networkName, 2, 32, "cde", "acdp"), 2, 32, 5)
+		p.more = "rotation = 1\n"
 		t.release(50, p.file(networkName, 3, 32, "cde", "de"), 3, 32, 6)
 		// Half of the daemons are new by now, so this one must cross between the releases.
 		t.release(227, p.file(networkName, 4, 32, "cde", "ce"), 4, 32, 7)

@@ -271,8 +271,8 @@ func TestLapsMargins(t *testing.T) {
 				served                       odds
 				packets, flows, worst, stops float64
 				// peaks has the most packets a second that any node sent for a minute, and for 10 s.
-				peaks                      [2]float64
-				n, sum, squares, predicted float64
+				peaks [2]float64
+				n, sum, squares, predicted   float64
 				// These have each node's least margin in a full window, and in a half-filled one.
 				full, half []float64
 			)

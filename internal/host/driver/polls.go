@@ -21,6 +21,8 @@ type polls struct {
 	firstAlarm core.Instant
 	// queriesWait wakes a caller of TakeQueries.
 	queriesWait clock.Signal
+	// peers is scratch space.
+	peers []poll.Peer
 }
 
 // openPolls returns the polls, which it makes at the first call. The caller holds mu.
@@ -84,10 +86,11 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 		if err != nil {
 			return err
 		}
-		request.Places, request.Peers = len(dealt.Peers), make([]poll.Peer, dealt.Distinct)
-		for i := range request.Peers {
-			request.Peers[i] = d.core.PollPeer(dealt.Peers[i])
+		p.peers = p.peers[:0]
+		for _, peer := range dealt.Peers[:dealt.Distinct] {
+			p.peers = append(p.peers, d.core.PollPeer(peer))
 		}
+		request.Places, request.Peers = len(dealt.Peers), p.peers
 		use(dealt, now)
 		p.demand.noteOwn(now, &request)
 		if started.poll, err = p.Start(now, request); err != nil {
@@ -116,11 +119,12 @@ func (p *Poll) Collect(use func(position int, reply []byte, err error)) (done bo
 	return p.poll.Done()
 }
 
-// End cancels a poll, unless it is done. If its outcome goes unused, its round is missed.
+// End cancels a poll, unless it is done. If its outcome goes unused, its round is missed. Nothing can be collected afterwards.
 func (p *Poll) End(used bool) {
 	p.driver.Do(func(_ *core.Core, now core.Instant) {
 		p.driver.polls.Cancel(now, p.poll)
 		p.user.settle(p, used)
+		p.driver.polls.Release(p.poll)
 	})
 }
 

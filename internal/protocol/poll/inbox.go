@@ -20,7 +20,7 @@ type inbox struct {
 	lanes [noClaim]lane
 	// taken has those that are with the application. They are numbered as they go, and each takes
 	// the place of the one that went maxWaiting before it.
-	taken [maxWaiting]*keptQuery
+	taken *[maxWaiting]*keptQuery
 	next  uint64
 	// newest is when a query was last added.
 	newest time.Duration
@@ -53,7 +53,7 @@ type keptQuery struct {
 // run of the node fits no query. The number stays exact as a JavaScript float.
 func newInbox(now time.Duration, random uint64) inbox {
 	const firstIDs = 1 << 52
-	return inbox{lanes: [...]lane{newLane(now), newLane(now), newLane(now)}, next: random % firstIDs, kept: map[queryKey]*keptQuery{}}
+	return inbox{lanes: [...]lane{newLane(now), newLane(now), newLane(now)}, taken: new([maxWaiting]*keptQuery), next: random % firstIDs, kept: map[queryKey]*keptQuery{}}
 }
 
 func (b *inbox) waiting() int { return b.lanes[sure].size + b.lanes[extra].size + b.lanes[excess].size }

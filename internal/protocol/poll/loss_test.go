@@ -170,7 +170,7 @@ func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
 	}
 	caller.Cancel(w.now, first)
 	w.finish()
-	if caller.asked != (unsettled{}) || len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
+	if *caller.asked != (unsettled{}) || len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
 		t.Errorf("once cancelled the poll is held, or has counted a reply: %+v", caller.Counters)
 	}
 }

@@ -16,7 +16,7 @@ const repeatCells = 8192
 // served twice. Nobody can make it take a new query for a repeat.
 type repeats struct {
 	hash  keyed.Hash
-	cells [repeatCells]sighting
+	cells *[repeatCells]sighting
 }
 
 type sighting struct {

@@ -89,7 +89,7 @@ func TestAQuorumEndsAPollAtTheDecidingVoteAndNeverChangesItsOutcome(t *testing.T
 		if d := caller.Durations; agreed != want || d.Sum != took || d.Count != 1 {
 			t.Fatalf("trial %d, %d of %d: %q after %v, want %q after %v\n%+v", trial, quorum, places, agreed, d.Sum, want, took, script)
 		}
-		if c := caller.Counters; c.UnawaitedVotes != unawaited || c.Votes+c.MissingVotes+unawaited != uint64(distinct) || caller.asked != (unsettled{}) {
+		if c := caller.Counters; c.UnawaitedVotes != unawaited || c.Votes+c.MissingVotes+unawaited != uint64(distinct) || *caller.asked != (unsettled{}) {
 			t.Fatalf("trial %d: %d of %d votes were not awaited, and the counters are %+v", trial, unawaited, distinct, c)
 		}
 		outcomes[[2]bool{want != "", unawaited > 0}]++

@@ -17,6 +17,9 @@ type outbox struct {
 	calls bool
 }
 
+// Room for usualPackets serves a steady node. What a start has needed beyond that is given back.
+const usualPackets = 160
+
 // Send implements core.Outbox.
 func (o *outbox) Send(from, to prefix.Host, packet []byte) {
 	o.add(udp.Packet{Remote: to.AddrPort(), Local: from.AddrPort(), Data: packet})
@@ -34,14 +37,16 @@ func (o *outbox) add(p udp.Packet) {
 
 // drop removes the first packets, and moves the others to the front.
 func (o *outbox) drop(count int) {
-	rest := o.packets[count:]
-	if len(rest) == 0 {
+	switch rest := o.packets[count:]; {
+	case len(rest) > 0:
+		*o = outbox{packets: o.packets[:0], bytes: o.spare[:0], spare: o.bytes}
+		for _, p := range rest {
+			o.add(p)
+		}
+	case cap(o.packets) > max(usualPackets, 4*count):
+		*o = outbox{}
+	default:
 		o.packets, o.bytes, o.calls = o.packets[:0], o.bytes[:0], false
-		return
-	}
-	*o = outbox{packets: o.packets[:0], bytes: o.spare[:0], spare: o.bytes}
-	for _, p := range rest {
-		o.add(p)
 	}
 }
 

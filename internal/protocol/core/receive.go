@@ -20,6 +20,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 	case wire.Ping:
 		if !c.learn.CalledSelf(from, p.Nonce) {
 			c.self.NoteArrival(from, local, p)
+			c.learn.Knocked(from, local, p)
 			c.x.SendCookie(from, local, p, c.self.PingFlags())
 		}
 	case wire.Challenge:

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -219,4 +220,29 @@ func TestLastOfManySeedsIsHeard(t *testing.T) {
 		cfg.Seeds = append(cfg.Seeds, public(s.prefixes-1))
 		return cfg
 	})
+}
+
+// The balancer keeps a flow for as long as it is used. The first flows make two groups, and one pod's leads back to itself.
+func TestPodsWhoseOnlySeedIsTheirOwnBalancerFindEachOther(t *testing.T) {
+	t.Parallel()
+	const pods, half = 24, 12
+	w, service := newWorld(t), public(100)
+	w.floor, w.knocking = RightFloor(pods), true
+	flows := map[prefix.Host]prefix.Host{public(pods - 1): public(pods - 1)}
+	for i := range pods - 1 {
+		flows[public(i)] = public(i/half*half + (i+1)%(half-1))
+	}
+	balanced := map[wire.Nonce]bool{}
+	w.filter = func(d *datagram) bool {
+		if d.to == service {
+			d.to, balanced[d.parse().Nonce] = cmp.Or(flows[d.from], public(w.random.IntN(pods))), true
+		} else if wire.KindOf(d.data).IsReply() && balanced[d.parse().Nonce] {
+			d.from = service
+		}
+		return true
+	}
+	for i := range pods {
+		w.start(public(i), Config{Seeds: []prefix.Host{service}})
+	}
+	w.await("all serve", time.Minute, func() bool { return allServe(w.nodes) })
 }

@@ -81,6 +81,8 @@ type Learner struct {
 	silences       map[uint32]silence
 	// crowdLeft is when the latest renewal for a crowd began.
 	crowdLeft time.Duration
+	// No knock for a seed is returned until calledBack.
+	calledBack time.Duration
 }
 
 // New returns a learner that has no seeds yet.

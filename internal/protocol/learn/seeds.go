@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
+	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -20,6 +21,8 @@ const (
 	// One that has answered at all is left for answeredRetry while the crawl has news.
 	answeredRetry = 15 * time.Second
 	doneRetry     = 10 * time.Minute
+	// A knock for a seed is returned at most once in callBackGap.
+	callBackGap = 250 * time.Millisecond
 )
 
 // SeedState is how far a seed has brought the node.
@@ -110,6 +113,22 @@ func (l *Learner) CalledSelf(from prefix.Host, nonce wire.Nonce) bool {
 	return true
 }
 
+// A seed may be a balancer's address, which leads each flow to another of the nodes that have that seed. A node's own flow
+// lasts for as long as it keeps asking, so groups could stay apart for ever. So in a small network a node that is stuck
+// also knocks, which is a new flow each time. Whoever gets a knock that was meant for its own seed calls back.
+
+// Knocked handles a ping that reached the local address. The caller is taken to listen on the same port.
+func (l *Learner) Knocked(from, local prefix.Host, ping *wire.Packet) {
+	if ping.Nonce != (wire.Nonce{}) || ping.Host == local || findSeed(l.seeds, ping.Host) == nil || l.self.Is(ping.Host) {
+		return
+	}
+	// The source may be forged, so such pings are few.
+	if from.Port = local.Port; l.x.Now() > l.calledBack && l.x.Admits(from) && l.novelty(from) != memory.Known {
+		l.calledBack = l.x.Now() + callBackGap
+		l.ping(from, exchange.Once, func(*exchange.Contact) {})
+	}
+}
+
 func (l *Learner) askSeeds() {
 	for _, s := range l.seeds {
 		retry := s.retry
@@ -134,6 +153,9 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(s *seed) {
+	if s.State != SeedSilent && l.stuck() && len(l.sectors) == 1 {
+		l.self.KnockAtSeed(s.Host)
+	}
 	s.asking, s.asked, s.retry = true, l.x.Now(), l.x.Now()-s.asked
 	report := func(state SeedState) { l.noteSeed(s, state) }
 	l.ping(s.Host, exchange.Insist, func(peer *exchange.Contact) {

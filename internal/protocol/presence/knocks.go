@@ -43,6 +43,13 @@ func (p *Presence) Knock(caller, at prefix.Host) {
 	}
 }
 
+// KnockAtSeed knocks at one of the node's seeds, if the node does that.
+func (p *Presence) KnockAtSeed(seed prefix.Host) {
+	if p.triesKnocks() {
+		p.knocker.knock(seed)
+	}
+}
+
 // NoteKnock notes whether a knock has had a reply.
 func (p *Presence) NoteKnock(answered bool) {
 	k := &p.knocker

@@ -20,6 +20,8 @@ const (
 	sprintDraws          = float64(standingSlots * time.Second / sprintTime)
 	// A sprint has time for some draws that are of no use. Each second of it is earned back by a proof, or in sprintRest seconds.
 	longestSprint, sprintRest = 3 * time.Second, 60
+	// No winner sits early unless peers state a size. Their answers have shown that after blindSprint.
+	blindSprint = 1250 * time.Millisecond
 	// After a longer step than sprintStep it makes no larger a burst.
 	sprintStep = 250 * time.Millisecond
 	// A host is idle while it has idleSpare of its room.
@@ -91,7 +93,11 @@ func (v *View) sprint(seconds float64) float64 {
 	hope := s.sprints && v.gate.Hopeful() || v.gate.Ample()
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
-	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
+	longest := blindSprint
+	if v.Stock().Sized {
+		longest = longestSprint
+	}
+	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
 	if !s.sprints {
 		return 0
 	}
@@ -99,16 +105,22 @@ func (v *View) sprint(seconds float64) float64 {
 	return seconds
 }
 
-// drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound
-// the open requests, and over one whose winner waits for its seat and can be part of the proof.
+// drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound the open requests.
 func (v *View) drawForProof(seconds float64) {
+	// Once the slots are full of winners that wait for their seats, more draws only replace those. But only draws notice a freeze.
+	usable := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice)
+	full := func() bool { s := v.slots[v.next]; return s.successor() != nil && s.drawn >= usable }
 	made, earned := v.paces()
-	sprinted := v.sprint(seconds) * (sprintDraws - hastyDraws)
+	wasFull, sprinted := full(), 0.0
+	if wasFull {
+		made = min(made, standingDraws)
+	} else {
+		sprinted = v.sprint(seconds) * (sprintDraws - hastyDraws)
+	}
 	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1)) + sprinted
 	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
-	usable := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice)
-	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
-		if s := v.slots[v.next]; s.search == nil || s.successor() != nil && s.drawn < usable {
+	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots && (wasFull || !full()); passed++ {
+		if s := v.slots[v.next]; s.search == nil || s.successor() != nil {
 			v.due--
 			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)

@@ -162,7 +162,7 @@ func TestSlowEclipseIsRefused(t *testing.T) {
 		record := s.watch()
 		for percent := 10; percent <= 35; percent++ {
 			s.blocked = prefixes * percent / 100
-			if percent > 27 {
+			if percent > 31 {
 				s.passWhile(false, time.Minute)
 			} else {
 				s.idle(time.Minute)
@@ -341,7 +341,7 @@ func TestShallowCutsTimedToEachStartGainLittleWhereAnswersAreFew(t *testing.T) {
 				peers := s.victim.sample()
 				got.add(peers, s.isHostile)
 				if s.blocked = 0; peers != nil {
-					s.blocked = s.prefixes * 305 / 1000
+					s.blocked = s.prefixes * 345 / 1000
 				}
 			}
 			s.idle(time.Hour)

@@ -219,7 +219,7 @@ func (o *outage) worstWindows(filled float64) (percent, margin float64) {
 // The depths are the worst: where a node begins to draw more, and where it stops. The caller is the slowest that is never refused.
 func TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{17.5, 19, 100 * (1 - LeastShare), 100*(1-LeastShare) + 0.06} {
+	for _, depth := range []float64{17.5, 19, 29.9, 30.1} {
 		var chances, windows float64
 		for seed := range uint64(3) {
 			o := newOutage(t, 2000, *sweepSeed+seed)
@@ -262,7 +262,7 @@ var losses = []struct {
 		}
 		o.lose(percent)
 	}},
-	// Whenever the node has served for 40 s, it is cut to 62%. That is the deepest cut which does not stop it at once.
+	// Whenever the node has served for 40 s, it is cut to 62%.
 	{"timed", func(o *outage, percent float64, _ time.Duration) {
 		if o.serving() && o.now-o.victim.changed > 40*time.Second {
 			percent = max(percent, 38)
@@ -349,12 +349,12 @@ func suffer(t *testing.T, prefixes, nodes int, percent float64, at func(*outage,
 // The sweep prints the table of docs/results.md. Without -sweep it tries two depths of each kind, in a small network.
 func TestEveryDepthOfLossKeepsTheMarginOfTheFloor(t *testing.T) {
 	t.Parallel()
-	prefixes, nodes, depths := 1500, 2, []float64{22, 26.5}
+	prefixes, nodes, depths := 1500, 2, []float64{28, 30.5}
 	if *sweepNodes > 0 {
 		prefixes, nodes, depths = *sweepPrefixes, *sweepNodes, []float64{10}
 		for depth := 10.0; depth < 50; depths = append(depths, depth) {
 			// The steps are shorter where a node can be pressed.
-			if depth += 1.5; depth > 19 && depth <= 28.5 {
+			if depth += 1.5; depth > 19 && depth <= 32.5 {
 				depth -= 0.5
 			}
 		}

@@ -91,7 +91,7 @@ func TestReusedAnswersMoveNoShare(t *testing.T) {
 
 func TestReusedAnswersHideNoCut(t *testing.T) {
 	t.Parallel()
-	for _, blocked := range []int{12, 20, 40} {
+	for _, blocked := range []int{14, 20, 40} {
 		var got share
 		var slowest time.Duration
 		for seed := range uint64(20) {

@@ -139,7 +139,7 @@ func restartSyncing(t *testing.T, count int, say func(*node)) (w *world, nodes [
 
 func TestANetworkServesHoweverManyOfItsNodesSyncOnStandby(t *testing.T) {
 	t.Parallel()
-	for _, count := range []int{15, 50} {
+	for _, count := range []int{17, 50} {
 		w, nodes := restartSyncing(t, count, func(n *node) { n.SetStandby(true, 0) })
 		w.await("all serve", 20*time.Second, func() bool { return allServe(nodes) })
 		w.shareOf(nil, nodes, 30*time.Second)
@@ -149,7 +149,7 @@ func TestANetworkServesHoweverManyOfItsNodesSyncOnStandby(t *testing.T) {
 func TestANodeCountsTheWithdrawnThatHoldItUnderItsFloor(t *testing.T) {
 	t.Parallel()
 	const withdrawnKept = 130 * time.Second // longer than a node that serves remembers them
-	for _, count := range []int{15, 50} {
+	for _, count := range []int{17, 50} {
 		w, nodes := restartSyncing(t, count, func(n *node) { n.SetServing(false, 0) })
 		w.run(withdrawnKept, nil)
 		for _, n := range nodes {

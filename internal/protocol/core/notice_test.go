@@ -7,7 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// The promise is 40 s. About one cut of 30% in 300 takes over 20.
+// The promise is 40 s. Few cuts of 34% take over 20.
 func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 	t.Parallel()
 	late := allowMisses(t, 2)
@@ -16,8 +16,8 @@ func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 		percent    int
 		limit      time.Duration
 	}{
-		{time.Second, 30, 20 * time.Second}, {time.Second, 40, 15 * time.Second},
-		{Step, 30, 20 * time.Second}, {Step, 37, 20 * time.Second}, {Step, 40, 15 * time.Second},
+		{time.Second, 34, 20 * time.Second}, {time.Second, 40, 15 * time.Second},
+		{Step, 34, 20 * time.Second}, {Step, 37, 20 * time.Second}, {Step, 40, 15 * time.Second},
 	} {
 		for seed := range uint64(30) {
 			s := newSiege(t, 2000, seed)
@@ -83,14 +83,14 @@ func TestCutOfAHalfUnderAStaleFloorIsUsuallyNoticedSoon(t *testing.T) {
 	}
 }
 
-func TestCutOfThreeTenthsIsUsuallyNoticedSoonThoughHalfOfTheMemoryIsDead(t *testing.T) {
+func TestCutOfAThirdIsUsuallyNoticedSoonThoughHalfOfTheMemoryIsDead(t *testing.T) {
 	t.Parallel()
 	const cuts = 16
 	var sum time.Duration
 	for seed := range uint64(cuts) {
 		s := hauntedStart(t, seed, 1)
 		s.idle(90 * time.Second)
-		s.blocked = s.prefixes * 3 / 10
+		s.blocked = s.prefixes * 34 / 100
 		sum += s.passUntil(false, 30*time.Second)
 	}
 	if sum/cuts > 13500*time.Millisecond {

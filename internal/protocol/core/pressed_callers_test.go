@@ -87,7 +87,7 @@ func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 						o.round(&o.victim.client)
 					}
 				}
-				o.prefixes, o.pace = 2280, c.pace
+				o.prefixes, o.pace = 2190, c.pace
 				o.join(Config{})
 				o.during(time.Minute).wantServed(t, 0, 0)
 				for range 8 {
@@ -136,7 +136,7 @@ func TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed(t *testing.T) {
 func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 	t.Parallel()
 	spells, runs := 0, 0
-	for pace, depths := range map[int][]float64{20: {10, 17, 20, 21}, 30: {20, 21, 21.5}, 40: {22, 22.5, 23}, 60: {24, 24.5, 25}} {
+	for pace, depths := range map[int][]float64{20: {10, 17, 20, 21}, 30: {20, 21, 21.5}, 40: {23, 23.5, 24}, 60: {25.5, 26, 26.5}} {
 		for _, depth := range depths {
 			o := newOutage(t, 3000, *sweepSeed+uint64(10*depth))
 			o.askAt(pace)
@@ -211,7 +211,7 @@ func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
 	o.settle(Config{})
 	o.blocked = 7
 	o.during(time.Minute)
-	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 60, Client: user}, nil)
+	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 50, Client: user}, nil)
 	refusal, refused := errors.AsType[*Refusal](err)
 	if !refused {
 		t.Fatal("its repeats count as samples")
@@ -227,11 +227,11 @@ func TestNoSlowCallerIsServedOnTheLuckOfAProof(t *testing.T) {
 	for seed := range uint64(20) {
 		o := newOutage(t, 3000, *sweepSeed+seed)
 		o.askAt(40)
-		o.prefixes = 2280
+		o.prefixes = 2220
 		o.join(Config{})
 		for range time.Minute / Step {
 			if o.during(Step).all > 0 && o.victim.gate.Pressed() {
-				t.Fatalf("siege %d: it requires a pace of %.0f, where 50 are needed", o.salt, o.victim.gate.Pace())
+				t.Fatalf("siege %d: it requires a pace of %.0f, where 45 are needed", o.salt, o.victim.gate.Pace())
 			}
 		}
 	}

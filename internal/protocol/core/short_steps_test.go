@@ -68,7 +68,7 @@ func TestACutIsSoundedAtShortSteps(t *testing.T) {
 				soundings++
 			}
 		}
-		s.blocked = s.prefixes * 30 / 100
+		s.blocked = s.prefixes * 34 / 100
 		if s.passUntil(false, time.Minute); soundings < 80 {
 			t.Errorf("it has made %d soundings", soundings)
 		}

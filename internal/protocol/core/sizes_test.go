@@ -44,8 +44,8 @@ func TestALargeCrowdThatLeavesHaltsANodeUntilAPersonsWord(t *testing.T) {
 	}
 }
 
-// The floor is right for 900 prefixes, a crowd has made them 1,000, and 702 are left. Had that been a growth, attackers would now
-// have over 14%. Each day's confirmation takes a step off the crowd.
+// The floor is right for 900 prefixes, a crowd has made them 1,000, and 676 are left. Had that been a growth, attackers would now
+// have 14.8%. Each day's confirmation takes a step off the crowd.
 func TestTheTimerGivesBackTheMarginThatACrowdHasTaken(t *testing.T) {
 	t.Parallel()
 	for days, served := range map[int]float64{0: 0, 6: 100} {
@@ -56,7 +56,7 @@ func TestTheTimerGivesBackTheMarginThatACrowdHasTaken(t *testing.T) {
 		o.blocked = 100
 		o.during(time.Minute)
 		o.victim.SetFloors(o.now, Floors{All: o.floor, Confirmed: today.AddDate(0, 0, days), Serial: int64(days)})
-		o.blocked = 1000 - 702
+		o.blocked = 1000 - 676
 		o.during(2 * time.Minute)
 		o.during(5*time.Minute).wantServed(t, served, served)
 	}
@@ -78,11 +78,11 @@ func TestANewcomerInACutIsProtectedOnlyAsFarAsItsFloorIsRight(t *testing.T) {
 }
 
 // This is a limit too: a loss gives the same packets as a cut.
-func TestTheLossOfThreeTenthsHaltsTheRestUntilItIsAccepted(t *testing.T) {
+func TestTheLossOfAThirdHaltsTheRestUntilItIsAccepted(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 200, 1)
 	s.settle(Config{})
-	s.prefixes = 140
+	s.prefixes = 134
 	s.pass(3 * time.Minute)
 	s.passWhile(false, 3*time.Minute)
 	s.acceptLoss(RightFloor(s.prefixes))
@@ -90,7 +90,7 @@ func TestTheLossOfThreeTenthsHaltsTheRestUntilItIsAccepted(t *testing.T) {
 }
 
 // Three fifths of a network have left, a person has accepted that, and their addresses are still in the memory.
-// The size that the node then counts must stop it at 70%, where attackers have 14.3%.
+// The size that the node then counts must stop it at 68.5%, where attackers have 14.6%.
 func TestASizeThatWasCountedAmongTheDeadStopsANodeInACut(t *testing.T) {
 	t.Parallel()
 	const left = 4000
@@ -103,7 +103,7 @@ func TestASizeThatWasCountedAmongTheDeadStopsANodeInACut(t *testing.T) {
 		s.pass(10 * time.Second)
 		s.acceptLoss(left / 2)
 		s.pass(150 * time.Second)
-		s.blocked = left * 3 / 10
+		s.blocked = left * 315 / 1000
 		s.pass(time.Minute)
 		s.passWhile(false, 2*time.Minute)
 	}

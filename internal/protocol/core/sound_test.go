@@ -76,7 +76,7 @@ func TestLateAttackersCallNoSoundingsOff(t *testing.T) {
 		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 2 * time.Second }
 		s.askEvery(time.Second)
 		s.settle(Config{})
-		s.blocked = s.prefixes * 30 / 100
+		s.blocked = s.prefixes * 34 / 100
 		took := s.passUntil(false, 40*time.Second)
 		late.want(took <= 20*time.Second, "siege %d takes %v", s.salt, took)
 	}

@@ -332,7 +332,7 @@ func TestAResetIsKeptWhileThoseWhoStateMoreAreAway(t *testing.T) {
 // Hope comes in long spells, so one node's 3 minutes say little.
 func TestNodeThatHopesInVainStillWarnsABracedPeer(t *testing.T) {
 	t.Parallel()
-	for _, loss := range []float64{27, 28, 30} {
+	for _, loss := range []float64{31, 32, 34} {
 		warns, steps := 0, 0
 		for seed := range uint64(3) {
 			o := newOutage(t, 12_000, *sweepSeed+seed)

@@ -236,7 +236,7 @@ func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
 	o := newOutage(t, 3000, *sweepSeed)
 	o.ask = func() {}
 	o.settle(Config{})
-	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {19, 40}, {28, 80}, {0, DefaultDraws}} {
+	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {17, 40}, {28, 80}, {0, DefaultDraws}} {
 		o.lose(float64(c.loss))
 		if o.during(6 * time.Minute); o.victim.status().DrawsPerSecond > c.draws {
 			t.Errorf("at %d%% lost it draws %d a second for nobody", c.loss, o.victim.status().DrawsPerSecond)

@@ -45,6 +45,8 @@ type Gate struct {
 	advanced time.Duration
 	// opened is the meter's count of answers when the node last began to serve.
 	opened uint64
+	// began is the tick of that start.
+	began int64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
@@ -99,13 +101,13 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.opened, g.joining, proofFrom = m.answers, now, time.Duration(m.oldest)*tick
+		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())
 	g.close = g.isClose()
 	g.planSoundings(elapsed)
-	g.hopeful = g.Open() || g.close || m.seemsEnough(g.Needed())
+	g.hopeful = g.Open() || g.close && g.spent < mostSaved || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 

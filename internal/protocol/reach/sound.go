@@ -14,11 +14,11 @@ import (
 const (
 	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
 	// and pays for its draws too. One that serves earns only servingEarns a second, so it is soon calm again near its floor.
-	mostSaved      = 2400
+	mostSaved      = 2600
 	packetsPerDraw = 2.2
 	servingEarns   = 4
-	// A sounding takes about soundingCost packets.
-	soundingCost = 2
+	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
+	soundingCost, keptForDraws = 2, 200
 
 	soundingsPerSecond = 80
 	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
@@ -34,8 +34,8 @@ const (
 	earlyAge, lateAnswers = 6, 2
 	// A shortfall that ends within suspicionLasts was only a few late answers.
 	suspicionLasts = time.Second
-	// A start is ruled out while the tries of hopeTicks lie vainDoubt under the line, which is two standard errors.
-	hopeTicks, vainDoubt = 60, 2.0 * 2.0 / 2
+	// A start is ruled out while the tries of hopeTicks lie vainDoubt under the line, which is 1.5 standard errors.
+	hopeTicks, vainDoubt = 60, 1.5 * 1.5 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
 	// Soundings that may have filled the link are not tried again for soundingBreak.
@@ -49,20 +49,22 @@ func (g *Gate) Spend(sounded, drawn int) {
 	if g.Open() {
 		g.spent += float64(sounded) / g.soundingPace()
 	} else {
-		g.spent = min(g.spent+float64(sounded+drawn), mostSaved)
+		g.spent = min(g.spent+float64(sounded+drawn), mostSaved+keptForDraws)
 	}
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/2), 1.0, 0.0
+	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/3), 1.0, 0.0
 	if g.Open() || g.advanced < g.learning {
 		pace = g.soundingPace()
 		earns = servingEarns / pace
 	}
 	g.soundings, g.spent = 0, max(0, g.spent-earns*elapsed.Seconds())
 	switch lack := g.likelyLack(); {
-	case g.close:
+	case g.close && g.Meter.Live() >= g.neededToStart():
 		rate = 2 * soundingsPerSecond
+	case g.close:
+		rate = soundingsPerSecond
 	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
 		g.calm = max(g.calm, g.advanced)
 	case lack > urgentLack:
@@ -72,7 +74,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	}
 	if g.advanced-g.calm >= suspicionLasts {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-g.spent)/soundingCost), 0))
+		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-keptForDraws-g.spent)/soundingCost), 0))
 	}
 }
 
@@ -90,16 +92,16 @@ func (g *Gate) isClose() bool {
 	suffices := func(t tally) bool {
 		return t.live() >= g.Needed() && t.surprise(nearMiss*g.Needed())/float64(t.tries)*hastyTries >= math.Log(proofOdds)
 	}
-	return run.tries >= hopeTries && !run.isVain(line) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
+	return run.tries >= hopeTries && !run.liesUnder(line, vainDoubt) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start.
 func (g *Gate) ClearlyLacks(since time.Duration) bool {
-	return g.Meter.since(int64(since/tick), g.Meter.patience).isVain(g.neededToStart())
+	return g.Meter.since(int64(since/tick), g.Meter.patience).liesUnder(g.neededToStart(), sureDoubt)
 }
 
-func (t tally) isVain(needed float64) bool {
-	return t.live() < needed && t.surprise(needed) >= vainDoubt
+func (t tally) liesUnder(needed, doubt float64) bool {
+	return t.live() < needed && t.surprise(needed) >= doubt
 }
 
 // likelyLack is the shortfall that the open tries foretell. It only sets soundings off, so it need not wait until it is sure.

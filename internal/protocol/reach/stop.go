@@ -60,7 +60,7 @@ func (g *Gate) judge() {
 		if !short {
 			return
 		}
-		if !g.Open() || line >= floor {
+		if !g.Open() || line >= floor || !found.ofMemory && g.startedInVain((line+floor)/2) {
 			m.stop(found)
 			return
 		}
@@ -82,6 +82,16 @@ func (g *Gate) judge() {
 	if found, short := m.findShortfall(behind, b); short {
 		m.stop(found)
 	}
+}
+
+// startedInVain reports whether the tries of the whole spell show under so many prefixes. The node has then been cut as it started,
+// so its callers have no earlier samples to make up for those that it would deal while it finds out. It proves its line first.
+func (g *Gate) startedInVain(hoped float64) bool {
+	age := int64(hopeAge)
+	if g.Meter.patience == slowPatience {
+		age = slowPatience
+	}
+	return g.Meter.since(g.began, age).live() < hoped
 }
 
 // settle adds the tries that have had their time to the shortfalls.

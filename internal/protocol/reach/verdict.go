@@ -16,6 +16,7 @@ const (
 	// Just under the line, luck would still give a proof every few minutes, and short spells are less fair. So a node that refuses goes on
 	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
 	mostOwed, mayOwe = 2 * allowance, allowance / 2
+	clearingDoubt    = 2.0 * 2.0 / 2
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -63,7 +64,7 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, floor, line := &g.Meter, g.Needed(), g.lineWith(g.need.drawn)
 	m.behindLine.answers = min(m.behindLine.answers, mostOwed)
-	if line > m.population || m.latest(m.patience, hopeTicks).isVain(nearMiss*line) {
+	if line > m.population || m.latest(m.patience, hopeTicks).liesUnder(nearMiss*line, clearingDoubt) {
 		m.behindLine.answers = 0
 	}
 	return m.seekProof(claim{floor, 0, enough}, stock) ||

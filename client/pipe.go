@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"sync"
@@ -13,11 +12,11 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/api/pipe"
-	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 // maxIdlePipes is for each method.
@@ -38,14 +37,12 @@ type pipes struct {
 }
 
 func (c *Client) newPipes(procedure string, calls int) *pipes {
-	p := &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
-	c.closers = append(c.closers, p.closeIdle)
-	return p
+	return &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
 }
 
 // pipeEnd is the client's end of a pipe.
 type pipeEnd struct {
-	net.Conn
+	socket
 	in     *bufio.Reader
 	buffer []byte
 	// trip is how long the upgrade took.
@@ -70,7 +67,7 @@ func piped[Request, Reply any](p *pipes) func(context.Context, *Request) (*Reply
 // exchange sends a request, and has receive read each reply. It sends the request again if its kept
 // pipe turns out to be closed, as after a restart of the daemon. Every method is safe to repeat.
 func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd) (more bool, _ error)) error {
-	for ctx.Err() == nil {
+	for p.client.ended(ctx) == nil {
 		end := p.take()
 		doubtful := end != nil
 		if !doubtful {
@@ -99,7 +96,7 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 			return broken(ctx, err)
 		}
 	}
-	return broken(ctx, nil)
+	return broken(ctx, peersample.ErrClosed)
 }
 
 // streamed passes each message of a stream to use until that returns false, and then returns nil.
@@ -135,10 +132,11 @@ func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pac
 	return broken(ctx, err)
 }
 
-// openPaced returns a pipe for one stream, whose reads fail once ctx has ended. The caller must leave it.
+// openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
 func (p *pipes) openPaced(ctx context.Context) (*pipeEnd, error) {
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
 	if err == nil {
+		end.detach()
 		context.AfterFunc(ctx, end.interrupt)
 	}
 	return end, err
@@ -168,11 +166,11 @@ func broken(ctx context.Context, err error) error {
 }
 
 func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
-	socket, err := p.client.dial(ctx, "", "")
+	conn, err := p.client.dial(ctx)
 	if err != nil {
 		return nil, broken(ctx, err)
 	}
-	end := &pipeEnd{Conn: rawconn.New(socket)}
+	end := &pipeEnd{socket: conn}
 	end.in = bufio.NewReaderSize(end.Conn, 16<<10)
 	defer context.AfterFunc(ctx, end.hangUp)()
 	began := time.Now()
@@ -203,17 +201,11 @@ func (p *pipes) take() (end *pipeEnd) {
 func (p *pipes) keep(end *pipeEnd) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.idle) == maxIdlePipes || p.client.open.Err() != nil {
+	if len(p.idle) == maxIdlePipes {
 		end.hangUp()
 		return
 	}
 	p.idle = append(p.idle, end)
-}
-
-func (p *pipes) closeIdle() {
-	for end := p.take(); end != nil; end = p.take() {
-		end.hangUp()
-	}
 }
 
 func (e *pipeEnd) hangUp() { _ = e.Close() } // nothing more is wanted of it

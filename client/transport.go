@@ -15,6 +15,7 @@ import (
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/api/rawconn"
 )
 
 const (
@@ -47,19 +48,31 @@ func (c *Client) connect() {
 // newAPI returns the generated client, for the methods that have no pipe.
 func (c *Client) newAPI() api.SamplerServiceClient {
 	transport := &http.Transport{
-		DialContext:        c.dial,
+		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
 		DisableCompression: true,
 		MaxConnsPerHost:    maxConnections,
 		IdleConnTimeout:    time.Minute,
 	}
-	c.closers = append(c.closers, transport.CloseIdleConnections)
 	return api.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
+// socket is a connection that ends with the client, unless it is detached. So a call needs no context for that.
+type socket struct {
+	net.Conn
+	detach func() bool
+}
+
+func (s socket) Close() error {
+	s.detach()
+	return s.Conn.Close()
+}
+
 // dial waits for room in a Unix socket's queue, as it would with TCP.
-func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (c *Client) dial(ctx context.Context) (socket, error) {
+	ctx, cancel := c.untilClosed(ctx)
+	defer cancel()
+	ctx, cancel = context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, c.at.Network, c.at.Address)
@@ -67,8 +80,11 @@ func (c *Client) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 			// Or the kernel would go on sending a call that was given up, which could then undo a later one.
 			_ = tcp.SetLinger(0) // it fails only for a closed socket
 		}
+		if err == nil {
+			return socket{rawconn.New(conn), context.AfterFunc(c.open, func() { _ = conn.Close() })}, nil
+		}
 		if !errors.Is(err, syscall.EAGAIN) {
-			return conn, err
+			return socket{}, err
 		}
 		time.Sleep(time.Millisecond)
 	}

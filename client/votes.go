@@ -33,8 +33,6 @@ func (c *Client) streamPoll(ctx context.Context, request peersample.PollRequest,
 		return peersample.PollResult{}, err
 	}
 	defer c.openPolls.Add(-1)
-	ctx, cancel := c.untilClosed(ctx)
-	defer cancel()
 
 	var event peersample.PollEvent
 	// own is why the client has ended the stream.

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 )
 
@@ -32,6 +33,9 @@ type call struct {
 	more bool
 	// header is that of the reply.
 	header http.Header
+	// last says that the connection ends with this call.
+	last bool
+	kept *apiconv.Encoder
 	lag    lag
 	// pace is set for a paced pipe. During its stream, ready has a token for each event that the reader has asked for.
 	pace  *pace
@@ -158,6 +162,7 @@ func (c *call) takeTurns() {
 // beLast has the connection end with this call, unless others share it.
 func (c *call) beLast() {
 	if !c.multiplexed {
+		c.last = true
 		c.header.Set("Connection", "close")
 	}
 }
@@ -189,6 +194,17 @@ func (c *call) prepare(ctx context.Context, peers int) error {
 		return full("too many large replies are on their way")
 	}
 	return nil
+}
+
+// encoder returns one for the reply that has been prepared. Only the messages of a small one are kept for the next.
+func (c *call) encoder() *apiconv.Encoder {
+	if c.holdsLarge {
+		return new(apiconv.Encoder)
+	}
+	if c.kept == nil {
+		c.kept = new(apiconv.Encoder)
+	}
+	return c.kept
 }
 
 // sent gives back what prepare took.

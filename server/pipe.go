@@ -111,7 +111,7 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 		}
 		p.waiting(time.Time{})
 		p.takeTurns()
-		if err := method(ctx, p, request); err != nil && !p.fail(err) || p.header.Get("Connection") == "close" {
+		if err := method(ctx, p, request); err != nil && !p.fail(err) || p.last {
 			return
 		}
 		p.late = false

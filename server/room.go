@@ -287,8 +287,7 @@ func (r *room) remove(g *occupant) {
 func (r *room) crowdedBy(process string) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	held := r.held[process]
-	return r.taken >= r.size && held >= r.size/16 || r.taken >= r.size-r.reserve && held > r.size/2
+	return r.taken >= r.size && r.held[process] >= r.size/16 || r.taken >= r.size-r.reserve && r.held[process] > r.size/2
 }
 
 func (r *room) heldBy(process string) int {

@@ -72,7 +72,7 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (*pb.SampleRe
 		return nil, apiconv.EncodeError(err)
 	}
 	*buffer = round.Peers
-	return apiconv.EncodeRound(apiconv.AsAsked(round, m)), nil
+	return c.encoder().Round(apiconv.AsAsked(round, m)), nil
 }
 
 func (s *service) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {

@@ -59,7 +59,6 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer stopListening()
 	var sent uint64
 	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
-	encoder := new(apiconv.Encoder)
 	for event, err := range s.users.of(c.name).StreamInto(missed.With(ctx, dropped), make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			stopListening() // the node must hear of the rounds that the reader dropped as it left
@@ -84,11 +83,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 			return began + time.Duration(sent)*interval - request.Early(sent+1) - s.now()
 		}
 		c.more = !c.holdsLarge && (c.ready == nil || len(c.ready) > 0) && (request.Early(sent+1) > 0 || c.ready != nil && untilDraw() <= 0)
-		reply := encoder.Event(event)
-		if c.holdsLarge { // only the messages of a small round are kept for the next
-			encoder = new(apiconv.Encoder)
-		}
-		if err := sendEvent(c, send, reply, request.Ahead+request.Early(event.Number)); err != nil {
+		if err := sendEvent(c, send, c.encoder().Event(event), request.Ahead+request.Early(event.Number)); err != nil {
 			if c.ready != nil {
 				sleep(ctx, watchEvery) // until the pipe has been read to its end
 			}

@@ -75,6 +75,9 @@ func (l *loop) run(context.Context) {
 			pause = min(pause, l.voting.gather)
 		}
 		now, sleep := l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets))
+		if l.lastStep >= began && now-l.lastStep > core.SendTime {
+			l.Do(func(c *core.Core, _ core.Instant) { c.SentLate() })
+		}
 		if l.due = max(now, began+sleep); !l.pacer.sleep(began, now, sleep) {
 			return
 		}

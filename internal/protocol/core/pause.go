@@ -31,6 +31,12 @@ func (c *Core) Pause() time.Duration {
 // SetLate says how long after it was due the coming step has begun. A node on a full host repeats less, and starts more slowly.
 func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 
+// SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
+const SendTime = 2 * time.Second
+
+// SentLate says that those of the last Advance have taken longer, as when the core is stolen in between. It must come before the next packet.
+func (c *Core) SentLate() { c.view.Redraw() }
+
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.
 const (

@@ -3,8 +3,6 @@ package core
 import (
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // refusingAfterStalls stops each of 12 nodes twice for 4 to 7 s, before or after a step's packets have left, and counts those that then refuse.
@@ -20,6 +18,9 @@ func refusingAfterStalls(t *testing.T, haveLeft bool) (refusing int) {
 				s.carry(s.flying[0])
 			}
 			s.pause(4*time.Second + time.Duration(seed)*Step)
+			if !haveLeft {
+				s.victim.SentLate()
+			}
 		}
 		for range 10 * time.Second / Step {
 			if s.step(); !s.serving() {
@@ -31,12 +32,34 @@ func refusingAfterStalls(t *testing.T, haveLeft bool) (refusing int) {
 	return refusing
 }
 
-func TestStallsAreTakenForACutOnlyIfTheyHoldUpTheChallenges(t *testing.T) {
+func TestStallsAreNotTakenForACut(t *testing.T) {
 	t.Parallel()
-	const format = "%d of 12 nodes refuse, though every peer answers"
-	if refusing := refusingAfterStalls(t, true); refusing > 0 {
-		t.Errorf(format, refusing)
+	for _, haveLeft := range []bool{true, false} {
+		if refusing := refusingAfterStalls(t, haveLeft); refusing > 0 {
+			t.Errorf("%d of 12 nodes refuse, though every peer answers; the challenges had left: %v", refusing, haveLeft)
+		}
 	}
-	refusing := refusingAfterStalls(t, false)
-	knownbug.Shows(t, "k52-stolen-core", refusing > 0, format, refusing)
+}
+
+// The node must not serve on from draws that nobody counts.
+func TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops(t *testing.T) {
+	t.Parallel()
+	s := newSiege(t, 1000, 1)
+	s.settle(Config{})
+	began := s.now
+	for s.now-began < Validity {
+		for s.step(); s.advanced != s.now; {
+			s.step()
+		}
+		s.pause(SendTime + Step)
+		s.victim.SentLate()
+		for _, p := range s.victim.sample() {
+			if p.Challenged > began {
+				t.Fatalf("a peer that was challenged after %v sits", p.Challenged-began)
+			}
+		}
+	}
+	if s.serving() {
+		t.Error("it still serves")
+	}
 }

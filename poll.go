@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/driver"
@@ -187,8 +188,8 @@ type openPoll struct {
 	done    bool
 }
 
-// startPoll completes asked, which says how the caller is to hear of the poll.
-func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollRequest, asked poll.Request) (*openPoll, error) {
+// startPoll completes asked, which says how the caller is to hear of the poll. The result overwrites buffer, if that has the capacity.
+func (c *Client) startPoll(ctx context.Context, user *driver.User, buffer []Vote, request PollRequest, asked poll.Request) (*openPoll, error) {
 	asked.Query, asked.Quorum = bytes.Clone(request.Query), request.Quorum
 	asked.Timeout = cmp.Or(request.Timeout, DefaultPollTimeout)
 	asked.Owner = poll.Owner{Process: process.Name(ctx), Client: c, First: !c.hasPolled.Swap(true)}
@@ -197,11 +198,11 @@ func (c *Client) startPoll(ctx context.Context, user *driver.User, request PollR
 	var err error
 	p.running, err = n.driver.StartPoll(request.by(user), asked, func(dealt core.Round, now core.Instant) {
 		p.result = PollResult{
-			Query: asked.Query, Quorum: asked.Quorum, Votes: make([]Vote, len(dealt.Peers)),
+			Query: asked.Query, Quorum: asked.Quorum, Votes: slices.Grow(buffer[:0], len(dealt.Peers))[:len(dealt.Peers)],
 			Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: dealt.Reach, Partial: dealt.Partial, AskedAt: wall,
 		}
 		for i, peer := range dealt.Peers {
-			p.result.Votes[i].Peer = n.describe(peer, wall, now, 0)
+			p.result.Votes[i] = Vote{Peer: n.describe(peer, wall, now, 0)}
 		}
 	})
 	return p, err

@@ -25,6 +25,8 @@ type PollSchedule struct {
 	Interval time.Duration
 	// EachVote also yields each vote as it arrives, which costs more CPU.
 	EachVote bool
+	// Reuse lets a node overwrite a result's Votes once the loop has gone on, which spares the collector.
+	Reuse bool
 	// Behind is as in StreamRequest: the polls of that time are made at once.
 	Behind time.Duration
 }
@@ -89,6 +91,9 @@ func (c *Client) Polls(ctx context.Context, schedule PollSchedule) iter.Seq2[Pol
 			if !yield(event, err) || err != nil {
 				return
 			}
+			if schedule.Reuse && event.Votes != nil {
+				s.spare = append(s.spare, event.Votes)
+			}
 		}
 	}
 }
@@ -111,6 +116,8 @@ type scheduler struct {
 	changed clock.Signal
 	// open has the polls whose results have not been yielded, oldest first.
 	open []*scheduledPoll
+	// spare has the Votes that may be overwritten.
+	spare [][]Vote
 	// slowQuery says that the last call of NextQuery took much of the time that a result may wait.
 	slowQuery bool
 	// awaited is when the reader began to wait for the next event.
@@ -195,9 +202,9 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 // behind reports whether another poll would cost the reader those that are open: it has yet
 // to take single votes, or they would go stale during NextQuery.
 func (s *scheduler) behind() bool {
-	return slices.ContainsFunc(s.open, func(p *scheduledPoll) bool {
+	return s.slowQuery && len(s.open) > 0 || s.schedule.EachVote && slices.ContainsFunc(s.open, func(p *scheduledPoll) bool {
 		s.collect(p)
-		return len(p.arrived) > 0 || s.slowQuery
+		return len(p.arrived) > 0
 	})
 }
 
@@ -243,7 +250,11 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	}
 	p := &scheduledPoll{number: number, refusal: request.Validate(), sign: s.node.driver.LastSign(), began: s.node.driver.Now()}
 	if p.refusal == nil {
-		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
+		var buffer []Vote
+		if last := len(s.spare) - 1; last >= 0 {
+			buffer, s.spare = s.spare[last], s.spare[:last]
+		}
+		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, buffer, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
 	return p
 }
@@ -284,6 +295,9 @@ func (s *scheduler) dropStale() {
 func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 	s.dropStale()
 	for i, p := range s.open {
+		if i > 0 && !s.schedule.EachVote {
+			break
+		}
 		s.collect(p)
 		event = PollEvent{Number: p.number, Elapsed: p.began - s.began - s.schedule.Behind}
 		switch {

@@ -38,8 +38,6 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 			return nil, err
 		}
 	}
-	// A daemon of an earlier release may give queries for each part.
-	taken := new(pb.TakeQueriesResponse)
 	for {
 		part := fitting(answers)
 		request := apiconv.EncodeAnswers(answers[:part])
@@ -49,8 +47,8 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 		if err != nil {
 			return nil, err
 		}
-		if taken.Queries = append(taken.Queries, reply.GetQueries()...); len(answers) == 0 {
-			return apiconv.DecodeQueries(taken)
+		if len(answers) == 0 {
+			return apiconv.DecodeQueries(reply)
 		}
 	}
 }

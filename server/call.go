@@ -36,7 +36,7 @@ type call struct {
 	// last says that the connection ends with this call.
 	last bool
 	kept *apiconv.Encoder
-	lag    lag
+	lag  lag
 	// pace is set for a paced pipe. During its stream, ready has a token for each event that the reader has asked for.
 	pace  *pace
 	ready chan struct{}

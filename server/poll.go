@@ -136,6 +136,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
 	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
+	schedule.Reuse = true
 	stream := &pollStream{
 		service: s, call: c, send: send, schedule: schedule, owed: map[uint64]time.Duration{},
 		share: &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout},

@@ -38,11 +38,8 @@ func fileInForce(ctx context.Context, c *client.Client) (*netfile.File, error) {
 }
 
 func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
-	switch {
-	case len(status.GetNetworkFile().GetPublishers()) == 0:
+	if len(status.GetNetworkFile().GetPublishers()) == 0 {
 		return nil, errors.New("the node's network file names no publishers")
-	case status.GetNetworkFile().GetText() == "":
-		return nil, errors.New("the node runs an earlier release, which does not hand out its network file")
 	}
 	f, err := netfile.Parse([]byte(status.GetNetworkFile().GetText()))
 	if err != nil {

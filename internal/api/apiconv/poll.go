@@ -157,7 +157,7 @@ func DecodePollEvent(m *pb.StreamPollsResponse) (event peersample.PollEvent, err
 func (e *Encoder) VotesEvent(event peersample.PollEvent) *pb.StreamVotesResponse {
 	switch {
 	case event.Asked != nil:
-		return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Asked{Asked: e.round(*event.Asked)}}
+		return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Asked{Asked: e.Round(*event.Asked)}}
 	case event.Arrived != nil:
 		return &pb.StreamVotesResponse{Event: &pb.StreamVotesResponse_Arrived{Arrived: e.vote(*event.Arrived)}}
 	}

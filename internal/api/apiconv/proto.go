@@ -38,7 +38,8 @@ func (Proto) MarshalAppend(b []byte, message any) ([]byte, error) {
 func (Proto) Unmarshal(data []byte, message any) error {
 	switch message.(type) {
 	case *pb.SampleResponse, *pb.StreamRoundsResponse, *pb.PollResponse, *pb.StreamPollsResponse, *pb.StreamVotesResponse, *pb.TakeQueriesResponse,
-		*pb.SampleRequest, *pb.PollRequest, *pb.StreamVotesRequest, *pb.SetReplyRequest, *pb.TakeQueriesRequest:
+		*pb.SampleRequest, *pb.PollRequest, *pb.StreamVotesRequest, *pb.TakeQueriesRequest,
+		*pb.SetReplyRequest, *pb.SetReplyResponse, *pb.SetQueryRequest, *pb.SetQueryResponse:
 		return message.(interface{ UnmarshalVTUnsafe([]byte) error }).UnmarshalVTUnsafe(slices.Clone(data))
 	}
 	return proto.Unmarshal(data, message.(proto.Message))

@@ -16,7 +16,7 @@ func AsAsked(round peersample.Round, request *pb.SampleRequest) peersample.Round
 	return round
 }
 
-// RestoreRepeats is the inverse of AsAsked. A daemon of an earlier release sends the repeats itself.
+// RestoreRepeats is the inverse of AsAsked.
 func RestoreRepeats(round peersample.Round, count int) peersample.Round {
 	if round.Distinct == 0 || len(round.Peers) != round.Distinct || round.Distinct >= count {
 		return round

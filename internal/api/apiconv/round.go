@@ -19,7 +19,7 @@ import (
 )
 
 // EncodeRound returns the message for a round. Only that of a stream has keep_until.
-func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).round(round) }
+func EncodeRound(round peersample.Round) *pb.SampleResponse { return new(Encoder).Round(round) }
 
 // Encoder makes the messages of a stream. Each overwrites the last, since
 // new memory is dear in a process that wakes with cold caches. The zero value is ready.
@@ -45,7 +45,8 @@ type peerMessage struct {
 	serviceAddress, serviceKey string
 }
 
-func (e *Encoder) round(round peersample.Round) *pb.SampleResponse {
+// Round is EncodeRound, but its message is good only until the next call.
+func (e *Encoder) Round(round peersample.Round) *pb.SampleResponse {
 	m := &e.reply
 	*m = pb.SampleResponse{
 		Peers:    e.allPeers(len(round.Peers), round.Distinct, !round.DueAt.IsZero(), func(i int) *peersample.Peer { return &round.Peers[i] }),
@@ -186,7 +187,7 @@ func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused {
 		m.Result = &pb.StreamRoundsResponse_Refusal{Refusal: EncodeRefusal(refusal)}
 	} else {
-		e.result.Round = e.round(event.Round)
+		e.result.Round = e.Round(event.Round)
 		m.Result = &e.result
 	}
 	return m

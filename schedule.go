@@ -259,15 +259,14 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 	return p
 }
 
-// timeLeft returns how long it is until a poll is stale.
-func (s *scheduler) timeLeft(p *scheduledPoll) time.Duration {
-	return fresh.PollEnd(p.began, s.schedule.Timeout) - s.node.driver.Now()
+func (s *scheduler) staleAt(p *scheduledPoll) core.Instant {
+	return fresh.PollEnd(p.began, s.schedule.Timeout)
 }
 
 // dropStale drops the polls that are too old, or may be, for a sign of a pause. One that is owed is left, as a refusal.
 // Those after it that the sign has caught are made again.
 func (s *scheduler) dropStale() {
-	sign, rewound := s.node.driver.LastSign(), s.started
+	sign, now, rewound := s.node.driver.LastSign(), s.node.driver.Now(), s.started
 	s.open = slices.DeleteFunc(s.open, func(p *scheduledPoll) bool {
 		paused := p.sign != sign
 		if paused && !p.owed {
@@ -275,7 +274,7 @@ func (s *scheduler) dropStale() {
 		} else {
 			rewound = s.started
 		}
-		if !paused && s.timeLeft(p) >= 0 {
+		if !paused && now <= s.staleAt(p) {
 			return false
 		}
 		if p.refusal == nil {
@@ -333,7 +332,7 @@ func (s *scheduler) collect(p *scheduledPoll) {
 		})
 	}
 	// Single votes must not use up the time in which the result can still be given.
-	if len(p.arrived) > 0 && s.timeLeft(p) < fresh.Grace/2 {
+	if len(p.arrived) > 0 && s.staleAt(p)-s.node.driver.Now() < fresh.Grace/2 {
 		p.arrived = nil
 	}
 }

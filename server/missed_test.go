@@ -179,3 +179,24 @@ func TestAResultThatTheGoClientDropsAfterAStallAtAVoteDoesNotCount(t *testing.T)
 		t.Errorf("%d of %d results count, and none was seen", got, told.given.Load())
 	}
 }
+
+func TestResultsBehindTheOneAtWhichAnUnpacedReaderLeavesDoNotCount(t *testing.T) {
+	t.Parallel()
+	r, told := newHeedingRig(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	ctx, call := connect.NewClientContext(ctx)
+	call.RequestHeader().Set(endpoint.ClientHeader, "voter")
+	schedule := peersample.PollSchedule{PollRequest: asking(20, ""), Interval: 20 * time.Millisecond}
+	stream, err := r.grpc(t).StreamPolls(ctx, apiconv.EncodeSchedule(schedule))
+	check(t, err)
+	defer stream.Close()
+	if !stream.Receive() {
+		t.Fatal(stream.Err())
+	}
+	await(t, "more results are sent", func() bool { return told.given.Load() > 2 })
+	cancel()
+	if got := told.counted(t); got != 1 {
+		t.Errorf("%d of %d results count, and one was seen", got, told.given.Load())
+	}
+}

@@ -29,6 +29,8 @@ type pollStream struct {
 	owed map[uint64]time.Duration
 	// dropped counts the results that the schedule has given, and that were not sent or not used.
 	dropped missed.Rounds
+	// unsure has when the latest results went to a reader that is not paced. It may hang up at the first of them.
+	unsure []time.Time
 	// stopListening returns once all that the reader has reported is in dropped.
 	stopListening func()
 }
@@ -70,7 +72,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	for before := s.service.now() - s.began; ; {
 		event, err, _ := next() // only an error ends a schedule
 		if err != nil {
-			s.stopListening()
+			s.countUnused()
 			return failure(ctx, err)
 		}
 		event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
@@ -82,12 +84,18 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 			inTime = time.AfterFunc(stale, stop).Stop
 		}
 		if err = s.deliver(ctx, event); err != nil {
-			s.stopListening()
+			s.countUnused()
 		}
 		if !inTime() || err != nil {
 			return err
 		}
 	}
+}
+
+// countUnused completes dropped, at the stream's end. Counting too many only has seats rest for longer.
+func (s *pollStream) countUnused() {
+	s.stopListening()
+	s.dropped.Add(max(len(s.unsure)-1, 0))
 }
 
 // deliver sends an event, and waits until the reader can take another. No poll starts meanwhile, so a stream that nobody reads asks nobody.
@@ -114,6 +122,9 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	if c.ready != nil && !isVote {
 		c.awaitReady(ctx, s.schedule.Interval)
 		return nil
+	}
+	if event.Votes != nil {
+		s.unsure = append(slices.DeleteFunc(s.unsure, func(sent time.Time) bool { return time.Since(sent) > readerSlack }), time.Now())
 	}
 	c.awaitReader(ctx, readerCheck, func() bool { return c.behind(0) || c.lag.stuck(readerSlack) })
 	return nil

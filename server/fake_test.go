@@ -92,7 +92,7 @@ func (c *fakeClient) SampleInto(_ []peersample.Peer, request peersample.Request)
 func (f *fakeNode) StreamInto(ctx context.Context, _ []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
 		began, interval := time.Now(), cmp.Or(request.Interval, peersample.DefaultInterval)
-		after := func(number uint64) time.Time { return began.Add(time.Duration(number-1) * interval) }
+		after := func(number uint64) time.Time { return began.Add(time.Duration(number-1)*interval - request.Behind) }
 		for number := uint64(1); ; number++ {
 			if sleep(ctx, time.Until(after(number))-request.Early(number)); ctx.Err() != nil {
 				yield(peersample.Event{}, ctx.Err())

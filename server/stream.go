@@ -51,6 +51,9 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	}
 	defer s.rooms.streams.leave(&c.occupant)
 
+	if m.GetOwnInterval() != nil {
+		request.Behind = peersample.MaxAhead // so that even a reader at the least interval can get ahead
+	}
 	c.grace.Store(int64(request.Ahead))
 	defer c.grace.Store(0)
 
@@ -58,7 +61,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	stopListening := c.listen(dropped)
 	defer stopListening()
 	var sent uint64
-	began, interval := s.now(), cmp.Or(request.Interval, peersample.DefaultInterval)
+	began, interval := s.now()-request.Behind, cmp.Or(request.Interval, peersample.DefaultInterval)
 	for event, err := range s.users.of(c.name).StreamInto(missed.With(ctx, dropped), make([]peersample.Peer, request.Count), request) {
 		if err != nil {
 			stopListening() // the node must hear of the rounds that the reader dropped as it left

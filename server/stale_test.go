@@ -93,8 +93,9 @@ type stumbling struct{ user }
 
 func (s stumbling) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
+		drawn := 0
 		for event, err := range s.user.StreamInto(ctx, buffer, request) {
-			if event.Number%6 == 3 {
+			if drawn++; drawn%6 == 3 {
 				sleep(ctx, 200*time.Millisecond)
 			}
 			if !yield(event, err) {

@@ -162,8 +162,9 @@ type dawdling struct {
 
 func (d dawdling) StreamInto(ctx context.Context, buffer []peersample.Peer, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
 	return func(yield func(peersample.Event, error) bool) {
+		drawn := 0
 		for event, err := range d.user.StreamInto(ctx, buffer, request) {
-			if event.Number%2 == 1 {
+			if drawn++; drawn%2 == 1 {
 				sleep(ctx, d.delay)
 			}
 			if !yield(event, err) {

@@ -31,9 +31,11 @@ const (
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
-	prompt  func(peer.ID)
-	callers callerStreams
-	order   maphash.Seed
+	prompt                func(peer.ID)
+	callers               callerStreams
+	order                 maphash.Seed
+	announced, has, asked sync.Map
+	pushed, slowAt        time.Time
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -214,7 +216,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = &outgoing{Stream: out, end: current.end, writing: make(chan struct{}, 1)}
+	current.out = &outgoing{s: s, Stream: out, end: current.end, writing: make(chan struct{}, 1)}
 	return current.out, nil
 }
 
@@ -223,6 +225,9 @@ func (s *sessions) request(id peer.ID, messages []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if current := s.live(id); current != nil && current.out != nil && current.ready.Err() != nil {
+		for _, m := range messages {
+			s.asked.Store(string(id)+m, true)
+		}
 		go current.out.request(messages)
 	}
 }

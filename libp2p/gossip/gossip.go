@@ -93,9 +93,9 @@ func withMeshOf(count int) pubsub.Option {
 	p := pubsub.DefaultGossipSubParams()
 	p.D = max(count-count/outsideMesh, 2) // two is the least that gossipsub accepts
 	p.Dlo, p.Dhi, p.Dscore, p.Dout = p.D, p.D+1, 0, 0
-	p.HistoryLength = int(knob("KEEP", keepTime) / heartbeat)
-	p.MaxIHaveMessages = 240           // after a stall, all of a neighbour's announcements come in one heartbeat
-	p.IWantFollowupTime = keepTime / 2 // and the answers come as a burst, for which it earns no penalty
+	p.HistoryLength = int(keepTime / heartbeat)
+	p.MaxIHaveMessages = p.HistoryLength // after a stall, all of a neighbour's announcements come in one heartbeat
+	p.IWantFollowupTime = keepTime / 2   // and the answers come as a burst, for which it earns no penalty
 	p.HeartbeatInterval, p.GossipFactor, p.HistoryGossip = heartbeat, 1, 1
 	p.GossipRetransmission = 1   // a caller is told once, and so asks once
 	p.PruneBackoff = time.Second // a neighbour may come back at once

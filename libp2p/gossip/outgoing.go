@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
@@ -23,9 +22,7 @@ const (
 // outgoing is a session's stream to its peer. It ends the session when gossipsub resets it, as that does once it has failed.
 type outgoing struct {
 	network.Stream
-	end   func()
-	s     *sessions
-	since atomic.Int64
+	end func()
 	// writing is full during a write. It is no mutex, since a wait for one of those stops a test's virtual time.
 	writing chan struct{}
 }
@@ -33,9 +30,6 @@ type outgoing struct {
 // Write sends one RPC, which gossipsub writes in one call.
 func (o *outgoing) Write(frame []byte) (int, error) {
 	for _, part := range apart(frame) {
-		if part = o.filter(part); part == nil {
-			continue
-		}
 		if err := o.send(part); err != nil {
 			return 0, err
 		}
@@ -57,12 +51,10 @@ func (o *outgoing) request(ids []string) {
 func (o *outgoing) send(frame []byte) error {
 	o.writing <- struct{}{}
 	defer func() { <-o.writing }()
-	if err := o.SetWriteDeadline(time.Now().Add(knob("WRITE", writeTime))); err != nil {
+	if err := o.SetWriteDeadline(time.Now().Add(writeTime)); err != nil {
 		return err
 	}
-	o.since.Store(time.Now().UnixNano())
 	_, err := o.Stream.Write(frame)
-	o.since.Store(0)
 	return err
 }
 

@@ -31,11 +31,9 @@ const (
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
-	prompt                func(peer.ID)
-	callers               callerStreams
-	order                 maphash.Seed
-	announced, has, asked sync.Map
-	pushed, slowAt        time.Time
+	prompt  func(peer.ID)
+	callers callerStreams
+	order   maphash.Seed
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -216,7 +214,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = &outgoing{s: s, Stream: out, end: current.end, writing: make(chan struct{}, 1)}
+	current.out = &outgoing{Stream: out, end: current.end, writing: make(chan struct{}, 1)}
 	return current.out, nil
 }
 
@@ -225,9 +223,6 @@ func (s *sessions) request(id peer.ID, messages []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if current := s.live(id); current != nil && current.out != nil && current.ready.Err() != nil {
-		for _, m := range messages {
-			s.asked.Store(string(id)+m, true)
-		}
 		go current.out.request(messages)
 	}
 }

@@ -49,16 +49,8 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 	for _, m := range rpc.GetPublish() { // a tracer is not told of the host's own in any other way
 		t.delivered.note(t.delivered.ofMessage(m))
 	}
-	for _, a := range rpc.GetControl().GetIhave() {
-		for _, id := range a.GetMessageIDs() {
-			t.sessions.announced.LoadOrStore(id, time.Now())
-		}
-	}
 	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
 		t.fetches.begin(to, requests)
-		for _, m := range requests[0].GetMessageIDs() {
-			t.sessions.asked.Store(string(to)+m, true)
-		}
 	}
 }
 
@@ -69,33 +61,9 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 // since it is sent nothing unasked. Callers take no turns at being asked, or a crowd of them could hold up every message.
 func (t tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
 	t.delivered.sift(rpc)
-	for _, m := range rpc.GetPublish() {
-		if _, ok := t.sessions.asked.Load(string(from) + pubsub.DefaultMsgIdFn(m)); !ok {
-			t.sessions.pushed = time.Now()
-		}
-	}
 	control := rpc.GetControl()
 	if control == nil {
 		return nil
-	}
-	for _, a := range control.GetIhave() {
-		for _, id := range a.GetMessageIDs() {
-			t.sessions.has.Store(string(from)+id, true)
-		}
-	}
-	for _, a := range control.GetIdontwant() {
-		for _, id := range a.GetMessageIDs() {
-			t.sessions.has.Store(string(from)+id, true)
-		}
-	}
-	if t.sessions.backedUp() {
-		control.Iwant = nil
-	}
-	t.fetches.mu.Lock()
-	slow := len(t.fetches.late) >= 2
-	t.fetches.mu.Unlock()
-	if slow && time.Since(t.sessions.pushed) < knob("PUSHED", 0) {
-		control.Ihave = nil
 	}
 	if control.Graft = nil; !t.sessions.isNeighbour(from) {
 		control.Idontwant = nil

@@ -16,8 +16,7 @@ const (
 type overdueWatch struct {
 	open *volley
 	// lead is how much longer volleys have been overdue than prompt, up to twice overdueSpell, as of judged.
-	lead, judged, until time.Duration
-	last                bool
+	lead, judged time.Duration
 }
 
 func (w *overdueWatch) begin(v *volley) {
@@ -34,9 +33,6 @@ func (w *overdueWatch) advance(read time.Duration) {
 	span := min(read-w.judged, calmPause)
 	if w.open.answers >= promptAnswers {
 		span = -span
-	}
-	if w.last = span > 0; w.lead >= overdueSpell {
-		w.until = read + limitTime
 	}
 	w.open, w.lead, w.judged = nil, min(max(w.lead+span, 0), 2*overdueSpell), read
 }

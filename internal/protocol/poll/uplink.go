@@ -137,10 +137,6 @@ func (c *Core) linkAdmits(now time.Duration, of claim, echo bool) bool {
 	u, owed := &c.uplink, of == sure && !echo
 	queue := u.queue(now)
 	limited := u.limited(now)
-	if w := &u.overdue; w.last && now < w.until {
-		w.until = now + limitTime
-		return false
-	}
 	if !limited && u.overdrawn() {
 		t := u.gathering
 		return t.wantsReplies()
@@ -249,7 +245,7 @@ func (c *Core) watchUplink(now time.Duration) {
 	}
 	c.considerTrial(now, false)
 	// A reading would meet the queue that a trial has just left.
-	alert := u.stated == 0 && (u.gauge.busy() || now < u.overdue.until || now-u.gauge.highAt < strainTime && !u.holding(now))
+	alert := u.stated == 0 && (u.gauge.busy() || now-u.gauge.highAt < strainTime && !u.holding(now))
 	if now-u.released >= alertPause && u.gauge.due(now, alert) {
 		if witnesses := c.config.Witnesses(Witnesses); witnesses != nil {
 			u.read(sendVolley(now, &c.config, witnesses, 0))

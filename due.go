@@ -29,7 +29,7 @@ const hungAfter = 5 * time.Second
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has expired, or if the reader comes so late that the next is due, and 250 ms
-// at least. Those that a step of the date expires before they are due are drawn again, and shown to early again.
+// at least. Those that a step of the date expires are drawn again, and shown to early again.
 // The source is told how many rounds can be held, and of each that is dropped,
 // also as the loop ends. So the rounds that a slow reader does get are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
@@ -159,7 +159,7 @@ func (h *held) missed(now time.Time) bool {
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(then) || !then.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || len(oldest.Peers) == 0 || oldest.Expired(now)
+	return overtaken || len(oldest.Peers) == 0
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -238,6 +238,9 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	}
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
+	}
+	if h.rounds[0].Expired(now) {
+		return Event{}, MinInterval, nil // until it is drawn again, or overtaken
 	}
 	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
 	return event, 0, nil

@@ -313,8 +313,28 @@ func TestHeldRoundsThatAStepOfTheDateExpiresAreDrawnAgain(t *testing.T) {
 				break
 			}
 		}
-		if count < 59 {
+		if count < 60 {
 			t.Errorf("%d of 60 rounds came", count)
+		}
+	})
+}
+
+// A small step may have been a freeze, so it is added to the peers' ages.
+func TestASmallStepOfTheDateExpiresNoRoundBeforeItIsDue(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		n := m.Cluster(12)[0]
+		m.Crowd(12, 40)
+		time.Sleep(30 * time.Second)
+		for event, err := range n.Stream(t.Context(), peersample.StreamRequest{Request: peersample.Request{Count: 20}, Ahead: peersample.MaxAhead}) {
+			if err != nil || event.Refusal != nil || event.Expired(event.DueAt) {
+				t.Fatalf("round %d has expired when it is due, or has %v, %v", event.Number, err, event.Refusal)
+			}
+			if event.Number%16 == 1 {
+				n.WallOffset.Add(int64(time.Second))
+			}
+			if event.Number >= 120 {
+				break
+			}
 		}
 	})
 }

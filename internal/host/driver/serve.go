@@ -4,12 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/core"
 )
 
-// Deal passes a round to use, which must be quick and keep no pointer into it.
-func (d *Driver) Deal(request Request, use func(round core.Round, now core.Instant)) error {
+// Deal passes a round to use, which must be quick and keep no pointer into it. The round is due in so long at most.
+func (d *Driver) Deal(request Request, ahead time.Duration, use func(round core.Round, now core.Instant)) error {
 	now := d.lock()
 	defer d.mu.Unlock()
 	if d.closed {
@@ -17,6 +18,10 @@ func (d *Driver) Deal(request Request, use func(round core.Round, now core.Insta
 	}
 	d.pacer.noteRound(now)
 	d.miss(request.User, request.Missed)
+	// Time that the clock may have left out comes off what a seat leaves for looking ahead.
+	if lack := ahead + d.Uncounted(now-core.MaxAge) - core.MaxAhead; lack > 0 {
+		d.core.EndSeats(now + lack)
+	}
 	round, err := d.deal(now, request)
 	if err != nil {
 		return err

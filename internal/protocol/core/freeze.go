@@ -15,6 +15,9 @@ func (c *Core) SuspectPause() { c.freeze.Doubt() }
 // Doubting reports whether the node still waits for that.
 func (c *Core) Doubting() bool { return c.freeze.Doubting() }
 
+// EndSeats ends now the seats that would end by a time.
+func (c *Core) EndSeats(by Instant) { c.view.EndSeats(by) }
+
 // voidProofs has the node prove the network and each peer again.
 func (c *Core) voidProofs(tell func()) {
 	c.validFrom = c.x.Now()

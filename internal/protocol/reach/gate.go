@@ -55,6 +55,10 @@ type Gate struct {
 	falling time.Duration
 	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
 	chokedUntil time.Duration
+	// full is until when its link counts as too full for soundings.
+	full time.Duration
+	// cramped is set from then until it has started under its floor.
+	cramped bool
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
@@ -70,7 +74,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now, full: now}
 	g.Meter.moveTo(now)
 	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
 	g.Meter.decide(undecided, g.Meter.newest)
@@ -101,6 +105,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
+		g.cramped = g.cramped && !g.Pressed()
 		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
 	}
 	g.aim(elapsed)

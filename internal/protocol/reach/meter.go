@@ -37,7 +37,7 @@ type Meter struct {
 	// population is the memory's size at the last step.
 	population float64
 
-	// answers counts all but those of extra draws, so that demand does not shorten a short spell.
+	// answers counts only those of the usual draws, so that no others make a short spell seem long.
 	answers uint64
 
 	statements statements
@@ -144,7 +144,7 @@ func (m *Meter) Answered(try Try) {
 	if !m.counts(try) {
 		return
 	}
-	if !try.extra {
+	if !try.extra && !try.sounding {
 		m.answers++
 	}
 	m.enter(try, tally{answered: try.population})

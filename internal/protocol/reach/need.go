@@ -8,8 +8,9 @@ import "time"
 const (
 	// The count rests on aimTries, which give it to within a point.
 	aimTries = 2500
-	// A window that ends in laps has less margin than either of its parts, so a node over its floor draws for nearUnder less.
-	nearUnder = 0.025
+	// A node over its floor draws for aimUnder less than that. But a window that ends in laps has less margin than either of its parts,
+	// so it draws for lapsUnder less, unless its router or link has lately had no room for them.
+	aimUnder, lapsUnder = 0.01, 0.025
 	// A node stays pressed until it counts easedOver more than its floor. The tries of a proof were picked
 	// for their luck, so they must be sureTries, or lie sureDoubt over the floor, which is 2.5 standard errors.
 	easedOver            = 0.01
@@ -44,8 +45,10 @@ func (g *Gate) Wanted(spared float64) float64 {
 	switch {
 	case g.Pressed():
 		return g.laps().draws()
+	case g.Open() && (g.Choked() || g.advanced < g.full):
+		return samplesFor(max(g.need.reach*(1-spared), FloorShare) - aimUnder)
 	case g.Open():
-		return samplesFor(max(g.need.reach*(1-spared), FloorShare) - nearUnder)
+		return samplesFor(max(g.need.reach*(1-spared), FloorShare) - lapsUnder)
 	}
 	return 0
 }

@@ -55,7 +55,7 @@ func (g *Gate) Spend(sounded, drawn int) {
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/3), 1.0, 0.0
-	if g.Open() || g.advanced < g.learning {
+	if g.Open() {
 		pace = g.soundingPace()
 		earns = servingEarns / pace
 	}
@@ -141,7 +141,7 @@ func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {
 			*m.at(t), *sounded = m.at(t).plus(*sounded, -1), tally{}
-			g.calm, m.withdrawn, wereOpen = g.advanced+soundingBreak, m.newest, true
+			g.calm, g.full, m.withdrawn, wereOpen = g.advanced+soundingBreak, g.advanced+window, m.newest, true
 		}
 	}
 	return wereOpen

@@ -17,6 +17,8 @@ const (
 	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
 	mostOwed, mayOwe = 2 * allowance, allowance / 2
 	clearingDoubt    = 2.0 * 2.0 / 2
+	// A node that has filled its router must show that there is room now. So that proof tries roomShare of the network.
+	roomShare = 0.2
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -45,10 +47,11 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those.
+// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those,
+// and they must be fewest or more.
 type claim struct {
-	needed, doubt float64
-	gives         verdict
+	needed, doubt, fewest float64
+	gives                 verdict
 }
 
 // observe begins a step.
@@ -67,8 +70,12 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 	if line > m.population || m.latest(m.patience, hopeTicks).liesUnder(nearMiss*line, clearingDoubt) {
 		m.behindLine.answers = 0
 	}
-	return m.seekProof(claim{floor, 0, enough}, stock) ||
-		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, pressed}, stock)
+	fewest := 0.0
+	if g.cramped {
+		fewest = roomShare * g.Size.known()
+	}
+	return m.seekProof(claim{floor, 0, 0, enough}, stock) ||
+		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, fewest, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
@@ -81,7 +88,7 @@ func (m *Meter) decide(v verdict, first int64) {
 }
 
 func (t tally) proves(c claim) bool {
-	return t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
+	return float64(t.tries) >= c.fewest && t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many

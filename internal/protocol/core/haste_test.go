@@ -153,3 +153,28 @@ func TestAFreezeAtAnyMomentOfAHastyStartIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed := range uint64(6) {
+			s := newSiege(t, prefixes, seed)
+			s.runsAlready()
+			s.settle(Config{})
+			var got share
+			// Attackers are still in reach, or nobody is.
+			for range 15 {
+				s.blocked, s.passes = s.prefixes, func() bool { return seed%2 == 0 }
+				down := s.pass(4 * time.Second)
+				s.blocked, s.passes = 0, nil
+				up := s.pass(16 * time.Second)
+				got = share{got.hostile + down.hostile + up.hostile, got.all + down.all + up.all}
+			}
+			got.wantAtMost(t, 12.5)
+			if served := float64(got.all) / (80 * 300); served < 0.75 {
+				t.Errorf("siege %d: it serves %.0f%% of its rounds", s.salt, 100*served)
+			} else {
+				t.Log(served)
+			}
+		}
+	})
+}

@@ -97,7 +97,7 @@ func (v *View) sprint(seconds float64) float64 {
 	if v.Stock().Sized {
 		longest = longestSprint
 	}
-	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Choked()
+	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
 	if !s.sprints {
 		return 0
 	}

@@ -114,6 +114,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
+	c.view.Await(c.learn.Awaited())
 	stock := c.view.Stock()
 	if c.freeze.Checking() {
 		stock.From = now // a first view's draws may be from before a freeze
@@ -133,7 +134,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.uncover(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
-	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
+	c.learn.Advance(learn.Need{Prefixes: required, Size: c.gate.Size.Stated(), Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2

@@ -112,7 +112,7 @@ func (l *Learner) wantsLongLists() bool {
 
 // crawling reports whether there is news that is worth the pace. Until the node serves with room to spare, even a trickle is.
 func (l *Learner) crawling() bool {
-	return !l.inShortCut() && (l.growing() || l.finding() && (!l.need.Serving || l.nearFloor() && !l.need.Choked))
+	return !l.inShortCut() && (l.growing() || l.hurry.runs && l.hurries() || l.finding() && (!l.need.Serving || l.nearFloor() && !l.need.Choked))
 }
 
 // nearFloor reports whether the node knows too few live prefixes to go on serving if the attackers fell silent.

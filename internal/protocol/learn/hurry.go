@@ -1,9 +1,11 @@
 package learn
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // A newcomer to a running network is the only one that sweeps, so it need not spread that out. It waits for five round trips:
@@ -11,11 +13,18 @@ import (
 //	ping a seed -> pull its sector -> audit that, which shows that the network runs ------> pull each keeper -> audit its list
 //	            -> pull a random list -> ping two of its hosts in each sector, the keepers ->
 //
+// Hostile seeds want it to ask only their keepers, who name all attackers and just enough honest hosts for the floor. So while it
+// hurries, the node expects nearly the whole network: of each sector's list, and of the memory from which it draws its first view.
+//
 // Liars can say that they have caught up, but in a launch they have no whole sector to name. So they get only those pings.
 
 const (
 	// A node hurries for at most hurryTime. One that is older takes part in a launch, or is on a poor link.
-	hurryTime = 8 * time.Second
+	hurryTime = 10 * time.Second
+	// It stops once it knows awaitedShare of the network, where attackers in a tenth have 10.3%.
+	awaitedShare = 0.97
+	// Attackers can be the first keepers in every lane, so there are pulls enough for mostWaves.
+	mostWaves = 2
 	// One keeper in four is hostile, new or unlucky in its audit. So a node in a hurry asks each sector in two lanes.
 	mostLanes = 2
 )
@@ -27,10 +36,17 @@ type hurry struct {
 	runs  bool
 }
 
-// hurries reports whether the node has only just started, and lacks prefixes.
-func (l *Learner) hurries() bool {
-	return !l.hasServed && l.x.Now()-l.launch.began < hurryTime && l.nearFloor()
+// Awaited returns how many prefixes a node that has only just started expects to know, or zero. Until
+// peers have stated the network's size it goes by the floor. It does not count its own prefix.
+func (l *Learner) Awaited() float64 {
+	if l.hasServed || l.disk.taken || l.x.Now()-l.launch.began >= hurryTime {
+		return 0
+	}
+	return awaitedShare*cmp.Or(l.need.Size, (l.need.Prefixes-1)/reach.FloorShare) - 1
 }
+
+// hurries reports whether it has yet to know so many.
+func (l *Learner) hurries() bool { return l.memory.Population() < l.Awaited() }
 
 // lanes returns how many keepers of a sector the node waits for at once.
 func (l *Learner) lanes() int {
@@ -50,10 +66,10 @@ func (l *Learner) seekAmong(news []prefix.Host) {
 	}
 }
 
-// sweepAtOnce earns a pull for every lane, once.
+// sweepAtOnce earns the pulls for that, once.
 func (l *Learner) sweepAtOnce() {
 	if l.hurries() && !l.hurry.runs {
 		l.hurry.runs = true
-		l.crawl.credit += float64(mostLanes * len(l.sectors))
+		l.crawl.credit += float64(mostWaves * mostLanes * len(l.sectors))
 	}
 }

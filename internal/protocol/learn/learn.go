@@ -35,6 +35,8 @@ type Need struct {
 	// Prefixes is the number that the node requires, and Met says that so many answer.
 	Prefixes float64
 	Met      bool
+	// Size is that of the network, if peers have stated it.
+	Size float64
 	// Answering is the share of the remembered prefixes that answer.
 	Answering float64
 	Serving   bool

@@ -81,7 +81,8 @@ func (l *Learner) noteList(got list, inSector, news int) {
 	}
 	// The network may be under its floor, or the sector too large for a list.
 	dry := now-s.named < readTime && news*fastRatio <= got.length
-	if s.named = now; whole || dry {
+	short := l.hurry.runs && l.hurries() && float64(inSector*len(l.sectors)) < l.Awaited()
+	if s.named = now; (whole || dry) && !short {
 		s.read = now
 	}
 }

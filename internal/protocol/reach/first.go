@@ -22,6 +22,8 @@ type Stock struct {
 	Draws, Slots int
 	// Keeps is how long after its draw a winner is still in the view. No draw from before From may be part of the proof.
 	Keeps, From time.Duration
+	// Least is the smallest memory that they may be from.
+	Least float64
 	// Sized says that peers state the size of the network.
 	Sized bool
 }
@@ -65,7 +67,7 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 func (m *Meter) usable(needed float64, stock Stock) int64 {
 	first := max(m.first(), m.barred+1)
 	for t := m.newest; t >= first; t-- {
-		if time.Duration(t)*tick < stock.From || m.at(t).population() < max(needed, upToDate*m.population) {
+		if time.Duration(t)*tick < stock.From || m.at(t).population() < max(needed, upToDate*m.population, stock.Least) {
 			return t + 1
 		}
 	}

@@ -9,12 +9,14 @@ import (
 // among any prefixes that meet it. So the winners of a first view sit early, as far as the answers up to theirs show the floor.
 //
 // Attackers answer first, and want the slow to lose their share. So a slower winner sits as soon as it answers.
-// Or they answer late, so that all their seats are new at once, and fill a few rounds. So to every user a late seat is just as
-// new, or as rested, as one that was drawn with it. It loses only the picks that it has missed, and no seat's end moves.
+// Or they answer late, so that all their seats are new at once, and fill a few rounds. So a late seat is hardly
+// likelier to be new to a user than those that were drawn with it are. No seat's end moves.
 
 const (
 	// earlyNotice is time for a round trip to a peer that rests.
 	earlyNotice = 1500 * time.Millisecond
+	// A late seat is lateFavour times as likely to be new. That makes up for the picks that a slow host has missed, and keeps attackers within the floor's bound.
+	lateFavour = 1.2
 	// Draws may sit early until earlyTime after the proof. That takes in the second choices of the slots that were silent.
 	earlyTime = firstNotice
 )
@@ -23,6 +25,8 @@ const (
 type early struct {
 	// The draws from before shown sit early. It rises no further than last.
 	shown, last time.Duration
+	// awaited is as in Await.
+	awaited float64
 	// No round is dealt before ready.
 	ready time.Duration
 	// sprints is set while the node does, and sprinted is for how many seconds it has since its last proof.
@@ -49,14 +53,15 @@ func (v *View) seatEarly() {
 	}
 }
 
-// backdate gives a late seat each user's record of a random other that was drawn with it.
+// backdate decides for each user whether a late seat is new to it. If not, it rests as one of those that were drawn with it does.
 func (v *View) backdate(late uint16) {
 	twins := slices.DeleteFunc(slices.Clone(v.held.members), func(i uint16) bool { return i == late || v.slots[i].drawn != v.slots[late].drawn })
-	if len(twins) == 0 {
-		return
-	}
-	twin := v.seatAt(twins[v.x.Random.IntN(len(twins))])
 	for _, u := range v.users {
+		met := slices.DeleteFunc(slices.Clone(twins), func(i uint16) bool { return !u.met.has(i) })
+		if len(met) == 0 || v.x.Random.Float64()*float64(len(twins)) < lateFavour*float64(len(twins)-len(met)) {
+			continue
+		}
+		twin := v.seatAt(met[v.x.Random.IntN(len(met))])
 		u.resting = u.copyTurn(u.resting, u.woken, twin, v.seatAt(late))
 		u.rested = u.copyTurn(u.rested, 0, twin, v.seatAt(late))
 	}

@@ -43,8 +43,14 @@ func (v *View) Stock() reach.Stock {
 	if v.hooks.Witnessed != nil {
 		stock.From = v.hooks.Witnessed()
 	}
+	if stock.Sized {
+		stock.Least = v.early.awaited
+	}
 	return stock
 }
+
+// Await says how many prefixes the memory is soon to hold. A first view waits for those.
+func (v *View) Await(prefixes float64) { v.early.awaited = prefixes }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
 func (v *View) haste() float64 {
@@ -90,7 +96,7 @@ func (v *View) savings() float64 { return 2 * (standingSlots - standingDraws*fil
 func (v *View) sprint(seconds float64) float64 {
 	s := &v.early
 	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
-	hope := s.sprints && v.gate.Hopeful() || v.gate.Ample()
+	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && v.memory.Population() >= s.awaited
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
 	longest := blindSprint

@@ -73,3 +73,18 @@ func (l *Learner) sweepAtOnce() {
 		l.crawl.credit += float64(mostWaves * mostLanes * len(l.sectors))
 	}
 }
+
+// tooShort reports whether a keeper that names so many prefixes of its sector leaves a node in a hurry to ask another.
+func (l *Learner) tooShort(inSector int) bool {
+	return l.hurry.runs && l.hurries() && float64(inSector*len(l.sectors)) < l.Awaited()
+}
+
+// passKeeper frees a keeper's lane at once, if its list is under the floor however the audit ends.
+func (l *Learner) passKeeper(keeper prefix.Host, inSector int) {
+	lanes := &l.sectors[l.sectorOf(keeper)].lanes
+	for i := range lanes {
+		if lanes[i].keeper == keeper && l.tooShort(inSector) && l.timesFloor(inSector) < 1 {
+			lanes[i] = lane{}
+		}
+	}
+}

@@ -98,6 +98,7 @@ func (l *Learner) visit(host prefix.Host, report func(SeedState)) {
 func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.auditOthers(s.others)
 
+	l.passKeeper(got.sender, s.inSector)
 	news := s.news
 	if got.forKeepers && got.caughtUp {
 		l.seekAmong(news)

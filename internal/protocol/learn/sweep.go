@@ -45,8 +45,11 @@ type sector struct {
 	named, read time.Duration
 }
 
-// lane has when its keeper was asked, and until when that is waited for.
-type lane struct{ asked, busy time.Duration }
+// lane has the keeper that was last asked in it, and until when that is waited for.
+type lane struct {
+	keeper prefix.Host
+	busy   time.Duration
+}
 
 func newSectors(now time.Duration, count int) []sector {
 	long := now - readTime
@@ -81,8 +84,7 @@ func (l *Learner) noteList(got list, inSector, news int) {
 	}
 	// The network may be under its floor, or the sector too large for a list.
 	dry := now-s.named < readTime && news*fastRatio <= got.length
-	short := l.hurry.runs && l.hurries() && float64(inSector*len(l.sectors)) < l.Awaited()
-	if s.named = now; (whole || dry) && !short {
+	if s.named = now; (whole || dry) && !l.tooShort(inSector) {
 		s.read = now
 	}
 }
@@ -152,28 +154,33 @@ func (l *Learner) askKeeper(unread time.Duration) bool {
 		}
 		s := &l.sectors[i]
 		lane := l.freeLane(s)
-		report := func(state SeedState) {
-			switch {
-			case lane.asked != now:
-			case state == SeedCrawling:
-				lane.busy = l.x.Now() + stepTime
-			default:
-				lane.busy = l.x.Now()
-			}
-		}
 		if last := len(s.keepers) - 1; last >= 0 && now-s.sought < readTime {
 			keeper := s.keepers[last]
-			s.keepers, s.asked, lane.asked, lane.busy = s.keepers[:last], now, now, now+stepTime
-			l.pull(keeper, exchange.Twice, report)
+			s.keepers, s.asked = s.keepers[:last], now
+			l.pull(keeper, exchange.Twice, l.await(lane, keeper.Host, stepTime))
 			return true
 		}
 		if host, found := l.hostOf(i); found {
-			s.asked, lane.asked, lane.busy = now, now, now+2*stepTime
-			l.visit(host, report)
+			s.asked = now
+			l.visit(host, l.await(lane, host, 2*stepTime))
 			return true
 		}
 		// The lists that are on their way may name one.
 		lane.busy = now + seekTime
+	}
+}
+
+// await gives a lane to a keeper for a time, and returns what is to hear of its pull.
+func (l *Learner) await(in *lane, keeper prefix.Host, wait time.Duration) (report func(SeedState)) {
+	*in = lane{keeper, l.x.Now() + wait}
+	return func(state SeedState) {
+		switch {
+		case in.keeper != keeper:
+		case state == SeedCrawling:
+			in.busy = l.x.Now() + stepTime
+		default:
+			in.busy = l.x.Now()
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ package world
 import (
 	"encoding/binary"
 	"fmt"
+	"log"
 	"math"
 	"os"
 	"syscall"
@@ -74,6 +75,10 @@ func (w *world) noteProof(f form) {
 	defer w.hitsMu.Unlock()
 	if w.Counting.Load() {
 		w.counted.add(f, 1)
+	}
+	if w.latest.add(f, 1); w.Trace > 0 && w.now >= w.traced+w.Trace {
+		log.Printf("until %v: %v", w.now.Truncate(w.Trace), w.latest)
+		w.latest, w.traced = Hits{}, w.traced+w.Trace
 	}
 	if w.Life > 0 {
 		w.lifelong.add(f, math.Exp(-float64(w.now)/float64(w.Life)))

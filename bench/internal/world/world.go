@@ -62,6 +62,8 @@ type Options struct {
 	Mirror bool
 	// Age is how long the daemon first lives in virtual time, which needs a program that bench/build has made for it.
 	Age time.Duration
+	// Trace, if set, has the Hits of each such span logged.
+	Trace time.Duration
 }
 
 // AddFlags offers the options, with the full-size network as their defaults.
@@ -75,6 +77,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.Float64Var(&o.FloodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
 	flags.Var(&o.FloodKind, "kind", "what the flood sends: mix, which is the lab's, ping, challenge or share")
 	flags.DurationVar(&o.Life, "life", o.Life, "how long an honest node stays, on average, in a network as uneven as Ethereum's; with 0, all stay in an even one")
+	flags.DurationVar(&o.Trace, "trace", 0, "log how a daemon's peers have proved their keys, in each such `span` of its life")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the network's choices")
 }
 
@@ -122,6 +125,9 @@ type world struct {
 
 	hitsMu            sync.Mutex
 	counted, lifelong Hits
+	// latest are those since traced.
+	latest Hits
+	traced time.Duration
 }
 
 // request is a challenge or a pull to the daemon, or a ping by which a fake gets its cookie.

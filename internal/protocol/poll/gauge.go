@@ -15,6 +15,8 @@ const (
 
 	// Readings are taken once in calmPause, or in alertPause while there is cause to.
 	calmPause, alertPause = 4 * time.Second, 500 * time.Millisecond
+	// A prompt poll stands for a reading, but only pings show what is usual. So those are sent once in usualPause all the same.
+	usualPause = 8 * calmPause
 	// An echo is an answered query that comes again. AlertEchoes are a cause if they are echoShare of the replies, and so are alertReplies.
 	alertEchoes, echoShare, alertReplies = 8, 0.125, 400
 )
@@ -42,6 +44,16 @@ func (g *gauge) busy() bool {
 // due reports whether it is time for a reading.
 func (g *gauge) due(now time.Duration, alert bool) bool {
 	return g.open == nil && (now-g.began >= calmPause || alert && now-g.began >= alertPause)
+}
+
+// notePrompt takes a poll for a reading that is not high, if most of its votes have come as soon as such a reading's pings do.
+// Its queries have passed the same queue, and its peers are as random. Attackers are too few to make it so.
+func (u *uplink) notePrompt(now time.Duration, p *Poll) {
+	g := &u.gauge
+	prompt := now-p.began <= g.usual+margin && len(p.Settled) >= Witnesses/2 && !p.mostlySilent()
+	if prompt && p.began > g.began && !g.high && now-g.read < usualPause && u.overdue.lead == 0 {
+		g.began, g.replies, g.echoes, u.unheard = p.began, 0, 0, 0
+	}
 }
 
 // begin takes a volley for a reading, unless one is open.

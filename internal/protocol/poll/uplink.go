@@ -91,7 +91,7 @@ func newUplink(now time.Duration, hash keyed.Hash) uplink {
 		capacity: newCapacity(now),
 		callers:  limit.NewQuotas[uint8](courtesyBits, hash),
 		overdue:  overdueWatch{judged: now},
-		gauge:    gauge{began: past, highAt: past, heard: past, usual: longestUsual},
+		gauge:    gauge{began: past, highAt: past, read: past, heard: past, usual: longestUsual},
 		counted:  now, stepped: now, asked: past, fullAt: past, shortAt: past, tried: past, released: past, drainedAt: past, retrial: alertPause,
 	}
 }

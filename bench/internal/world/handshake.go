@@ -110,6 +110,9 @@ func (w *world) isRekeyed(at prefix.Host) bool {
 func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([]byte, form) {
 	keys := w.meet(at)
 	answer := wire.Packet{Kind: wire.Answer, Flags: wire.Seals, Nonce: challenge.Nonce, Cookie: at.Lo, Host: w.daemon, Key: keys.Key()}
+	if w.saysOld(at) {
+		answer.Flags |= wire.Old
+	}
 	if w.Service != nil {
 		answer.ServicePort, answer.ServiceKey = w.Service(at.AddrPort().Addr())
 	}

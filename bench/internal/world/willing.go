@@ -18,6 +18,8 @@ import (
 // allowance is that of package exchange.
 type allowance struct{ rate, burst, toll float64 }
 
+const hostileShare = 0.1
+
 var ofVoters, ofSamplers = allowance{200, 200, 1}, allowance{8, 2048, 1.0 / 32}
 
 // agrees reports whether a node takes up the daemon's offer. Attackers always do, which costs it most.
@@ -28,15 +30,28 @@ func (w *world) agrees(at prefix.Host) bool {
 	return w.random.Float64() < w.chanceToAgree(w.now-w.places[w.placeOf(at)].born, w.sizeOf(prefixOf(at)))
 }
 
+func (w *world) oldAge() time.Duration {
+	return time.Duration(exchange.OldAfter(w.Prefixes)) * time.Second / UsualDraws
+}
+
+// saysOld reports whether a node's Answers do. Attackers' say whatever costs the daemon most: that agreements pay where they don't, and the reverse.
+func (w *world) saysOld(at prefix.Host) bool {
+	if isHostile(prefixOf(at)) || w.Life == 0 {
+		return w.Life < 2*w.oldAge()
+	}
+	return w.now-w.places[w.placeOf(at)].born >= w.oldAge()
+}
+
 // chanceToAgree follows the number of a node's callers that lack its key, from when it is old enough to give any.
 func (w *world) chanceToAgree(age time.Duration, inPrefix int) float64 {
 	// By settled that number no longer changes.
 	const step, settled = 30, 6 * time.Hour
 	a, young := ofVoters, time.Duration(0)
 	if !w.Votes {
-		a, young = ofSamplers, time.Duration(exchange.OldAfter(w.Prefixes))*time.Second/UsualDraws
+		a, young = ofSamplers, w.oldAge()
 	}
-	if age < young {
+	// A sampler agrees only where two thirds of its draws are old.
+	if age < young || hostileShare+(1-hostileShare)*math.Exp(-float64(young)/float64(w.Life)) < 2.0/3 {
 		return 0
 	}
 	places := float64(min(inPrefix, memory.Places))

@@ -15,16 +15,18 @@ import (
 // The later handshakes are short, and as fresh as signed ones: their tag covers the same transcript.
 //
 // An agreement costs both ends what three signed handshakes do. A voter needs one for each seat anyway. For other
-// nodes it pays only if both will live to meet again. Nobody knows that, but a node that has lived long
-// probably belongs to a network where nodes do. So each end goes by its own age, about which no peer can lie.
+// nodes it pays only if both will live to meet again. So each Answer says whether its sender has lived long enough for that,
+// and a sampler agrees keys only if it has, and most of its draws say so too. Attackers are too few to decide that.
 //
 // An attacker wants the dear agreements made in vain. So a responder makes few, and none in a flood, where most
-// would be the attackers'. And a host that changes its ID gets no second one from a sampler. Whatever fails, the peer signs.
+// would be the attackers'. And a sampler offers none where a host has changed its ID. Whatever fails, the peer signs.
 
 const (
 	// A sampler is old enough once it has sent oldChallenges for each prefix beyond fewPrefixes. Among 12,000 that takes half an
 	// hour. Among few it meets each peer again within minutes, so it only waits for the firstChallenges, which fill its view.
 	oldChallenges, fewPrefixes, firstChallenges = 4, 1500, 500
+	// Where over mostOld of the last oldDraws are old, a peer is met again three times on average.
+	mostOld, oldDraws = 2.0 / 3, 256
 	// floodTime is how long a flood of offers is held against later ones.
 	floodTime = 2 * time.Second
 )
@@ -53,6 +55,8 @@ type keys struct {
 	ring      *keyring.Ring
 	caller    *seal.Caller
 	responder *seal.Responder
+	// old is the share of the latest Answers that say Old.
+	old float64
 	// spent is how much of the allowance was gone at spentAt.
 	spent   float64
 	spentAt time.Duration
@@ -78,12 +82,20 @@ func (x *Exchange) SetUse(use Use) { x.keys.use = use }
 // NewSealer returns what seals the node's Answers or votes.
 func (x *Exchange) NewSealer() *seal.Responder { return seal.NewResponder(x.network, x.KeySeed) }
 
-// OldAfter returns how many challenges a sampler among so many prefixes sends before it agrees keys.
+// OldAfter returns how many challenges a sampler among so many prefixes sends before it is old.
 func OldAfter(prefixes int) uint64 {
 	return uint64(max(firstChallenges, oldChallenges*(prefixes-fewPrefixes)))
 }
 
 func (x *Exchange) isOld() bool { return x.Counters.Challenges >= OldAfter(x.keys.use.Prefixes) }
+
+func (x *Exchange) expectsToMeetAgain() bool { return x.isOld() && x.keys.old > mostOld }
+
+func (k *keys) noteAge(flags wire.Flags) {
+	if k.old -= k.old / oldDraws; flags&wire.Old != 0 {
+		k.old += 1.0 / oldDraws
+	}
+}
 
 // chooseProof finds a challenge the host's key, and a share to offer in the long form.
 func (x *Exchange) chooseProof(r *request) {
@@ -91,11 +103,9 @@ func (x *Exchange) chooseProof(r *request) {
 		return
 	}
 	kept, keeps := x.keys.ring.Find(x.now, x.Rules.Of(r.To), r.To)
-	if kept.Secret != (seal.Secret{}) {
-		r.kept, r.short = new(kept), true
-	}
+	r.kept, r.short = kept, kept != nil
 	use := &x.keys.use
-	r.offers = !r.Unchecked && (use.Votes && use.Serving || keeps && x.isOld())
+	r.offers = !r.Unchecked && (use.Votes && use.Serving || keeps && x.expectsToMeetAgain())
 }
 
 // addProof completes a challenge. Only its first try is short, since the peer may have changed.
@@ -147,7 +157,7 @@ func (x *Exchange) mayAgree() bool {
 	}
 	k.spent, k.spentAt = max(k.spent-a.rate*(x.now-k.spentAt).Seconds(), 0), x.now
 	k.spent = min(k.spent+a.toll, a.burst+a.rate*floodTime.Seconds())
-	if k.spent+1 > a.burst || !k.use.Votes && !x.isOld() {
+	if k.spent+1 > a.burst || !k.use.Votes && !x.expectsToMeetAgain() {
 		return false
 	}
 	k.spent++

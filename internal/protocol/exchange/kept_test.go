@@ -13,7 +13,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// keeper returns an old sampler at the nth address, with the key of a seed. It remembers the first three addresses.
+// keeper returns an old sampler among old peers, at the nth address, with the key of a seed. It remembers the first three addresses.
 func keeper(n uint32, seed byte) *end {
 	cfg := configNumber(uint32(seed))
 	cfg.KeySeed, cfg.ServicePort, cfg.ServiceKey = [32]byte{seed}, 9651, make([]byte, 32)
@@ -22,6 +22,7 @@ func keeper(n uint32, seed byte) *end {
 	for i := range uint32(3) {
 		e.memory.Hear(e.Rules.Of(hostNumber(1+i)), hostNumber(1+i))
 	}
+	e.keys.old = 1
 	e.KeepKeys(keyring.New(e.memory, e.Random))
 	return e
 }
@@ -142,6 +143,26 @@ func TestSamplersAgreeOnlyIfBothAreOldAndVotersAtOnce(t *testing.T) {
 	} {
 		if forms := meet(t, c.asker, c.peer, 2); forms != c.want {
 			t.Errorf("%s: %s", name, forms)
+		}
+	}
+}
+
+// A tenth of the draws are attackers, who say whatever would mislead.
+func TestASamplerAgreesOnlyWhereMostPeersAreOld(t *testing.T) {
+	for _, c := range []struct {
+		oldOfTen int
+		aside    bool
+		want     string
+	}{{5, false, "ss"}, {8, false, "bt"}, {10, true, "ss"}} {
+		e, old, fresh := keeper(1, 1), keeper(8, 8), young(keeper(9, 9))
+		e.keys.old = 0
+		for i := range 2 * oldDraws {
+			peer := map[bool]*end{true: old, false: fresh}[i%10 < c.oldOfTen]
+			e.ask(Request{Kind: wire.Challenge, To: peer.host, Aside: c.aside})
+			e.receive(peer.receive(e.take()...)...)
+		}
+		if asking, asked := meet(t, e, keeper(2, 2), 2), meet(t, keeper(3, 3), e, 2); asking != c.want || asked != c.want {
+			t.Errorf("%+v: %s as the challenger, and %s as the responder", c, asking, asked)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 
 	r := got.reply
 	// The peer says Wanted to any challenge that does.
-	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^wire.Wanted != peer.flags ||
+	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^wire.Wanted != peer.flags|wire.Old ||
 		r.Peer.ServicePort != peer.ServicePort || r.Peer.ServiceKey != string(peer.ServiceKey) {
 		t.Fatalf("proof %d with the masks %x and %x: %+v", proof, ofChallenge, ofAnswer, r)
 	}

@@ -151,6 +151,9 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 		a.Peer.Key = sign.Key{}
 	}
 	a.Peer.Prefix, a.Peer.AS = x.Rules.Of(a.Host), x.Rules.ASOf(a.Host)
+	if !r.Aside {
+		x.keys.noteAge(a.Flags)
+	}
 	if a.signed {
 		x.dropKey(r, a.Peer.Key)
 	}

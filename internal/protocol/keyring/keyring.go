@@ -3,6 +3,7 @@
 //
 // An attacker with endless keys and addresses wants to fill the table, or to push honest hosts out of it. So a host
 // has an entry only while it has one of its prefix's few places in the memory, and no prefix can take another's room.
+// One who changes its ID at each meeting wants agreements made in vain. So such a prefix gets no new entry for a day.
 // A thief wants a stolen secret to last. So each ends within a day of its agreement, however often it is used.
 package keyring
 
@@ -32,8 +33,7 @@ const (
 
 // Key is what is kept for a host.
 type Key struct {
-	ID sign.Key
-	// Secret is zero if the host has changed its ID. It then gets no other until the first would have expired.
+	ID     sign.Key
 	Secret seal.Secret
 	Ticket wire.Ticket
 	// ServiceKey is the length of the host's, for which a short Challenge must leave room.
@@ -80,6 +80,7 @@ type batch struct {
 	number uint16
 }
 
+// entry is a host's, or bars its prefix from new ones. It then has no secret, and the prefix's mark.
 type entry struct {
 	id     sign.Key
 	secret seal.Secret
@@ -122,12 +123,10 @@ func (r *Ring) markOf(h prefix.Host) uint32 {
 	return uint32(r.marks.Sum(h.Hi, h.Lo, uint64(h.Port))) &^ math.MaxUint8
 }
 
-// entryOf returns nil if the host has none that lasts.
-func (r *Ring) entryOf(now time.Duration, cell memory.Cell, h prefix.Host) *entry {
-	if r.table == nil {
-		return nil
-	}
-	mark := r.markOf(h)
+func (r *Ring) barOf(key prefix.Key) uint32 { return r.markOf(prefix.Host{Lo: uint64(key)}) }
+
+// entryOf returns nil if none with that mark lasts.
+func (r *Ring) entryOf(now time.Duration, cell memory.Cell, mark uint32) *entry {
 	for i := r.first[cell]; i != 0; i = r.entries[i].next {
 		if e := &r.entries[i]; e.mark&^math.MaxUint8 == mark && r.lasts(now, e) {
 			return e
@@ -136,17 +135,17 @@ func (r *Ring) entryOf(now time.Duration, cell memory.Cell, h prefix.Host) *entr
 	return nil
 }
 
-// Find returns what is kept for a host, if anything, and whether a secret could be kept for it.
-func (r *Ring) Find(now time.Duration, key prefix.Key, h prefix.Host) (_ Key, keeps bool) {
+// Find returns what is kept for a host, or nil, and whether a new secret would be kept for it.
+func (r *Ring) Find(now time.Duration, key prefix.Key, h prefix.Host) (_ *Key, keeps bool) {
 	cell, remembered := r.memory.CellOf(key, h)
-	if !remembered {
-		return Key{}, false
+	if !remembered || r.table == nil {
+		return nil, remembered
 	}
-	e := r.entryOf(now, cell, h)
-	if e == nil {
-		return Key{}, true
+	keeps = r.entryOf(now, cell, r.barOf(key)) == nil
+	if e := r.entryOf(now, cell, r.markOf(h)); e != nil && e.secret != (seal.Secret{}) {
+		return &Key{e.id, e.secret, r.batchOf(e.batch).ticket, int(uint8(e.mark))}, keeps
 	}
-	return Key{e.id, e.secret, r.batchOf(e.batch).ticket, int(uint8(e.mark))}, e.secret != seal.Secret{}
+	return nil, keeps
 }
 
 // Replace notes that a host has proved an ID by a long Answer. If that took up the offer of a share, the key has
@@ -156,11 +155,12 @@ func (r *Ring) Replace(now time.Duration, key prefix.Key, h prefix.Host, proved 
 	if !remembered || r.table == nil {
 		return
 	}
-	if e := r.entryOf(now, cell, h); e != nil && (e.id != proved.ID || e.secret == seal.Secret{}) {
-		e.secret = seal.Secret{}
+	barred := r.entryOf(now, cell, r.barOf(key)) != nil
+	if e := r.entryOf(now, cell, r.markOf(h)); e != nil && e.id != proved.ID && !barred {
+		e.secret, e.mark = seal.Secret{}, r.barOf(key)
 		return
 	}
-	if r.prune(now, cell, h); share == nil || r.free == 0 && r.used == maxEntries {
+	if r.prune(now, cell, h); share == nil || barred || r.free == 0 && r.used == maxEntries {
 		return
 	}
 	i := r.free
@@ -175,10 +175,11 @@ func (r *Ring) Replace(now time.Duration, key prefix.Key, h prefix.Host, proved 
 
 // prune wipes a cell's entries that have expired or whose hosts have left the memory, and that of one host.
 func (r *Ring) prune(now time.Duration, cell memory.Cell, without prefix.Host) {
-	_, hosts := r.memory.Hosts(cell, make([]prefix.Host, 0, memory.Places))
+	key, hosts := r.memory.Hosts(cell, make([]prefix.Host, 0, memory.Places))
 	for link := &r.first[cell]; *link != 0; {
 		e := &r.entries[*link]
-		if r.lasts(now, e) && slices.ContainsFunc(hosts, func(h prefix.Host) bool { return h != without && r.markOf(h) == e.mark&^math.MaxUint8 }) {
+		isOwner := func(h prefix.Host) bool { return h != without && r.markOf(h) == e.mark&^math.MaxUint8 }
+		if r.lasts(now, e) && (slices.ContainsFunc(hosts, isOwner) || e.mark == r.barOf(key)) {
 			link = &e.next
 			continue
 		}

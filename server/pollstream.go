@@ -10,7 +10,6 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
 )
@@ -25,7 +24,6 @@ type pollStream struct {
 	send     func(*pb.StreamPollsResponse) error
 	schedule peersample.PollSchedule
 	share    *pollShare
-	encoder  apiconv.Encoder
 	began    time.Duration
 	// owed has the polls of which single votes have been sent, and no outcome yet, each with its Elapsed.
 	owed map[uint64]time.Duration
@@ -115,11 +113,7 @@ func (s *pollStream) deliver(ctx context.Context, event peersample.PollEvent) er
 	default:
 		s.owed[event.Number] = event.Elapsed
 	}
-	encoder := &s.encoder
-	if c.holdsLarge { // only the messages of a small round are kept for the next
-		encoder = new(apiconv.Encoder)
-	}
-	if err := sendEvent(c, s.send, encoder.PollEvent(event), fresh.Grace); err != nil {
+	if err := sendEvent(c, s.send, c.encoder().PollEvent(event), fresh.Grace); err != nil {
 		if event.Votes != nil {
 			s.dropped.Add(1)
 		}

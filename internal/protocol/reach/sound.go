@@ -38,8 +38,8 @@ const (
 	hopeTicks, vainDoubt = 60, 1.5 * 1.5 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
-	// Soundings that may have filled the link are not tried again for soundingBreak.
-	soundingBreak = 30 * time.Second
+	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
+	fullLate, soundingBreak = 0.25, 30 * time.Second
 	// soundedTicks outlast every try that is open.
 	soundedTicks = 32
 )
@@ -137,6 +137,10 @@ func (g *Gate) Soundings() int { return g.soundings }
 // are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
+	// The last answers to any burst are the late ones, so that sign goes by when the tries were made too.
+	if m.latest(earlyAge, patience-earlyAge).late() < fullLate {
+		return false
+	}
 	g.soundings, g.calm = 0, max(g.calm, g.advanced)
 	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {

@@ -84,14 +84,15 @@ func (g *Gate) judge() {
 	}
 }
 
-// startedInVain reports whether the tries of the whole spell show under so many prefixes. The node has then been cut as it started,
+// startedInVain reports whether the tries of the whole spell fail to show so many prefixes. The node has then been cut as it started,
 // so its callers have no earlier samples to make up for those that it would deal while it finds out. It proves its line first.
 func (g *Gate) startedInVain(hoped float64) bool {
 	age := int64(hopeAge)
 	if g.Meter.patience == slowPatience {
 		age = slowPatience
 	}
-	return g.Meter.since(g.began, age).live() < hoped
+	run := g.Meter.since(g.began, age)
+	return run.live()-math.Sqrt(run.variance()) < hoped
 }
 
 // settle adds the tries that have had their time to the shortfalls.

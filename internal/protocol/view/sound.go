@@ -32,9 +32,7 @@ type soundings struct {
 func (v *View) sound() {
 	all, now := &v.soundings, v.x.Now()
 	v.sounded.expire(now)
-	// The last answers to any burst are the late ones. So those say nothing of a link that has carried a long one.
-	carried := all.last > all.lap.began+firstNotice-stepLag && v.gate.Soundings() == 0
-	if v.x.Repeating() && !carried && v.gate.CallOffSoundings() {
+	if v.x.Repeating() && v.gate.CallOffSoundings() {
 		all.open, v.calledOff = nil, now
 	}
 	if now > all.last+notice && !v.gate.Close() {

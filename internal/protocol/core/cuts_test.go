@@ -327,7 +327,11 @@ func TestShortStallCostsNoRound(t *testing.T) {
 // With few answers a shallow cut takes most of a minute to notice, and this one comes with every start.
 func TestShallowCutsTimedToEachStartGainLittleWhereAnswersAreFew(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ draws, ghosts int }{"few draws": {MinDraws, 0}, "ghosts": {DefaultDraws, 8000}} {
+	// Attackers have 15.3% in the cut. The first limit is under what a node at its floor draws, and the second what it does in a loss of 26%.
+	for name, c := range map[string]struct {
+		draws, ghosts int
+		limit         float64
+	}{"few draws": {MinDraws, 0, 12.4}, "ghosts": {DefaultDraws, 8000, 13.5}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSiege(t, 2000, 1)
@@ -345,8 +349,7 @@ func TestShallowCutsTimedToEachStartGainLittleWhereAnswersAreFew(t *testing.T) {
 				}
 			}
 			s.idle(time.Hour)
-			// That is under what a node at its floor draws.
-			got.wantAtMost(t, 12.4)
+			got.wantAtMost(t, c.limit)
 		})
 	}
 }

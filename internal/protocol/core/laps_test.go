@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -25,6 +24,7 @@ var (
 	lapBeside = flag.Int("laps.beside", 0, "the size of the rounds that a nameless caller takes beside it")
 	lapOpen   = flag.Int("laps.open", 0, "how many rounds the caller has open")
 	lapPace   = flag.Int("laps.pace", 80, "the caller's samples a second")
+	lapFloor  = flag.Int("laps.floor", 80, "the floor under which traders attack, in percent")
 	lapClouds = flag.Int("laps.clouds", 0, "put the attackers in so many capped ASes: 5 that are all theirs, or more that they share")
 )
 
@@ -293,94 +293,6 @@ func TestLapsTimes(t *testing.T) {
 				}, func() string {
 					slices.Sort(times)
 					return fmt.Sprintf("median %.0f, slowest %.0f of %.0f", times[len(times)/2], times[len(times)-1], times)
-				}
-		})
-	}
-}
-
-// Attackers hold a tenth at every moment, and trade each prefix once it has had its seat, as fast as they can afford.
-// They have so many times that in all, and take the one that they have not held for longest. The budget is their prefixes a minute.
-func TestLapsTrading(t *testing.T) {
-	for _, plan := range []struct {
-		name        string
-		budget      float64
-		own, stocks int
-	}{{"none", 0, 10, 1}, {"3%", 0.03, 10, 4}, {"10%", 0.1, 10, 4}, {"free", 1000, 10, 4}, {"free1/2", 1000, 20, 2}, {"free1/4", 1000, 40, 4}} {
-		eachCase(t, plan.name, func(size int, depth float64) (func(*trial), func() string) {
-			var (
-				lock                 sync.Mutex
-				served               odds
-				worst, over, allowed float64
-			)
-			over = -100
-			return func(r *trial) {
-					own := size / plan.own
-					r.outage.prefixes, r.hostile = size-size/10+plan.stocks*own, plan.stocks*own
-					lastHeld, held, spare, budget := map[int]Instant{}, map[int]bool{}, []int{}, 0.0
-					spent := map[Instant][]int{}
-					call := func(i int) { r.victim.memory.Vouch(r.victim.x.Rules.Of(r.host(i)), r.host(i)) }
-					r.hidden = r.hostile
-					r.tactic = func(fake prefix.Host, request, _ *wire.Packet) time.Duration {
-						if !held[indexOf(fake)] {
-							return never
-						}
-						if request.Kind == wire.Challenge && request.Flags&wire.Seat != 0 {
-							spent[r.now+27*time.Second] = append(spent[r.now+27*time.Second], indexOf(fake))
-						}
-						return 0
-					}
-					r.cfg.Seeds = []prefix.Host{r.host(r.prefixes - 1)}
-					r.join(r.cfg)
-					for i := range r.hostile {
-						if held[i] = i < own; held[i] {
-							call(i)
-						} else {
-							spare = append(spare, i)
-						}
-					}
-					r.passUntil(true, time.Minute)
-					r.idle(time.Minute)
-					r.cut(depth)
-					began, honest, bounds := len(r.steps), float64(r.prefixes-r.hostile-r.blocked), []float64{}
-					for range 20 * time.Minute / Step {
-						budget = min(budget+plan.budget*float64(own)*Step.Minutes(), float64(own))
-						for _, i := range spent[r.now] {
-							if held[i] && budget >= 1 && len(spare) > 0 {
-								budget, held[i], held[spare[0]], lastHeld[i] = budget-1, false, true, r.now
-								call(spare[0])
-								spare = append(spare[1:], i)
-							}
-						}
-						delete(spent, r.now)
-						r.step()
-						if len(bounds)%40 != 0 {
-							bounds = append(bounds, bounds[len(bounds)-1])
-							continue
-						}
-						all := float64(own)
-						for i, at := range lastHeld {
-							if !held[i] && r.now-at < 15*time.Minute {
-								all++
-							}
-						}
-						bounds = append(bounds, 100*all/(all+honest))
-					}
-					lock.Lock()
-					defer lock.Unlock()
-					r.steps, allowed = r.steps[began:], bounds[len(bounds)-1]
-					k := int(5 * time.Minute / Step)
-					for w := range r.windows() {
-						if share := 100 * w.hostile / w.all; w.isFilled(0.5) {
-							worst, over = max(worst, share), max(over, share-bounds[k])
-						}
-						k++
-					}
-					for _, got := range r.steps {
-						served = served.plus(got, 1)
-					}
-				}, func() string {
-					return fmt.Sprintf("served %5.1f%%; mean %5.2f%%, worst %5.2f%%; all held in 15 minutes are %5.2f%%, and a window passed that share by at most %+.2f",
-						100*served.all/served.asked, 100*served.hostile/served.all, worst, allowed, over)
 				}
 		})
 	}

@@ -100,7 +100,7 @@ func TestTradersStayUnderTheBound(t *testing.T) {
 		"with a tenth in all":            {withinATenth, 12_000, 80, 24},
 		"in a network of 2,000 prefixes": {sharpest, 2000, 80, 29.7},
 		"in a network of 4,000 prefixes": {sharpest, 4000, 80, 29.2},
-		"under a floor of 85% of 12,000": {sharpest, 12_000, 85, 25},
+		"under a floor of 87% of 12,000": {sharpest, 12_000, 87, 23},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

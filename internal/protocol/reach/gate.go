@@ -1,19 +1,18 @@
 // Package reach decides whether a node may serve.
 //
-// Draws are uniform over the prefixes in the memory, so attackers in A prefixes get A/live
-// of the draws that are answered, whatever else they do. A node can only estimate live,
-// so the rule has a half for starting and a half for stopping:
+// Draws are uniform over the prefixes in the memory, so attackers in A prefixes get A/live of the draws that are
+// answered, whatever else they do. A node can only estimate live. It holds its draws to two marks, the floor and the line:
 //
-//	A node starts to serve once its latest draws prove that live >= required, and it deals
-//	only from those draws and later ones. It stops once its draws, over any span, have had 48
-//	fewer answers than the required prefixes would have given, or sooner if they disprove it.
+//	A node refuses until its latest draws prove that a mark is met, and then deals only from those
+//	draws and later ones. It is pressed once its draws, over any span, have had 48 fewer answers
+//	than the floor would have given. It stops once they lack about twice as many for the line.
+//	Draws that disprove a mark have the same effect sooner.
 //
-// So a node may serve for a while with fewer live prefixes than it requires: for seconds
-// after a deep cut, and for minutes at 99%. What the rule bounds is the harm. Over any span
-// that it serves, attackers get on average at most A/required of the draws, and the same
-// share of those 48 and of the draws that are still open: the last 4 seconds, or 6 on a slow link.
+// So a node may serve for a while under its line: for seconds after a deep cut, and for minutes at 99% of it. What the rule
+// bounds is the harm. Over any span that it serves, attackers get on average at most A/line of the draws, and the same
+// share of those that it may lack and of those that are still open: the last 4 seconds, or 6 on a slow link.
 //
-// Where more independent samples leave less to luck, less is required: need.go has that derivation.
+// line.go derives the marks, verdict.go and first.go have the start, stop.go the stop, and sound.go the tries that speed both.
 //
 // [Meter] keeps the draws and [Size] the requirement. Seeds and lists can only make a node wait.
 // Only a size that the node or its peers have seen moves the requirement, and only to over the floor.
@@ -67,7 +66,8 @@ type Gate struct {
 	// wary is set from the end of a short spell of serving, until a spell has been long.
 	wary    bool
 	hopeful bool
-	close   bool
+	// close is as in Close.
+	close bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }

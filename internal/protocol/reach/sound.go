@@ -67,6 +67,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		rate = soundingsPerSecond
 	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
 		g.calm = max(g.calm, g.advanced)
+	case g.foretold():
 	case lack > urgentLack:
 		rate = urgency * soundingsPerSecond
 	default:
@@ -76,6 +77,13 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
 		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-keptForDraws-g.spent)/soundingCost), 0))
 	}
+}
+
+// foretold reports whether the open tries are sure to stop the node, even if attackers have yet to answer theirs.
+func (g *Gate) foretold() bool {
+	open, line := g.Meter.latest(earlyAge, patience-earlyAge), g.lineWith(1)
+	open.answered += open.tries * float32(attackerShare*g.Size.known())
+	return g.Meter.patience == patience && open.liesUnder(line, math.Log(fallOdds))
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.

@@ -26,19 +26,19 @@ const (
 // verdict is what the tries have last shown, and the gate's one state:
 //
 //	undecided, tooFew -> enough, pressed   a proof (seekStart)
-//	enough -> pressed                      a shortfall that more draws can make up for (judge)
+//	enough -> pressed                      a shortfall from the floor (judge)
 //	pressed -> enough                      the count is back over the requirement (aim)
-//	enough, pressed -> tooFew              any other shortfall (judge)
+//	enough, pressed -> tooFew              a shortfall from the line (judge)
 //	any -> undecided                       a stall, or a fresh memory
 //
-// Nothing that a caller does is among the causes, and a stop leaves no ban behind.
+// Nothing that a caller does is among the causes.
 type verdict uint8
 
 const (
 	undecided verdict = iota
 	tooFew
 	enough
-	// A pressed node serves under its requirement, with more draws: see need.go.
+	// A pressed node serves under its requirement, in laps: see line.go.
 	pressed
 )
 
@@ -63,7 +63,7 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 	}
 }
 
-// seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
+// seekStart looks for a proof of the floor, or else of the line.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, floor, line := &g.Meter, g.Needed(), g.lineWith(g.need.drawn)
 	m.behindLine.answers = min(m.behindLine.answers, mostOwed)

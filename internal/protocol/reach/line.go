@@ -90,7 +90,8 @@ func (l laps) line(draws float64) float64 {
 	if l.size <= smallSize {
 		highest = smallShare
 	}
-	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
+	_ = highest
+	return least*(1+tradeGain*l.size/draws) + lineUnder
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.

@@ -90,8 +90,7 @@ func (l laps) line(draws float64) float64 {
 	if l.size <= smallSize {
 		highest = smallShare
 	}
-	_ = highest
-	return least*(1+tradeGain*l.size/draws) + lineUnder
+	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.

@@ -78,3 +78,34 @@ Fresh seeds showed two more flaws:
 - A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
 - A silent freeze of 3 s costs a whole new proof, about 11 s, though no peer is yet too old.
 - Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. A cure would be a second rule, only for old peers.
+
+## A later reading, on daemons
+
+Another reader froze six of 60 daemons at a time, with both clocks set back by the pause. A peer is stale if its age reaches back to before the thaw.
+
+| Freeze | Stale peers at 7b3a4410 | With quick starts and the older witnesses |
+|---|---|---|
+| The date is set at the thaw: 2 to 32 s, in a start too (11 and 9 cases) | None | None |
+| Silent, 3 to 32 s | 1.1 to 1.9 s | 1.4 to 1.6 s |
+| Silent, 0.3 to 6.5 s after a restart (8 each) | None | None up to 2 s. Later it serves already: 1.1 to 1.6 s |
+| Silent, 0.2 to 4 s after another was noticed (6 each) | None | None up to 0.8 s, then 0.9 to 1.4 s |
+| Silent, while 18 of the 60 leave (4 each) | 1.6 to 2.1 s, and once **5.4** | 1.6 to 2.1 s |
+| Silent, while 32 leave | **4.6 to 5.4 s** | Not run |
+
+The bar and the abstentions held. The reading found three things.
+
+- **Short freezes added up unseen.** Witnesses were 11 s old, and a proof lasts 26.5. So freezes of 1.2 s, 12.5 s apart, passed every check, on six seeds of six. Witnesses now reach back 28 s (`TestShortFreezesDoNotAddUpUnseen`). The price is that they stay silent for that long after a loss, in which a step of the date more often costs a new proof.
+- **If half of the witnesses are gone or were frozen too, the verdict waits for their last try.** The README now says 6 s for that. The node could refuse as soon as nine are ahead. But where dates are scattered, attackers in a tenth would then stop it for a moment in one check of 3,000, against one in a million.
+- The first quick starts drew nothing for 2.75 s before they served, and only draws notice a freeze. They now keep the usual pace.
+
+### Why a sign still changes the rule
+
+A witness can be surely ahead, surely in step, or neither: silent, slow, or without a clock. The last kind must count against the node after a sign, or a stale peer could pass. Without a sign it must not, or attackers could stop the node. Three single rules were weighed on paper:
+
+| One rule | Fault |
+|---|---|
+| Whoever leaves it open takes the host's word | With a third gone, attackers hide a silent freeze from about half of the checks |
+| Whoever leaves it open abstains, up to half | Attackers need 7 of 24 to hide a freeze after a sign, if half are gone. On a slow link they stop the node |
+| Nine witnesses that are ahead count as a sign | The stops above |
+
+So the two burdens of proof stay.

@@ -1,6 +1,6 @@
 # On a far too thin link that reorders, a voter can give no votes
 
-Open unless the operator gives a [stated rate](../stated-uplink.md), which ends it, and which `status` advises. Without one the silence lasts, since the slow trials that are described below are deleted. Found by a tester of the uplink's fixes. It is in 0.8.1 too.
+Open unless the operator gives a [stated rate](../stated-uplink.md), which ends it, and which `status` advises. Without one the silence lasts, since the slow trials that are described below are deleted. [No one rule](../reordered-links.md) was found to take their place. Found by a tester of the uplink's fixes. It is in 0.8.1 too.
 
 ## How it showed
 

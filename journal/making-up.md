@@ -1,0 +1,51 @@
+# What a step of the date drops is made again
+
+It follows [stated times](stated-times.md) and [peers' clocks](peers-clocks.md).
+
+## Problem
+
+A step forward may be the only sign of a freeze, so everything in flight is dropped: three polls, and up to twelve rounds that `WhenDue` holds. That kept under 5% of the rounds only at one step in 32 s. With a step every 8 and 4 s, the library's `Polls` gave 237 and 221 of 256.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Hold the polls until the check says whether the machine stood still | **Unsound.** The check can miss 2.25 s, and a vote is stale after 1.7. So steps of up to 2.25 s, a quarter of the property's, would pass stale votes or still drop them. And a client can't use the daemon's verdict, since its own machine may have been frozen alone |
+| Make the check exact enough for that | A peer reads a challenge up to 750 ms late, and so does the node its answer. The median of 24 is good to about 0.3 s, but only while the link's delay stays the same |
+| A schedule that replaces another makes up for it unasked | A guess. A program that takes one result of each schedule would double its traffic |
+| Give the new polls new numbers | It also serves readers of single votes. But numbers would run ahead of the clock |
+| **Drop as before, and make those intervals' polls again** | Nothing is ever held across a sign, so no new way to be stale exists. It costs delay and packets, and no rounds |
+
+Only the last was built. A schedule rewinds to the first poll that it has dropped. A reader that hangs up says how far `Behind` the next stream is to start, as the Go and TypeScript clients and `WhenDue` do. The refusal that each step gave a library's reader has gone, so a step no longer ends a streak.
+
+## Results
+
+`test/clocks` now steps both hosts' dates every 4 s, by 0.6 s to a year. Of 256 rounds, its 17 readers get 253 to 257, and every reader of polls 256. At a step every 2 s the library's `Polls` and `Stream` still get 256, and its `Sample` 243.
+
+On 60 voting daemons on loopback, seven had their own date and their Go application's stepped for 96 s. Of 384 rounds:
+
+| Step | `Sample` | `Polls` | With `EachVote` | `WhenDue`, 0, 1.5 and 3 s ahead: at first | Now |
+|---|---|---|---|---|---|
+| An hour, every 4 s | 379 | 384 | 384 | 384, **360, 360** | 384, 384, 383 |
+| Every 8 s | 383 | 384 | 383 | 384, 372, 372 | 384, 384, 383 |
+| 4 s, every 4 s | 379 | 384 | 383 | 384, 381, 379 | 384, 384, 384 |
+| 2 s | 378 | 384 | 384 | Not run | 384, 384, 384 |
+| 1 s | 378 | 384 | 381 | 384, 377, **257** | 384, 384, 384 |
+| -4 s | 384 | 384 | 384 | Not run | 384, 384, 384 |
+
+The daemons showed two faults that the property can't, since it has no `WhenDue` and its peers are always young:
+
+- The round that fell due just after a step was dropped before the next event could replace it. An expired round now waits until it is overtaken.
+- **A small step is added to ages, and a seat leaves only 3.5 s for looking ahead.** So for 26 s a third of the rounds had expired when they were due. That was so at any pace of steps, and nobody had seen it. Such seats now end sooner, but only when a round is dealt that far ahead. Ending them for every caller would have cost all of them 9% of their seats.
+
+At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since twelve are redrawn each time.
+
+## A wrong guess
+
+Polls were told from a sign by their time, and a poll that was made again began at the sign's own instant. In virtual time it was dropped for ever. Each now keeps the last sign that it began after.
+
+## What is left
+
+- **From a step of over 1.5 s until the verdict, no peer is known to be fresh.** No rule can serve then, so steps that come faster than a check ends stop any safe node. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
+- A poll whose single votes the reader has seen ends with `ErrExpired`, and so does a call of `Poll` or `Votes`. The caller asks again.
+- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. Treating steps of up to 8 s as time that has passed is what made 0.8.2's clock leap.

@@ -33,6 +33,11 @@ const (
 	usualDraws, usualSamples = 20, 80
 	// A caller is never held to over mostPace, which leaves the usual one room for an uneven clock.
 	mostPace = 0.95 * usualSamples
+	// Attackers gain turns if they trade each prefix once it has had its own, and the more, the longer a lap is. Those who
+	// trade a tenth a minute gain tradeGain for each second that it takes to draw as many seats as the network has prefixes.
+	tradeGain = 0.0005
+	// Among up to smallSize prefixes laps are short even at the lower rate, and the line is at most smallShare.
+	smallSize, smallShare = 2500, 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -71,20 +76,26 @@ func (l laps) spread(draws float64) float64 {
 // uneven returns the most that it adds to v if a caller is dealt each seat so many times, or once more.
 func uneven(times float64) float64 { return 1 / (4 * times * (times + 1)) }
 
-// leastReach returns that which has the margin with so many draws a second, for every caller as fast as the usual one.
+// leastReach returns that which has the margin with so many draws a second, for every caller as fast as the usual one. Callers may ask for the higher rate.
 func (l laps) leastReach(draws float64) float64 {
-	return reachFor((l.spread(draws) + uneven(math.Floor(usualSamples/draws))) / (draws * window.Seconds()))
+	noise := func(draws float64) float64 {
+		return (l.spread(draws) + uneven(math.Floor(usualSamples/draws))) / (draws * window.Seconds())
+	}
+	return reachFor(max(noise(draws), noise(usualSamples)))
 }
 
-// line is leastReach with room for the allowance, as far as that fits under LeastShare.
+// line adds room to leastReach for the allowance, and for attackers who trade prefixes. It does so only as far as the promised loss leaves room.
 func (l laps) line(draws float64) float64 {
-	least := l.leastReach(draws)
-	return max(min(least+lineUnder, LeastShare), least)
+	least, highest := l.leastReach(draws), LeastShare
+	if l.size <= smallSize {
+		highest = smallShare
+	}
+	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
 }
 
-// draws returns how many a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
+// draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if l.leastReach(usualSamples/2) <= LeastShare {
+	if l.size <= smallSize && l.leastReach(usualSamples/2) <= LeastShare {
 		return usualSamples / 2
 	}
 	return usualSamples
@@ -93,10 +104,13 @@ func (l laps) draws() float64 {
 // pace returns the fewest samples a second that have the margin at a reach. A caller
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
-	draws := l.draws()
-	spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
-	if spare < uneven(1) {
-		return mostPace
+	pace := samplesFor(FloorShare)
+	for _, draws := range []float64{l.draws(), usualSamples} {
+		spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
+		if spare < uneven(1) {
+			return mostPace
+		}
+		pace = max(pace, draws/(1+spare))
 	}
-	return max(draws/(1+spare), samplesFor(FloorShare))
+	return pace
 }

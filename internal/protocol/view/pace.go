@@ -10,12 +10,10 @@ const (
 	windowBeats = beats / windows
 
 	// A hand has the seats of the rounds of a window, so that each gives about four samples. But it has
-	// at most fastHand full rounds, and at least leastHand, which leaves a choice beside those that rest.
+	// at most fastHand full rounds, and at least leastHand, which leaves a choice beside those that rest. Open rounds make that grow as the rest does.
 	// A larger fastHand makes streaks of over 20 rounds rarer, and costs a draw a second for each round: see journal/dealing-by-demand.md.
 	leastHand = restRounds + 2
 	fastHand  = 32
-	// A seat waits for waitRounds in all, beside its rests, since picks are random.
-	waitRounds = 8
 	// An even pace may have unevenRounds more in one window than in the next.
 	unevenRounds = 2
 	// A hand grows by the share of its picks that give no sample, beyond chancePicks. Nor do so many in a window show a rise in pace.
@@ -94,7 +92,7 @@ func (p *pace) claim() (seats, forMisses int) {
 	if needed = min(needed, mostSeats); samples+missed == 0 {
 		return int(needed), 0
 	}
-	least := leastSeats(samples, round, open)
+	least := leastHand * round * (restRounds + 1 + open) / (restRounds + 1)
 	hand := max(min(mostSamples-unevenRounds*round, fastHand*round), least)
 	// Picks that give no sample will go on as they have begun. Misses come in bunches, so
 	// those among a user's first few rounds must not be taken for a share of all that follow.
@@ -106,12 +104,4 @@ func (p *pace) claim() (seats, forMisses int) {
 	}
 	seats = with(missed)
 	return seats, seats - with(0)
-}
-
-// leastSeats returns the least hand of a user that takes so many samples in a tenure. Each open round lengthens
-// the rest, and so the hand. But a longer rest costs nothing while a seat is still dealt as often before it ends.
-func leastSeats(samples, round, open int64) int64 {
-	turn := restRounds + 1 + open
-	deals := 1 + max(samples/round-waitRounds, 0)/turn
-	return leastHand * min(round*turn, max(samples/deals, round*leastHand)) / (restRounds + 1)
 }

@@ -88,6 +88,15 @@ func TestShortlistIsAllLiveAndBarelyMeetsTheFloor(t *testing.T) {
 	}
 }
 
+func TestPaddedShortlistSeemsToNameMore(t *testing.T) {
+	r := newRig(t, "churn = 0.0\n"+using(scenario.Shortlist)+"padding = 0.5")
+	r.now = time.Minute
+	tips := slices.Concat(r.lists(200, wire.Crawl|wire.Long)...)
+	if dead := float64(len(r.dead(tips))) / float64(len(tips)); dead < 0.06 || dead > 0.1 {
+		t.Errorf("%.3f of its hosts are dead", dead)
+	}
+}
+
 func TestOnlyACrawlsListsAreHeldUp(t *testing.T) {
 	r := newRig(t, using(scenario.SlowLists))
 	for flags, want := range map[wire.Flags]time.Duration{wire.Crawl: 1500 * time.Millisecond, wire.Long: 0} {

@@ -82,7 +82,7 @@ const (
 	// skimmed names live hosts in some honest prefixes, and dead addresses for the others.
 	skimmed
 	tourLies
-	// shortlisted names live hosts in the near prefixes, and says nothing of the others. It is a tactic of its own.
+	// shortlisted names live hosts in the near prefixes, and of the others only its padding. It is a tactic of its own.
 	shortlisted
 )
 
@@ -113,6 +113,8 @@ func (g *Agent) stretch(now time.Duration, stops []stop, lie tourLie, hosts []pr
 			if i := slices.IndexFunc(s.members, func(m member) bool { return m.answers(now) }); i >= 0 {
 				hosts = append(hosts, s.members[i].addr)
 			}
+		case lie == shortlisted && g.random.fraction() < g.army.attack.Padding:
+			hosts = append(hosts, s.standIn)
 		case lie == skimmed:
 			hosts = append(hosts, g.skim(now, s))
 		case lie == stuffed || lie == baited && baits > 0:

@@ -138,8 +138,9 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
 	}
-	if _, boxed := p.Box(); boxed {
-		e.kept[from] = p.Key
+	// A host that keeps changing its key answers the tries of one challenge under several. The node takes the first.
+	if _, boxed := p.Box(); boxed && challenge.value == 0 {
+		e.kept[from], challenge.value = p.Key, 1
 	} else if p.Short {
 		p.Key = e.kept[from]
 	}

@@ -42,6 +42,26 @@ func TestEdgeMatchesAnswersToChallenges(t *testing.T) {
 	}
 }
 
+func TestShortAnswerIsOfTheKeyThatFirstAnsweredTheLastOffer(t *testing.T) {
+	network, e, peer := wire.NewNetwork("lab"), NewEdge("lab", false), prefix.V4(20<<24, 1)
+	shake := func(answer wire.Packet) sign.Key {
+		answer.Kind = wire.Answer
+		if !answer.Short {
+			answer.SetBox(&wire.PollPacket{Data: answer.Nonce[:]})
+		}
+		e.Out(sec, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: peer}))
+		h, _ := e.In(sec, peer, network.AppendMarshal(nil, &answer), false)
+		return h.Key
+	}
+	for offer := byte(1); offer <= 2; offer++ {
+		shake(wire.Packet{Nonce: wire.Nonce{offer}, Key: sign.Key{offer}})
+		shake(wire.Packet{Nonce: wire.Nonce{offer}, Key: sign.Key{9}})
+		if got := shake(wire.Packet{Nonce: wire.Nonce{offer + 10}, Short: true}); got != (sign.Key{offer}) {
+			t.Errorf("after offer %d a short answer is put down to %x", offer, got)
+		}
+	}
+}
+
 // Other requests make the table drop what it may. A second answer must count, and
 // must never make the handshake younger than its first challenge.
 func TestLateAnswerIsAsOldAsItsFirstChallenge(t *testing.T) {

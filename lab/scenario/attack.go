@@ -104,6 +104,8 @@ type Attack struct {
 	QuitFor Duration `toml:"quit_for"`
 	// TradeShare is the share of their prefixes that they replace each minute under Trade.
 	TradeShare float64 `toml:"trade_share"`
+	// Padding is the share of the honest prefixes off the Shortlist for which it names a dead address.
+	Padding float64 `toml:"padding"`
 	// ListDelay is how much later honest lists come under SlowLists.
 	ListDelay Duration `toml:"list_delay"`
 
@@ -158,6 +160,7 @@ func (a *Attack) validate() error {
 		within("attack.answer_after", a.AnswerAfter.Duration, 0, time.Minute),
 		within("attack.quit_for", a.QuitFor.Duration, time.Second, MaxDuration),
 		within("attack.trade_share", a.TradeShare, 0, 10),
+		within("attack.padding", a.Padding, 0, 1),
 		within("attack.list_delay", a.ListDelay.Duration, 0, 10*time.Second),
 		within("attack.victims", a.Victims, 0, 1),
 		within("attack.victim_flood", a.VictimFlood, 0, 10000),

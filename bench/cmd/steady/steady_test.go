@@ -4,6 +4,8 @@ package main
 
 import (
 	"math"
+	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,11 +15,17 @@ import (
 )
 
 func TestEveryUseIsServed(t *testing.T) {
-	daemon, answer := worldtest.Build(t), worldtest.BuildIn(t, "../answer")
+	folder, answer := t.TempDir(), worldtest.BuildIn(t, "../answer")
+	build := exec.CommandContext(t.Context(), "bench/build", folder)
+	build.Dir = "../../.."
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	daemon := filepath.Join(folder, "peersample")
 	// A small flood overflows no socket, so no answer is lost on a slow machine.
 	builds, err := parse(append(strings.Fields("-public=false -daemons 1 -nodes 800 -prefixes 200 -flood 2 -warmup 3s -duration 4s"),
 		"stream="+daemon, "call="+daemon+",use=call,kind=ping", "idle="+daemon+",use=idle,kind=challenge",
-		"vote="+daemon+",use=vote,rounds=20", "answer="+daemon+",use=vote,app="+answer))
+		"vote="+daemon+",use=vote,rounds=20", "answer="+daemon+",use=vote,app="+answer, "aged="+folder+",use=vote,life=6h,age=5m"))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +33,11 @@ func TestEveryUseIsServed(t *testing.T) {
 	if err := run(builds, &out); err != nil {
 		t.Error(err)
 	}
-	for pattern, want := range map[string]int{`answered [1-9]`: 5, `; [1-9]\d* rounds`: 4, `; [4-9]\d rounds`: 1, `got [1-9]`: 2, `gave [1-9]`: 2, `application 0\.000%`: 4} {
+	for pattern, want := range map[string]int{
+		`answered [1-9]`: 6, `; [1-9]\d* rounds`: 5, `; [4-9]\d rounds`: 1, `got [1-9]`: 3, `gave [1-9]`: 3, `application 0\.000%`: 5,
+		// The attackers' tenth take fresh keys, and an aged daemon has nearly all the others.
+		`keys: (7[5-9]|8\d|9[0-5])\.\d% by a kept key, .* over its life`: 1,
+	} {
 		if got := len(regexp.MustCompile(pattern).FindAllString(out.String(), -1)); got != want {
 			t.Errorf("%d builds match %q, not %d:\n%s", got, pattern, want, &out)
 		}

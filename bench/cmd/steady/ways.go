@@ -57,10 +57,15 @@ func (n *node) callOverHTTP(ctx context.Context, daemon api.SamplerServiceClient
 	})
 }
 
+// pollRequest has only fields that every release reads, since JSON with others is refused.
+func (n *node) pollRequest() *pb.PollRequest {
+	return &pb.PollRequest{Count: int32(n.count), Query: user.Query, Quorum: int32(n.quorum)}
+}
+
 func (n *node) pollOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
 	var revision uint64
 	return n.job.EachRound(ctx, n.note, func() ([]peersample.Vote, error) {
-		m, err := daemon.Poll(ctx, apiconv.EncodePollRequest(n.job.Schedule().PollRequest))
+		m, err := daemon.Poll(ctx, n.pollRequest())
 		result, errDecode := apiconv.DecodePollResult(m)
 		errSet := n.replyOverHTTP(ctx, daemon, &revision)
 		return result.Votes, cmp.Or(err, errDecode, errSet)
@@ -83,7 +88,7 @@ func (n *node) streamOverHTTP(ctx context.Context, daemon api.SamplerServiceClie
 func (n *node) voteOverHTTP(ctx context.Context, daemon api.SamplerServiceClient) error {
 	var revision uint64
 	began := time.Now()
-	stream, err := daemon.StreamPolls(ctx, apiconv.EncodeSchedule(n.job.Schedule()))
+	stream, err := daemon.StreamPolls(ctx, &pb.StreamPollsRequest{Poll: n.pollRequest(), Interval: durationpb.New(n.roundEvery())})
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,48 @@
+//go:build linux
+
+package world
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+)
+
+func populated(life time.Duration) *world {
+	w := &world{Options: &Options{Nodes: 50000, Prefixes: 12000, Life: life}, Layout: Layout{Public: true, Port: 1}, random: rand.New(rand.NewPCG(1, 2))}
+	w.populate()
+	return w
+}
+
+func TestNodesLeaveAtTheirRateAndNobodyAnswersForThem(t *testing.T) {
+	w := populated(time.Hour)
+	var first []prefix.Host
+	for i := range w.places {
+		first = append(first, w.hostAt(i, 0))
+	}
+	for _, w.now = range []time.Duration{0, 10 * time.Minute, time.Hour, 3 * time.Hour} {
+		stayed := 0.0
+		for _, h := range first {
+			if w.answers(h) {
+				stayed++
+			}
+		}
+		if want := 50000 * math.Exp(-w.now.Hours()); math.Abs(stayed-want) > 500 || !w.answers(w.honestHost()) {
+			t.Errorf("after %v, %.0f of the first nodes answer, not %.0f", w.now, stayed, want)
+		}
+	}
+}
+
+func TestASamplerAloneInItsPrefixTakesHoursToGiveOutItsKey(t *testing.T) {
+	w := populated(24 * time.Hour)
+	young, lone, crowded, settled := w.chanceToAgree(time.Minute, 1), w.chanceToAgree(time.Hour, 1), w.chanceToAgree(time.Hour, 100), w.chanceToAgree(5*time.Hour, 1)
+	if young != 0 || lone > 0.15 || crowded != 1 || settled != 1 {
+		t.Errorf("chances of %v, %v, %v and %v", young, lone, crowded, settled)
+	}
+	if w.Mirror, w.FloodKind, w.FloodRatio, w.Pulls = true, Shares, 100, 1; w.chanceToAgree(5*time.Hour, 1) != 0 {
+		t.Error("it agrees under a flood of shares")
+	}
+}

@@ -21,8 +21,8 @@ const (
 	members = 9
 	// An era is the time between two events. A node is judged once it has had settling of it.
 	era, settling = 150 * time.Second, 60 * time.Second
-	// Under fairReach, attackers in a tenth are due over 14.3% of the samples. From borneReach a node must serve.
-	fairReach, borneReach = 0.70, 0.78
+	// Under fairReach, attackers in a tenth are due over 14.6% of the samples. From borneReach a node must serve.
+	fairReach, borneReach = 0.685, 0.76
 )
 
 // A member is a real gate that draws at a view's paces, and stands for a ninth of the honest prefixes.

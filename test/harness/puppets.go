@@ -33,6 +33,9 @@ import (
 // Puppets is the transport of one real node, and plays a whole network of voters to it in virtual time.
 // They are 20 to 300 ms away, and let a challenge wait for their next step.
 type Puppets struct {
+	// StallAfterRead and StallBeforeWrite hold the node's loop up for so long, at its next packets.
+	StallAfterRead, StallBeforeWrite atomic.Int64
+
 	*peersample.Node
 	T       *testing.T
 	network *wire.Network
@@ -167,6 +170,11 @@ func replay(nth uint64) driver.Replay {
 }
 
 func (p puppetPort) ReadBatch(packets []peersample.Packet) (count int, _ error) {
+	defer func() {
+		if count > 0 {
+			time.Sleep(time.Duration(p.StallAfterRead.Swap(0)))
+		}
+	}()
 	time.Sleep(time.Duration(p.Stall.Swap(0)))
 	p.Locked(func() {
 		count = copy(packets, p.inbox)
@@ -176,6 +184,7 @@ func (p puppetPort) ReadBatch(packets []peersample.Packet) (count int, _ error) 
 }
 
 func (p puppetPort) WriteBatch(packets []peersample.Packet) (int, error) {
+	time.Sleep(time.Duration(p.StallBeforeWrite.Swap(0)))
 	time.Sleep(time.Duration(p.PacketCost.Load() * int64(len(packets))))
 	p.Locked(func() {
 		if p.Regrouped > 0 && p.Random.Float64() < p.Regrouped {

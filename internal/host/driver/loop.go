@@ -110,12 +110,13 @@ func (l *loop) step(now core.Instant) int {
 		l.receive(now, l.kept.packets, false)
 		l.kept.drop(len(l.kept.packets))
 	}
-	full, received := 0.0, 0
+	full, received, readAt := 0.0, 0, now
 	if samplerDue || l.busy {
 		full = l.inspectSocket(now)
 	}
 	for received < max(maxDrain, smallPerLarge*l.capacity) {
 		l.pacer.giveWay(now, l.Now)
+		readAt = now
 		count, err := l.transport.ReadBatch(l.in[:])
 		if err != nil {
 			l.TransportErrors.Add(1)
@@ -139,7 +140,8 @@ func (l *loop) step(now core.Instant) int {
 	if l.polls != nil && received > 0 {
 		replies += len(l.polls.out.packets)
 	}
-	if samplerDue {
+	// If the node has stood still since its last read, the answers that it would take for lost are in the socket.
+	if samplerDue && now-readAt <= core.Rest {
 		l.core.Advance(now, &l.out)
 		l.noteServing(now)
 		l.lastStep, l.longest = now, l.core.Pause()

@@ -1,0 +1,39 @@
+package peersample_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/test/harness"
+)
+
+// A stolen core stops one step after another, at any point.
+func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
+	harness.AmongPuppets(t, 600, func(t *testing.T, p *harness.Puppets) {
+		random, cuts := rand.New(rand.NewPCG(1, 0)), 0
+		points := []*atomic.Int64{&p.Stall, &p.StallAfterRead, &p.StallBeforeWrite}
+		const thefts, lasts, every = 40, 10 * time.Second, 10 * time.Millisecond
+		for range thefts {
+			cut := false
+			for began := time.Now(); time.Since(began) < 4*lasts; time.Sleep(every) {
+				if time.Since(began) < lasts && points[0].Load()+points[1].Load()+points[2].Load() == 0 {
+					points[random.IntN(len(points))].Store(random.Int64N(int64(5 * time.Second)))
+				}
+				if time.Since(began)%peersample.DefaultInterval == 0 {
+					_, err := p.Node.Sample(20)
+					cut = cut || errors.Is(err, peersample.ErrCutOff)
+				}
+			}
+			if cut {
+				cuts++
+			}
+		}
+		if cuts > 0 {
+			t.Errorf("%d of %d were", cuts, thefts)
+		}
+	})
+}

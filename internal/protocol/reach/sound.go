@@ -38,8 +38,8 @@ const (
 	hopeTicks, vainDoubt = 60, 1.5 * 1.5 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
-	// Soundings that may have filled the link are not tried again for soundingBreak.
-	soundingBreak = 30 * time.Second
+	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
+	fullLate, soundingBreak = 0.25, 30 * time.Second
 	// soundedTicks outlast every try that is open.
 	soundedTicks = 32
 )
@@ -55,7 +55,7 @@ func (g *Gate) Spend(sounded, drawn int) {
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/3), 1.0, 0.0
-	if g.Open() || g.advanced < g.learning {
+	if g.Open() {
 		pace = g.soundingPace()
 		earns = servingEarns / pace
 	}
@@ -67,6 +67,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		rate = soundingsPerSecond
 	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
 		g.calm = max(g.calm, g.advanced)
+	case g.foretold():
 	case lack > urgentLack:
 		rate = urgency * soundingsPerSecond
 	default:
@@ -76,6 +77,13 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
 		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-keptForDraws-g.spent)/soundingCost), 0))
 	}
+}
+
+// foretold reports whether the open tries are sure to stop the node, even if attackers have yet to answer theirs.
+func (g *Gate) foretold() bool {
+	open, line := g.Meter.latest(earlyAge, patience-earlyAge), g.lineWith(1)
+	open.answered += open.tries * float32(attackerShare*g.Size.known())
+	return g.Meter.patience == patience && open.liesUnder(line, math.Log(fallOdds))
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
@@ -137,11 +145,15 @@ func (g *Gate) Soundings() int { return g.soundings }
 // are open, answered or not: their silence may be their own doing. The draws for seats count as ever.
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
+	// The last answers to any burst are the late ones, so that sign goes by when the tries were made too.
+	if m.latest(earlyAge, patience-earlyAge).late() < fullLate {
+		return false
+	}
 	g.soundings, g.calm = 0, max(g.calm, g.advanced)
 	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {
 			*m.at(t), *sounded = m.at(t).plus(*sounded, -1), tally{}
-			g.calm, m.withdrawn, wereOpen = g.advanced+soundingBreak, m.newest, true
+			g.calm, g.full, m.withdrawn, wereOpen = g.advanced+soundingBreak, g.advanced+window, m.newest, true
 		}
 	}
 	return wereOpen

@@ -78,7 +78,7 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
 		// The slow ones say so, and are refused.
 		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.5, 6 * time.Minute},
-		{[]int{2, 4, 4, 8}, 24.5, 6 * time.Minute},
+		{[]int{2, 4, 4, 8}, 27, 6 * time.Minute},
 		// These need more draws than the cap.
 		{[]int{0, 80, 8, 8, 8}, 25, 6 * time.Minute},
 		{[]int{0, 80, 8, 8, 8}, 24.5, 10 * time.Minute},

@@ -106,7 +106,7 @@ func (g *Gate) Choke(lasts time.Duration) {
 		// It may now draw its soundings' prefixes, which must not count twice in a proof.
 		g.Meter.barred = max(g.Meter.barred, g.Meter.lastSounded)
 		// If the router is still small, its soundings are to show that before it serves.
-		g.learning, g.cramped = g.chokedUntil+joinTime*3/4, true
+		g.learning, g.hasChoked = g.chokedUntil+joinTime*3/4, true
 	} else {
 		g.learning = min(g.learning, g.advanced+joinTime)
 	}

@@ -56,8 +56,8 @@ type Gate struct {
 	chokedUntil time.Duration
 	// full is until when its link counts as too full for soundings.
 	full time.Duration
-	// cramped is set from then until it has started under its floor.
-	cramped bool
+	// hasChoked is set from a choke until the node has started under its floor.
+	hasChoked bool
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
@@ -105,7 +105,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		stock.Draws = stock.Slots
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.cramped = g.cramped && !g.Pressed()
+		g.hasChoked = g.hasChoked && !g.Pressed()
 		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
 	}
 	g.aim(elapsed)

@@ -136,7 +136,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.population > 0 && try.tick >= m.first() && m.at(try.tick).tries > 0 && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.

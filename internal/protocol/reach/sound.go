@@ -103,9 +103,10 @@ func (g *Gate) isClose() bool {
 	return run.tries >= hopeTries && !run.liesUnder(line, vainDoubt) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
 }
 
-// ClearlyLacks reports whether the settled tries since a time leave no hope of a start.
+// ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.
 func (g *Gate) ClearlyLacks(since time.Duration) bool {
-	return g.Meter.since(int64(since/tick), g.Meter.patience).liesUnder(g.neededToStart(), sureDoubt)
+	m := &g.Meter
+	return m.behindLine.answers > allowance || m.since(int64(since/tick), m.patience).liesUnder(g.neededToStart(), sureDoubt)
 }
 
 func (t tally) liesUnder(needed, doubt float64) bool {

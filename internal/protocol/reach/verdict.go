@@ -17,8 +17,8 @@ const (
 	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
 	mostOwed, mayOwe = 2 * allowance, allowance / 2
 	clearingDoubt    = 2.0 * 2.0 / 2
-	// A node that has filled its router must show that there is room now. So that proof tries roomShare of the network.
-	roomShare = 0.2
+	// A node that has filled its router or link must also show that it has room for a pressed one's draws, by roomPart as many tries in roomTime.
+	roomPart, roomTime = 0.75, 30 * time.Second
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -47,11 +47,10 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those,
-// and they must be fewest or more.
+// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those.
 type claim struct {
-	needed, doubt, fewest float64
-	gives                 verdict
+	needed, doubt float64
+	gives         verdict
 }
 
 // observe begins a step.
@@ -70,12 +69,9 @@ func (g *Gate) seekStart(stock Stock) (found bool) {
 	if line > m.population || m.latest(m.patience, hopeTicks).liesUnder(nearMiss*line, clearingDoubt) {
 		m.behindLine.answers = 0
 	}
-	fewest := 0.0
-	if g.cramped {
-		fewest = roomShare * g.Size.known()
-	}
-	return m.seekProof(claim{floor, 0, 0, enough}, stock) ||
-		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, fewest, pressed}, stock)
+	hasRoom := !g.hasChoked || float64(m.latest(hopeAge, int64(roomTime/tick)).tries) >= roomPart*roomTime.Seconds()*g.laps().draws()
+	return m.seekProof(claim{floor, 0, enough}, stock) ||
+		g.close && hasRoom && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
@@ -88,7 +84,7 @@ func (m *Meter) decide(v verdict, first int64) {
 }
 
 func (t tally) proves(c claim) bool {
-	return float64(t.tries) >= c.fewest && t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
+	return t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many

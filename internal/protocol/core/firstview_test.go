@@ -136,6 +136,7 @@ func TestNewViewIsDrawnAtThreeTimesTheUsualPaceUnlessTheHostIsIdle(t *testing.T)
 	t.Parallel()
 	for late, limit := range map[time.Duration]int{0: 16 * DefaultDraws, 25 * time.Millisecond: 5 * DefaultDraws} {
 		s := newSiege(t, 2000, 1)
+		s.runsAlready()
 		s.join(Config{})
 		s.each = func() { s.victim.SetLate(late) }
 		seats := map[Instant]int{}

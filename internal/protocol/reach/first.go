@@ -79,17 +79,22 @@ func (g *Gate) Usable(stock Stock) time.Duration {
 	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick
 }
 
-// Ample reports whether the node has such a hope. Like Hopeful, it sets only the pace of draws.
-func (g *Gate) Ample() bool { return g.Meter.seemsEnough(ampleFloors * g.Needed()) }
+// Ample reports whether the node has such a hope, in a network that runs: it knows a size, or a peer has stated one.
+// Like Hopeful, it sets only the pace of draws.
+func (g *Gate) Ample() bool {
+	states := func(s statement) bool { return s.size > 0 }
+	return g.Meter.seemsEnough(ampleFloors*g.Needed()) && (g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], states))
+}
 
-// Shown returns the latest time such that the tries from the proof's first until then have had so
-// long, and their answers so far show the required prefixes. It returns the proof's start if none do.
+// Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so
+// far show an ample count, or else have had a second longer and show the required one. It returns the proof's start if none do.
 func (g *Gate) Shown(age time.Duration) time.Duration {
 	m := &g.Meter
 	var run tally
 	until := m.first()
 	for t := until; t <= m.newest-int64(age/tick) && g.Size.Stated() > 0; t++ {
-		if run = run.plus(*m.at(t), 1); run.live() >= g.Needed() {
+		run = run.plus(*m.at(t), 1)
+		if run.live() >= ampleFloors*g.Needed() || run.live() >= g.Needed() && t <= m.newest-int64((age+time.Second)/tick) {
 			until = t + 1
 		}
 	}

@@ -113,20 +113,25 @@ func (v *View) sprint(seconds float64) float64 {
 
 // drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound the open requests.
 func (v *View) drawForProof(seconds float64) {
+	usable, free := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice), 0.0
+	isFree := func(s *slot) bool { return s.search == nil || s.successor() != nil && s.drawn < usable }
+	for _, s := range v.slots[:standingSlots] {
+		if isFree(s) {
+			free++
+		}
+	}
 	// Once the slots are full of winners that wait for their seats, more draws only replace those. But only draws notice a freeze.
-	usable := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice)
-	full := func() bool { s := v.slots[v.next]; return s.successor() != nil && s.drawn >= usable }
 	made, earned := v.paces()
-	wasFull, sprinted := full(), 0.0
-	if wasFull {
-		made = min(made, standingDraws)
+	full, sprinted := free < seconds*float64(standingDraws), 0.0
+	if full {
+		made = min(made, float64(standingDraws))
 	} else {
 		sprinted = v.sprint(seconds) * (sprintDraws - hastyDraws)
 	}
 	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1)) + sprinted
 	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
-	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots && (wasFull || !full()); passed++ {
-		if s := v.slots[v.next]; s.search == nil || s.successor() != nil {
+	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
+		if s := v.slots[v.next]; isFree(s) || full && s.successor() != nil {
 			v.due--
 			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)

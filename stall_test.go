@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -17,8 +18,10 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 		random, cuts := rand.New(rand.NewPCG(1, 0)), 0
 		points := []*atomic.Int64{&p.Stall, &p.StallAfterRead, &p.StallBeforeWrite}
 		const thefts, lasts, every = 40, 10 * time.Second, 10 * time.Millisecond
-		for range thefts {
+		for i := range thefts {
 			cut := false
+			// Peers that rest make a node repeat its challenges, and so hold some packets back until its next step.
+			p.Locked(func() { p.Lag = func(prefix.Host) time.Duration { return time.Duration(i%2) * time.Second } })
 			for began := time.Now(); time.Since(began) < 4*lasts; time.Sleep(every) {
 				if time.Since(began) < lasts && points[0].Load()+points[1].Load()+points[2].Load() == 0 {
 					points[random.IntN(len(points))].Store(random.Int64N(int64(5 * time.Second)))

@@ -44,6 +44,8 @@ type loop struct {
 	overflow         overflow
 	voting           voting
 	spacing          spacing
+	// sending says that packets of the sampler's last step may have yet to leave.
+	sending bool
 	// busy says that the last step read a whole batch.
 	busy bool
 	// longest is the pause that the core allowed at the last step.
@@ -69,18 +71,25 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 func (l *loop) run(context.Context) {
 	for pause := core.Step; ; {
 		began := l.Now()
+		l.checkSent(began)
 		packets := l.step(began)
 		pause = l.nextPause(pause, packets)
 		if l.voting.active {
 			pause = min(pause, l.voting.gather)
 		}
 		now, sleep := l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets))
-		if l.lastStep >= began && now-l.lastStep > core.SendTime {
-			l.Do(func(c *core.Core, _ core.Instant) { c.SentLate() })
-		}
+		l.checkSent(now)
 		if l.due = max(now, began+sleep); !l.pacer.sleep(began, now, sleep) {
 			return
 		}
+	}
+}
+
+// checkSent tells the core if a stall has come between the sampler's last step and the sending of its packets.
+func (l *loop) checkSent(now core.Instant) {
+	late := l.sending && now-l.lastStep > core.SendTime
+	if l.sending = l.sending && !late && len(l.out.packets) > 0; late {
+		l.Do(func(c *core.Core, _ core.Instant) { c.SentLate() })
 	}
 }
 
@@ -144,7 +153,7 @@ func (l *loop) step(now core.Instant) int {
 	if samplerDue && now-readAt <= core.Rest {
 		l.core.Advance(now, &l.out)
 		l.noteServing(now)
-		l.lastStep, l.longest = now, l.core.Pause()
+		l.lastStep, l.longest, l.sending = now, l.core.Pause(), true
 		l.stepped(l.core, now)
 		if l.core.Lossy() {
 			l.space(now)

@@ -34,7 +34,7 @@ func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 // SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
 const SendTime = 2 * time.Second
 
-// SentLate says that those of the last Advance have taken longer, as when the core is stolen in between. It must come before the next packet.
+// SentLate says that those of the last Advance have taken longer, as when the core is stolen in between.
 func (c *Core) SentLate() { c.view.Redraw() }
 
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that

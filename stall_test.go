@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -20,8 +19,13 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 		const thefts, lasts, every = 40, 10 * time.Second, 10 * time.Millisecond
 		for i := range thefts {
 			cut := false
-			// Peers that rest make a node repeat its challenges, and so hold some packets back until its next step.
-			p.Locked(func() { p.Lag = func(prefix.Host) time.Duration { return time.Duration(i%2) * time.Second } })
+			// A loss makes a node repeat its challenges, and so hold some packets back until its next step.
+			if i%2 == 1 {
+				p.Locked(func() { p.Down = true })
+				time.Sleep(time.Second)
+				p.Locked(func() { p.Down = false })
+				time.Sleep(time.Second)
+			}
 			for began := time.Now(); time.Since(began) < 4*lasts; time.Sleep(every) {
 				if time.Since(began) < lasts && points[0].Load()+points[1].Load()+points[2].Load() == 0 {
 					points[random.IntN(len(points))].Store(random.Int64N(int64(5 * time.Second)))

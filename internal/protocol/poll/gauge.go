@@ -4,6 +4,9 @@ import "time"
 
 // A trial delays replies, so a node makes one only with cause. The gauge gives that: a reading is one
 // volley, and is high if most of it is late or lost. A high reading by itself holds nothing back.
+//
+// A split silences most of a volley too, and a trial would then cost votes. But a split leaves some peers prompt, where a
+// long queue delays all. And those who can still ask the node get its replies, which a short queue drops, so that they ask again.
 
 const (
 	// margin is how far readings stray from the usual, which is the quickest of two in a row. That rises by usualDrift with each, since routes change.
@@ -27,6 +30,8 @@ type gauge struct {
 	open            *volley
 	began           time.Duration
 	replies, echoes int
+	// echoed says that there were many echoes before it.
+	echoed bool
 	// high says what the last reading was, and highAt when one last was so.
 	high   bool
 	highAt time.Duration
@@ -37,8 +42,10 @@ type gauge struct {
 }
 
 // busy reports whether the replies since the last reading are a cause for another.
-func (g *gauge) busy() bool {
-	return g.replies >= alertReplies || float64(g.echoes) >= max(alertEchoes, echoShare*float64(g.replies))
+func (g *gauge) busy() bool { return g.replies >= alertReplies || g.echoing() }
+
+func (g *gauge) echoing() bool {
+	return float64(g.echoes) >= max(alertEchoes, echoShare*float64(g.replies))
 }
 
 // due reports whether it is time for a reading.
@@ -58,26 +65,27 @@ func (u *uplink) notePrompt(now time.Duration, p *Poll) {
 
 // begin takes a volley for a reading, unless one is open.
 func (g *gauge) begin(v *volley) {
-	if g.began, g.replies, g.echoes = v.sent, 0, 0; g.open == nil {
+	if g.began, g.echoed, g.replies, g.echoes = v.sent, g.echoing(), 0, 0; g.open == nil {
 		g.open = v
 	}
 }
 
-// finish ends the open reading if its outcome is known, and reports whether it was high. All that
+// finish ends the open reading if its outcome is known, and reports whether most of it was late or lost. All that
 // came before a time must have been read. So a node that has stood still does not blame its link.
-func (g *gauge) finish(read time.Duration) (high bool) {
+func (g *gauge) finish(read time.Duration, thin bool) (late bool) {
 	v := g.open
 	if v == nil || v.answers < Witnesses/2 && read-v.sent <= g.usual+margin {
 		return false
 	}
-	if g.open, g.high = nil, v.answers < Witnesses/2; g.high {
-		g.highAt = read
-	}
-	if g.read = v.sent; v.answers > 0 {
+	if g.open, g.read = nil, v.sent; v.answers > 0 {
 		g.hear(v.sent)
 	}
+	late = v.answers < Witnesses/2
+	if g.high = late && (thin || g.heard < g.read || g.echoed || g.echoing()); g.high {
+		g.highAt = read
+	}
 	g.learn(v, usualDrift)
-	return g.high
+	return late
 }
 
 func (g *gauge) hear(sent time.Duration) { g.heard = max(g.heard, sent) }

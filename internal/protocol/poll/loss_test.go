@@ -320,7 +320,7 @@ func TestARepeatIsAnsweredUnlessTheWholeReadingWasLate(t *testing.T) {
 			reading.took[i] = Never
 		}
 		n.uplink.gauge.usual, n.uplink.gauge.open = 300*time.Millisecond, reading
-		if w.now += time.Second; !n.uplink.gauge.finish(w.now) {
+		if w.now += time.Second; !n.uplink.gauge.finish(w.now, false) {
 			t.Fatal("the reading is not high")
 		}
 		query := n.queryFrom(public(1))

@@ -233,7 +233,7 @@ func (c *Core) watchUplink(now time.Duration) {
 	if u.stated > 0 {
 		u.gauge.usual = longestUsual // without trials it could not follow a route that has become longer
 	}
-	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now)) {
+	if wasHigh, open := u.gauge.high, u.gauge.open; u.gauge.finish(c.steps.readUntil(now), u.limited(now)) {
 		if c.burstCut = true; !wasHigh && u.holding(now) {
 			u.retrial = alertPause
 		}

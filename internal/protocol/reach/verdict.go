@@ -17,6 +17,8 @@ const (
 	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
 	mostOwed, mayOwe = 2 * allowance, allowance / 2
 	clearingDoubt    = 2.0 * 2.0 / 2
+	// A node that has filled its router must show that there is room now. So that proof tries roomShare of the network.
+	roomShare = 0.2
 	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
 	recentTicks = 12
 )
@@ -24,19 +26,19 @@ const (
 // verdict is what the tries have last shown, and the gate's one state:
 //
 //	undecided, tooFew -> enough, pressed   a proof (seekStart)
-//	enough -> pressed                      a shortfall that more draws can make up for (judge)
+//	enough -> pressed                      a shortfall from the floor (judge)
 //	pressed -> enough                      the count is back over the requirement (aim)
-//	enough, pressed -> tooFew              any other shortfall (judge)
+//	enough, pressed -> tooFew              a shortfall from the line (judge)
 //	any -> undecided                       a stall, or a fresh memory
 //
-// Nothing that a caller does is among the causes, and a stop leaves no ban behind.
+// Nothing that a caller does is among the causes.
 type verdict uint8
 
 const (
 	undecided verdict = iota
 	tooFew
 	enough
-	// A pressed node serves under its requirement, with more draws: see need.go.
+	// A pressed node serves under its requirement, in laps: see line.go.
 	pressed
 )
 
@@ -45,10 +47,11 @@ func (v verdict) serves() bool { return v >= enough }
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those.
+// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those,
+// and they must be fewest or more.
 type claim struct {
-	needed, doubt float64
-	gives         verdict
+	needed, doubt, fewest float64
+	gives                 verdict
 }
 
 // observe begins a step.
@@ -60,15 +63,19 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 	}
 }
 
-// seekStart looks for a proof. It takes one under the floor only if the latest tries give no hope of better, as they do at a heal.
+// seekStart looks for a proof of the floor, or else of the line.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	m, floor, line := &g.Meter, g.Needed(), g.lineWith(g.need.drawn)
 	m.behindLine.answers = min(m.behindLine.answers, mostOwed)
 	if line > m.population || m.latest(m.patience, hopeTicks).liesUnder(nearMiss*line, clearingDoubt) {
 		m.behindLine.answers = 0
 	}
-	return m.seekProof(claim{floor, 0, enough}, stock) ||
-		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, pressed}, stock)
+	fewest := 0.0
+	if g.cramped {
+		fewest = roomShare * g.Size.known()
+	}
+	return m.seekProof(claim{floor, 0, 0, enough}, stock) ||
+		g.close && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, fewest, pressed}, stock)
 }
 
 // decide sets the verdict, and leaves out the tries from before those that showed it.
@@ -81,7 +88,7 @@ func (m *Meter) decide(v verdict, first int64) {
 }
 
 func (t tally) proves(c claim) bool {
-	return t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
+	return float64(t.tries) >= c.fewest && t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
 }
 
 // surprise is the logarithm of the odds against these tries, or any further out, if so many

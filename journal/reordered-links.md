@@ -36,4 +36,6 @@ We had meant to count pauses in a row that drain the queue, since those are made
 
 It saves the samples. But the node learns of a full queue a second late, and of an empty one no sooner, and callers' repeats fill it again at once. To give votes it needs a rate. A rate that is guessed from that cycle is AIMD again, as a second mechanism beside the trials. For the samples alone it would take a flag in every query and one more guard, on links that `status` already tells to state their rate.
 
-So the trials stay as they are, and so does seed 8 of `test/uplink`, whose failure is [another open bug](bugs/short-uplink-collapses.md).
+So the trials stay as they are.
+
+Seed 8 of `test/uplink` failed for [another open bug](bugs/short-uplink-collapses.md), on 128 kbit/s after an outage. It passes that test now, but only as the seeds were rerolled: of seeds 2, 3 and 8 to 11, seed 3 fails it. Of their 72 runs behind a queue of 1 s, four refused for 57 to 85 s.

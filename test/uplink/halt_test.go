@@ -48,6 +48,14 @@ func refusedAfterAnOutage(p *harness.Puppets, queue time.Duration) time.Duration
 	return refusedIn(p, 2*time.Minute)
 }
 
+func TestAVoterOnAThinnerLinkStillRefusesRounds(t *testing.T) {
+	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+		voteThrough(p, (&modem{bitsPerSecond: 64e3, queue: time.Second}).carry)
+		refused := refusedIn(p, 2*time.Minute)
+		knownbug.Shows(t, "short-uplink-collapses", refused > 0, "on 64 kbit/s it refuses for %v", refused)
+	})
+}
+
 func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 	for _, queue := range []time.Duration{300 * time.Millisecond, time.Second} {
 		for _, peers := range []int{50, 300} {

@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"math"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
@@ -86,14 +84,7 @@ func TestOnALinkThatIsTooThinRepliesGiveWayToTheSampler(t *testing.T) {
 }
 
 // The link has 70% of what a voter needs, whose own polls and draws come in bursts that fill most of the queue.
-func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
-	if testing.Short() {
-		t.Skip("both cases would be skipped")
-	}
-	var short atomic.Bool
-	t.Cleanup(func() {
-		knownbug.Shows(t, "short-uplink-collapses", short.Load(), "over a tenth of the room is left unused")
-	})
+func TestALinkThatIsALittleShortIsNearlyUsedUp(t *testing.T) {
 	for name, poll := range map[string]func(context.Context, *harness.Puppets){
 		"a schedule": pollOnSchedule,
 		"calls": func(ctx context.Context, p *harness.Puppets) {
@@ -107,11 +98,8 @@ func TestALinkThatIsALittleShortIsNotUsedUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
 				used, refusals := voteOnAShortLink(p, poll, false)
-				if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals); used < 0.7 || refusals > 0 {
-					t.Error("want 70%, and none")
-				}
-				if used < 0.9 {
-					short.Store(true)
+				if t.Logf("it gives %.0f%% of the votes that fit, and refuses %d rounds", 100*used, refusals); used < 0.85 || refusals > 0 {
+					t.Error("want 85%, and none")
 				}
 			})
 		})

@@ -18,7 +18,7 @@ func TestADealtPeersCookieProvesOnlyItsCaller(t *testing.T) {
 			peer = n
 		}
 	}
-	query := &wire.PollPacket{Cookie: dealt.Cookie, Target: dealt.Host}
+	query := &wire.PollPacket{Kind: wire.ShareQuery, Cookie: dealt.Cookie, Target: dealt.Host}
 	if source := peer.Vet(caller.host, peer.host, query); !source.Admitted || !source.Proven || source.Misaddressed {
 		t.Errorf("the caller is judged %+v", source)
 	}
@@ -38,7 +38,7 @@ func TestANodeBehindANATVotesBeforeItKnowsItsAddress(t *testing.T) {
 	w := newWorld(t)
 	inside, outside := mustParse("192.168.1.2:7946"), public(1)
 	n := w.start(inside, Config{})
-	if n.Vet(public(2), inside, &wire.PollPacket{Target: outside}).Misaddressed {
+	if n.Vet(public(2), inside, &wire.PollPacket{Kind: wire.ShareQuery, Target: outside}).Misaddressed {
 		t.Error("it refuses a query for its outside address")
 	}
 }

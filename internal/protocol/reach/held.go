@@ -17,8 +17,8 @@ const (
 	// A cut may come before enough runs have made up for that. So the latest runs also count with only latestErrors off, until newer ones replace them.
 	lastingErrors, latestErrors = 2.5, 1
 	// So a size may lack lackErrors standard errors, and unheardLack for the prefixes that the node had yet to hear of.
-	// One that it has only been told, or has saved, is taken to lack uncountedLack.
-	lackErrors, unheardLack, uncountedLack = 4, 0.01, 0.03
+	// One that it has only been told, or has saved, is taken to lack usualLack.
+	lackErrors, unheardLack, usualLack = 4, 0.01, 0.03
 )
 
 // A reading is a count of live prefixes, with the variance that chance gives it.

@@ -21,8 +21,9 @@ const (
 	members = 9
 	// An era is the time between two events. A node is judged once it has had settling of it.
 	era, settling = 150 * time.Second, 60 * time.Second
-	// Under fairReach, attackers in a tenth are due over 14.6% of the samples. From borneReach a node must serve.
-	fairReach, borneReach = 0.685, 0.76
+	// Under fairReach, attackers in a tenth are due over 15% of the samples. Under thinReach they are due over 14.7%,
+	// which takes longer to tell, so a node has the whole era. From borneReach it must serve.
+	fairReach, thinReach, borneReach = 2.0 / 3, 0.68, 0.78
 )
 
 // A member is a real gate that draws at a view's paces, and stands for a ninth of the honest prefixes.
@@ -191,11 +192,14 @@ func (h *network) judge(n *member, served float64) {
 		if h.ownHalts++; served > 0 {
 			fail("unfair at a size that it has seen")
 		}
+	case live < thinReach*n.seen && n.Open():
+		fail("has no margin at a size that it has seen")
 	case informed >= live/3:
 		if h.toldHalts++; served > 0 && !n.Size.kept.Accepted {
 			fail("unfair at a size that a third of its peers have seen")
 		}
-	case live >= borneReach*max(h.peak, float64(h.file.All)/FloorShare):
+	// A network can grow on the other side of a cut, and attackers with it.
+	case live >= borneReach*max(h.peak, float64(h.file.All)/FloorShare) && hostile <= live*attackerShare/LeastShare:
 		if h.serves++; served < 0.99 {
 			fail("halted in a loss that can be borne")
 		}

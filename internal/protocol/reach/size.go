@@ -29,7 +29,7 @@ type Size struct {
 	usual float64
 	// likely is the most that the latest counts show. It is neither saved nor stated.
 	likely float64
-	// lacking is the part by which a size may be too low.
+	// lacking is the part by which its own size may be too low.
 	lacking float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
@@ -43,7 +43,7 @@ type Size struct {
 // NewSize returns the requirement of a node that saved its sizes some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	saved.Sizes = slices.DeleteFunc(slices.Clone(saved.Sizes), func(s Seen) bool { return !(s.Prefixes > 0 && s.Prefixes <= math.MaxInt32) })
-	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word()), lacking: uncountedLack}
+	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word()), lacking: usualLack}
 	s.rest(ago)
 	return s
 }
@@ -118,12 +118,14 @@ func (s *Size) insisted() float64 {
 }
 
 // known returns the size against which a node may go under its requirement. That uses up all room for a floor that has been
-// outgrown, so the whole size counts even if less of it is required. A size is counted low by design, and the line has no room
-// for that either. So as far as a count exceeds the floor's size, it is raised by what it may lack.
+// outgrown, so the whole size counts even if less of it is required. A size is counted low by design, and the line has no room for
+// that either. So a size is raised by what it may lack: wholly if it is well over the floor's, and otherwise by what is more than usual.
 func (s *Size) known() float64 {
-	counted := s.counted()
-	outgrown := max(counted-float64(s.Floor())/FloorShare, 0)
-	return max(s.Required()/FloorShare, counted+min(outgrown, s.lacking*counted))
+	raised := func(size, lacking float64) float64 {
+		outgrown := max(size-float64(s.Floor())/FloorShare, 0)
+		return size + max(min(outgrown, lacking*size), (lacking-usualLack)*size)
+	}
+	return max(s.Required()/FloorShare, raised(math.Round(max(s.usual, s.likely)), s.lacking), raised(s.Stated(), usualLack))
 }
 
 // Whole returns the size that reach is stated against.
@@ -148,7 +150,9 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if length == 0 {
 		return
 	}
-	s.likely, s.lacking = s.counts.likely(s.floors.word()), s.counts.lacking()
+	if s.likely = s.counts.likely(s.floors.word()); s.counts.made[0].likely > s.usual {
+		s.lacking = s.counts.lacking()
+	}
 	if held := s.counts.held(lastingErrors, s.floors.word()); held > 0 {
 		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())

@@ -84,15 +84,14 @@ func (g *Gate) judge() {
 	}
 }
 
-// startedInVain reports whether the tries of the whole spell fail to show so many prefixes. The node has then been cut as it started,
+// startedInVain reports whether the tries of a spell that is still short fail to show so many prefixes. The node has then been cut as it started,
 // so its callers have no earlier samples to make up for those that it would deal while it finds out. It proves its line first.
 func (g *Gate) startedInVain(hoped float64) bool {
 	age := int64(hopeAge)
 	if g.Meter.patience == slowPatience {
 		age = slowPatience
 	}
-	run := g.Meter.since(g.began, age)
-	return run.live()-math.Sqrt(run.variance()) < hoped
+	return g.Meter.answers-g.opened < shortSpell && g.Meter.since(g.began, age).live() < hoped
 }
 
 // settle adds the tries that have had their time to the shortfalls.

@@ -17,8 +17,15 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 		random, cuts := rand.New(rand.NewPCG(1, 0)), 0
 		points := []*atomic.Int64{&p.Stall, &p.StallAfterRead, &p.StallBeforeWrite}
 		const thefts, lasts, every = 40, 10 * time.Second, 10 * time.Millisecond
-		for range thefts {
+		for i := range thefts {
 			cut := false
+			// A loss makes a node repeat its challenges, and so hold some packets back until its next step.
+			if i%2 == 1 {
+				p.Locked(func() { p.Down = true })
+				time.Sleep(time.Second)
+				p.Locked(func() { p.Down = false })
+				time.Sleep(time.Second)
+			}
 			for began := time.Now(); time.Since(began) < 4*lasts; time.Sleep(every) {
 				if time.Since(began) < lasts && points[0].Load()+points[1].Load()+points[2].Load() == 0 {
 					points[random.IntN(len(points))].Store(random.Int64N(int64(5 * time.Second)))

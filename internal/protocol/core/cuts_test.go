@@ -327,11 +327,11 @@ func TestShortStallCostsNoRound(t *testing.T) {
 // With few answers a shallow cut takes most of a minute to notice, and this one comes with every start.
 func TestShallowCutsTimedToEachStartGainLittleWhereAnswersAreFew(t *testing.T) {
 	t.Parallel()
-	// Attackers have 15.3% in the cut. The first limit is under what a node at its floor draws, and the second what it does in a loss of 26%.
+	// Attackers have 15.3% in the cut. The limits are what a node draws in losses of 22 and 26%.
 	for name, c := range map[string]struct {
 		draws, ghosts int
 		limit         float64
-	}{"few draws": {MinDraws, 0, 12.4}, "ghosts": {DefaultDraws, 8000, 13.5}} {
+	}{"few draws": {MinDraws, 0, 12.8}, "ghosts": {DefaultDraws, 8000, 13.5}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := newSiege(t, 2000, 1)

@@ -211,7 +211,9 @@ func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
 		r.live = 1000
 		return r.until(true, time.Minute)
 	}
-	if short, long := heal(0), heal(30*time.Second); short < long+500*time.Millisecond || long > ordinaryJoin {
+	// A heal takes 2 s to notice, and the rig does not sprint.
+	limit := 2*time.Second + time.Duration(usualStock.Draws)*time.Second/60 + step
+	if short, long := heal(0), heal(30*time.Second); short < long+500*time.Millisecond || long > limit {
 		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
 	}
 }

@@ -91,7 +91,8 @@ func (g *Gate) startedInVain(hoped float64) bool {
 	if g.Meter.patience == slowPatience {
 		age = slowPatience
 	}
-	return g.Meter.answers-g.opened < shortSpell && g.Meter.since(g.began, age).live() < hoped
+	run := g.Meter.since(g.began, age)
+	return g.Meter.answers-g.opened < shortSpell && run.live()-math.Sqrt(run.variance()) < hoped
 }
 
 // settle adds the tries that have had their time to the shortfalls.

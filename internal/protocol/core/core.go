@@ -96,7 +96,9 @@ func New(cfg Config, now Instant) *Core {
 	c.self = presence.New(c.x, c.view, presence.Config{
 		Advertise: cfg.Advertise, Port: cfg.Port, Knock: cfg.Knock, OnePort: cfg.OnePort,
 	})
-	c.startLearning(cfg.Saved.Hosts, cfg.Seeds)
+	if c.startLearning(cfg.Saved.Hosts, cfg.Seeds); cfg.Downtime > 0 && cfg.Downtime < longAbsence {
+		c.learn.TrustDisk()
+	}
 	c.spread = spread.New(c.x, cfg.Files)
 	c.freeze, c.validFrom = freeze.New(c.x, func() { c.voidProofs(cfg.Paused) }), now
 	return c

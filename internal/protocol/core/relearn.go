@@ -36,6 +36,9 @@ const (
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
 func (c *Core) shedDead(now Instant) {
+	if c.learn.Spoiled() {
+		c.relearn(now, 0)
+	}
 	m := &c.gate.Meter
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)

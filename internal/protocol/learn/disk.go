@@ -33,7 +33,15 @@ type disk struct {
 	doubted bool
 	// setAside says that it is never to be taken.
 	setAside bool
+	// trusted says that it is taken while its audit runs, and spoiled that it has then failed.
+	trusted, spoiled bool
 }
+
+// TrustDisk has the saved hosts taken at once, since they are no older than a paused node's memory.
+func (l *Learner) TrustDisk() { l.disk.trusted = true }
+
+// Spoiled reports whether they have failed their audit all the same, in a node that has yet to serve.
+func (l *Learner) Spoiled() bool { return l.disk.spoiled && !l.need.Met && !l.hasServed }
 
 // SetDiskAside has the saved hosts used only as ways in, since too many are known to be dead.
 func (l *Learner) SetDiskAside() { l.disk.setAside = true }
@@ -99,8 +107,12 @@ func (l *Learner) readDisk() {
 			l.crawl.end(l.x.Now())
 		}
 	}
+	if d.trusted {
+		d.taken, d.doubted = true, true
+		l.admit(firsts)
+	}
 	l.audit(firsts, check, func(v verdict) {
-		if v.passed && len(firsts) > 0 {
+		if d.spoiled = d.trusted && !v.passed; v.passed && len(firsts) > 0 {
 			d.taken, d.doubted = true, true
 			further := l.usable(d.further)
 			l.audit(further, checkOf(furtherPings, len(further)), func(verdict) {})

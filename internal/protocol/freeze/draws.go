@@ -12,7 +12,7 @@ const (
 	// keptEach random draws are kept of each of the last keptPeriods. A proof waits for the end of its first one, so they are short.
 	// They reach back beyond the oldest proof that is dealt, or short freezes could add up unseen.
 	period                = 250 * time.Millisecond
-	keptEach, keptPeriods = mostWitnesses, int64(28 * time.Second / period)
+	keptEach, keptPeriods = 8, int64(28 * time.Second / period)
 	// The draws of the latestPeriods, the present one included, are no witnesses. They may follow the freeze.
 	latestPeriods = int64(1750 * time.Millisecond / period)
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.
@@ -58,18 +58,29 @@ func (d *draws) add(sent time.Duration, w witness, random *rand.Rand) {
 	if sent < d.from {
 		return
 	}
-	b := d.at(int64(sent / period))
-	if b.all++; b.all <= keptEach {
-		b.kept = append(b.kept, w)
-	} else if place := random.IntN(b.all); place < keptEach {
-		b.kept[place] = w
-	}
 	if sent > d.newest+time.Duration(keptPeriods-latestPeriods)*period {
 		d.covered = never
+	}
+	b := d.at(int64(sent / period))
+	if b.all == 0 {
+		b.kept = make([]witness, 0, d.roomAt(sent))
+	}
+	if b.all++; b.all <= cap(b.kept) {
+		b.kept = append(b.kept, w)
+	} else if place := random.IntN(b.all); place < len(b.kept) {
+		b.kept[place] = w
 	}
 	if d.newest = max(d.newest, sent); sent < d.covered {
 		d.findCovered()
 	}
+}
+
+// roomAt returns how many draws of a period are kept: a full set while a proof may be waiting for one.
+func (d *draws) roomAt(sent time.Duration) int {
+	if sent < d.covered {
+		return mostWitnesses
+	}
+	return keptEach
 }
 
 // findCovered goes by the challenges and not by the order of the answers, since attackers answer first.

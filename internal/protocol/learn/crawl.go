@@ -214,13 +214,13 @@ func (l *Learner) pullLead() bool {
 	return true
 }
 
-// earnedBy returns the pulls that a list earns if it is largely news. A newcomer to a network without sectors hurries only by those.
+// earnedBy returns the pulls that a list earns if it is largely news. A network that has no sectors gets its lanes here.
 func (l *Learner) earnedBy(got list) float64 {
 	switch {
 	case !got.caughtUp:
 		return 0
-	case len(l.sectors) == 1 && l.hurries():
-		return 2 * earnedPulls
+	case len(l.sectors) == 1:
+		return float64(earnedPulls * l.lanes())
 	}
 	return earnedPulls
 }

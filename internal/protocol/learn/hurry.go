@@ -11,7 +11,7 @@ import (
 // A newcomer to a running network is the only one that sweeps, so it need not spread that out. It waits for five round trips:
 //
 //	ping a seed -> pull its sector -> audit that, which shows that the network runs ------> pull each keeper -> audit its list
-//	            -> pull a random list -> ping one of its hosts in each sector, as its keeper ->
+//	            -> pull a random list -> ping two of its hosts in each sector, the keepers ->
 //
 // Hostile seeds want it to ask only their keepers, who name all attackers and just enough honest hosts for the floor. So while it
 // hurries, the node expects nearly the whole network: of each sector's list, and of the memory from which it draws its first view.
@@ -23,8 +23,10 @@ const (
 	hurryTime = 10 * time.Second
 	// It stops once it knows awaitedShare of the network, where attackers in a tenth have 10.3%.
 	awaitedShare = 0.97
-	// Attackers can be the first keepers of every sector, and again, so there are pulls enough to ask each mostWaves times.
-	mostWaves = 3
+	// Attackers can be the first keepers in every lane, so there are pulls enough for mostWaves.
+	mostWaves = 2
+	// One keeper in four is hostile, new or unlucky in its audit. So a node in a hurry asks each sector in two lanes.
+	mostLanes = 2
 )
 
 // hurry is how far a newcomer has come with that.
@@ -46,12 +48,20 @@ func (l *Learner) Awaited() float64 {
 // hurries reports whether it has yet to know so many.
 func (l *Learner) hurries() bool { return l.memory.Population() < l.Awaited() }
 
+// lanes returns how many keepers of a sector the node waits for at once.
+func (l *Learner) lanes() int {
+	if l.hurries() {
+		return mostLanes
+	}
+	return 1
+}
+
 // seekAmong has keepers sought among the news of a list, while that is still being audited.
 func (l *Learner) seekAmong(news []prefix.Host) {
 	if l.hurries() {
 		l.hurry.named = l.x.Now()
 		for _, host := range l.pick(news, len(news)) {
-			l.sectors[l.sectorOf(host)].latest = host
+			l.noteLatest(host)
 		}
 	}
 }
@@ -60,7 +70,7 @@ func (l *Learner) seekAmong(news []prefix.Host) {
 func (l *Learner) sweepAtOnce() {
 	if l.hurries() && !l.hurry.runs {
 		l.hurry.runs = true
-		l.crawl.credit += float64(mostWaves * len(l.sectors))
+		l.crawl.credit += float64(mostWaves * mostLanes * len(l.sectors))
 	}
 }
 
@@ -69,9 +79,12 @@ func (l *Learner) tooShort(inSector int) bool {
 	return l.hurry.runs && l.hurries() && float64(inSector*len(l.sectors)) < l.Awaited()
 }
 
-// passKeeper stops waiting for a keeper whose list is under the floor, however its audit ends.
+// passKeeper frees a keeper's lane at once, if its list is under the floor however the audit ends.
 func (l *Learner) passKeeper(keeper prefix.Host, inSector int) {
-	if s := &l.sectors[l.sectorOf(keeper)]; s.awaited == keeper && l.tooShort(inSector) && l.timesFloor(inSector) < 1 {
-		s.awaited, s.busy = prefix.Host{}, l.x.Now()
+	lanes := &l.sectors[l.sectorOf(keeper)].lanes
+	for i := range lanes {
+		if lanes[i].keeper == keeper && l.tooShort(inSector) && l.timesFloor(inSector) < 1 {
+			lanes[i] = lane{}
+		}
 	}
 }

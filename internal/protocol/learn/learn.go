@@ -170,7 +170,7 @@ func (l *Learner) vouch(host prefix.Host) memory.Novelty {
 }
 
 func (l *Learner) noteNewPrefix(host prefix.Host) {
-	l.sectors[l.sectorOf(host)].latest = host
+	l.noteLatest(host)
 	if l.settled() {
 		l.appeared(host)
 	}

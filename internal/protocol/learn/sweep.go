@@ -18,7 +18,7 @@ const (
 	rereadTime = 6 * time.Second
 	// A ping, a pull and an audit each get stepTime, before another keeper is tried beside that one.
 	stepTime = 1250 * time.Millisecond
-	// An unread sector's latest host is pinged at most once in seekTime.
+	// An unread sector's latest hosts are pinged at most once in seekTime.
 	seekTime = 500 * time.Millisecond
 	// A sector's list begins with leastSpare hosts of other sectors, which lead there.
 	// If it has no more of those, its sector may not have fitted.
@@ -33,16 +33,22 @@ const (
 // wants its sector to count as read. But its list must pass the audit, and hold the sector's share
 // of the floor, so it has to name most of the honest hosts.
 type sector struct {
-	// latest is a host of the prefix that was heard of last. Attackers are learned first, and soon have no more.
-	latest prefix.Host
-	// keeper is such a host that has answered, and so can be pulled at once. The last was pinged at sought.
-	keeper exchange.Contact
-	sought time.Duration
-	// awaited is the keeper that was last asked, at asked. It is waited for until busy.
-	awaited     prefix.Host
-	asked, busy time.Duration
+	// latest are hosts of the prefixes that were heard of last, the newest first. Attackers are learned first, and soon have no more.
+	latest [mostLanes]prefix.Host
+	// keepers are such hosts that have answered, and so can be pulled at once. The last were pinged at sought.
+	keepers []exchange.Contact
+	sought  time.Duration
+	// asked is when a keeper was last asked, in any lane.
+	asked time.Duration
+	lanes [mostLanes]lane
 	// named is when a list of the sector last passed, and read when one that left little to find did.
 	named, read time.Duration
+}
+
+// lane has the keeper that was last asked in it, and until when that is waited for.
+type lane struct {
+	keeper prefix.Host
+	busy   time.Duration
 }
 
 func newSectors(now time.Duration, count int) []sector {
@@ -106,16 +112,28 @@ func (l *Learner) seekKeepers() {
 	}
 	for i := range l.sectors {
 		s, now := &l.sectors[i], l.x.Now()
-		if s.latest.IsZero() || now-s.read < readTime || now-s.sought < seekTime {
+		if s.latest[0].IsZero() || now-s.read < readTime || now-s.sought < seekTime {
 			continue
 		}
-		l.ping(s.latest, exchange.Twice, func(peer *exchange.Contact) {
-			if peer != nil {
-				s.keeper = *peer
+		for _, host := range s.latest[:l.lanes()] {
+			if !host.IsZero() {
+				l.ping(host, exchange.Twice, s.addKeeper)
 			}
-		})
-		s.latest, s.sought = prefix.Host{}, now
+		}
+		s.latest, s.sought = [mostLanes]prefix.Host{}, now
 	}
+}
+
+func (s *sector) addKeeper(peer *exchange.Contact) {
+	if peer != nil {
+		s.keepers = append(s.keepers[max(len(s.keepers)-mostLanes+1, 0):], *peer)
+	}
+}
+
+// noteLatest offers a host to its sector's search for keepers.
+func (l *Learner) noteLatest(host prefix.Host) {
+	s := &l.sectors[l.sectorOf(host)]
+	s.latest = [mostLanes]prefix.Host{host, s.latest[0]}
 }
 
 // askUnread pulls a keeper of a sector that is still to be read, and reports whether there was one.
@@ -135,32 +153,45 @@ func (l *Learner) askKeeper(unread time.Duration) bool {
 			return false
 		}
 		s := &l.sectors[i]
-		if keeper := s.keeper; !keeper.Host.IsZero() && now-s.sought < readTime {
-			s.keeper = exchange.Contact{}
-			l.pull(keeper, exchange.Twice, l.await(s, keeper.Host, stepTime))
+		lane := l.freeLane(s)
+		if last := len(s.keepers) - 1; last >= 0 && now-s.sought < readTime {
+			keeper := s.keepers[last]
+			s.keepers, s.asked = s.keepers[:last], now
+			l.pull(keeper, exchange.Twice, l.await(lane, keeper.Host, stepTime))
 			return true
 		}
 		if host, found := l.hostOf(i); found {
-			l.visit(host, l.await(s, host, 2*stepTime))
+			s.asked = now
+			l.visit(host, l.await(lane, host, 2*stepTime))
 			return true
 		}
 		// The lists that are on their way may name one.
-		s.busy = now + seekTime
+		lane.busy = now + seekTime
 	}
 }
 
-// await has a sector wait for a keeper, and returns what is to hear of its pull.
-func (l *Learner) await(s *sector, keeper prefix.Host, wait time.Duration) (report func(SeedState)) {
-	s.awaited, s.asked, s.busy = keeper, l.x.Now(), l.x.Now()+wait
+// await gives a lane to a keeper for a time, and returns what is to hear of its pull.
+func (l *Learner) await(in *lane, keeper prefix.Host, wait time.Duration) (report func(SeedState)) {
+	*in = lane{keeper, l.x.Now() + wait}
 	return func(state SeedState) {
 		switch {
-		case s.awaited != keeper:
+		case in.keeper != keeper:
 		case state == SeedCrawling:
-			s.busy = l.x.Now() + stepTime
+			in.busy = l.x.Now() + stepTime
 		default:
-			s.busy = l.x.Now()
+			in.busy = l.x.Now()
 		}
 	}
+}
+
+// freeLane returns one in which no keeper is waited for, or nil.
+func (l *Learner) freeLane(s *sector) *lane {
+	for i := range l.lanes() {
+		if s.lanes[i].busy <= l.x.Now() {
+			return &s.lanes[i]
+		}
+	}
+	return nil
 }
 
 // longestWaiting starts at a random sector, or all nodes of a launch would ask the same keepers at once.
@@ -169,8 +200,8 @@ func (l *Learner) longestWaiting(unread time.Duration) (best int, found bool) {
 	for n := range l.sectors {
 		i := (start + n) % len(l.sectors)
 		s, now := &l.sectors[i], l.x.Now()
-		seeking := s.keeper.Host.IsZero() && now-s.sought < stepTime
-		if now >= s.busy && !seeking && now-s.read >= unread && (!found || s.asked < l.sectors[best].asked) {
+		seeking := len(s.keepers) == 0 && now-s.sought < stepTime
+		if l.freeLane(s) != nil && !seeking && now-s.read >= unread && (!found || s.asked < l.sectors[best].asked) {
 			best, found = i, true
 		}
 	}

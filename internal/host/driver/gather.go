@@ -12,12 +12,13 @@ import (
 // it asks for. It spreads that over all the votes that it holds up, its own and others'. A network's mean vote is then later
 // by the allowance, whatever its shape, and the nodes that are seldom asked sleep longest: journal/gathering-by-demand.md.
 //
-// The allowance is a twentieth of the time that the node's polls take, within bounds: journal/loop-and-dealing.md.
+// The allowance is a twentieth of the time that the node's polls take, within bounds: journal/cheaper-loop.md.
+// The upper bound falls for a fast schedule, whose results also wait for each other.
 //
 // Callers can only make a node's pauses shorter, and never shorter than those of a node that does not poll.
 
 const (
-	leastAllowance, mostAllowance, allowanceParts = 9500 * time.Microsecond, 19 * time.Millisecond, 20
+	leastAllowance, mostAllowance, allowanceParts = 9500 * time.Microsecond, 19500 * time.Microsecond, 20
 	// Peers pause for as much longer as the node does. Its polls allow up to mostLinger for that, or they would repeat more queries.
 	mostLinger = 8 * time.Millisecond
 	// longestGather bounds a single pause. With patientTimeout there is still time for a repeat to the farthest peer.
@@ -65,8 +66,9 @@ func (d *demand) pause(now core.Instant, counters *poll.Counters, took time.Dura
 		d.others, d.seen, d.extra, d.linger = d.others+float64(asked-d.seen), asked, 0, 0
 		d.took, d.seenTook = d.took+took-d.seenTook, took
 		if now >= d.hastyUntil && d.own >= leastOwn {
-			allowance := min(max(float64(d.took)/d.polls/allowanceParts, float64(leastAllowance)), float64(mostAllowance))
-			cut := float64(timersCut) * max(d.polls/(2*demandTime).Seconds()-usualPace, 0)
+			pace := max(d.polls/(2*demandTime).Seconds(), usualPace)
+			allowance := max(min(float64(d.took)/d.polls/allowanceParts, float64(mostAllowance)*usualPace/pace), float64(leastAllowance))
+			cut := float64(timersCut) * (pace - usualPace)
 			d.extra = time.Duration(max(2*allowance*d.own/(d.own+d.others)-cut, 0))
 			d.linger = min(time.Duration(allowance)-leastAllowance, mostLinger)
 		}

@@ -59,7 +59,7 @@ func TestLongPollsLetANodeAddATwentiethOfTheirTimeAndUnderTwentyMilliseconds(t *
 		takes := time.Duration(rapid.IntRange(200, 3000).Draw(t, "takes")) * time.Millisecond
 		mean, longest, _ := gatheredIf(true, takes, poll.Request{Timeout: 700 * time.Millisecond}, interval, times)
 		added := time.Duration((1 + times) * float64(mean-(poll.GatherTime+slack/8)/2))
-		if added > min(takes/20+time.Millisecond/2, 19500*time.Microsecond) || longest > longestGather {
+		if added > min(takes/20, 19500*time.Microsecond, max(interval*2/25, leastAllowance))+time.Millisecond/2 || longest > longestGather {
 			t.Errorf("it adds %v, and its longest pause is %v", added, longest)
 		}
 	})

@@ -14,9 +14,8 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 		return false
 	}
 	// A node without an application declines promptly, or every poll that holds it would last until its timeout.
-	if l.core.NetworkVotes() {
-		polls := l.openPolls(now)
-		polls.usedUntil = max(polls.usedUntil, now+core.Validity)
+	if until := now + core.Validity; (l.polls == nil || l.polls.usedUntil < until) && l.core.NetworkVotes() {
+		l.openPolls(now).usedUntil = until
 	}
 	if l.polls == nil {
 		return false

@@ -37,6 +37,8 @@ type Peer struct {
 	// AS is the host's autonomous system, or zero if no map knows it.
 	AS         uint32
 	ServiceKey string
+	// Cookie is that of the Contact, once the peer can be dealt.
+	Cookie uint64
 	// Session is where the key that is agreed with the peer is kept. It is nil, or points to zeros, until there is one.
 	Session *seal.Session
 }

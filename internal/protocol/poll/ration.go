@@ -95,7 +95,9 @@ func (c *Core) allowance(now time.Duration) float64 {
 func (c *Core) withinRation(now time.Duration, o Owner) error {
 	owed := now >= c.ration.owedAt-owedEarly
 	c.catchUp(now)
-	c.ration.noteCaller(now, o)
+	if c.ration.noteCaller(now, o); len(c.ration.ahead) == 0 {
+		return nil
+	}
 	if o = c.payer(now, o); owed && c.ration.ahead[o] > mostAhead {
 		c.ration.forgive(now)
 	}

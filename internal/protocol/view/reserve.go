@@ -19,7 +19,7 @@ func (v *View) reserve(r *exchange.Reply, from, until time.Duration) {
 	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return s.Peer.Until <= v.x.Now() })
 	if len(v.spares) < standingSlots {
 		s := spare{*r, from}
-		s.Peer.Until = until
+		s.Peer.Until, s.Peer.Cookie = until, r.Cookie
 		v.spares = append(v.spares, s)
 	}
 }

@@ -64,6 +64,10 @@ func FuzzParsePoll(f *testing.F) {
 		if network.ParsePoll(packet, &p) != nil {
 			return
 		}
+		if p.Kind == Retry {
+			packet = bytes.Clone(packet)
+			packet[markAt+markSize] = 0 // it has no flags, and those that a kind lacks are ignored
+		}
 		if encoded := network.AppendPoll(nil, &p); !bytes.Equal(encoded, packet) || len(packet) > MaxPacket || !p.Kind.IsPoll() {
 			t.Fatalf("%x came back as %x", packet, encoded)
 		}

@@ -23,6 +23,7 @@ const (
 
 // honestList answers a pull as a node that knows every prefix does.
 func (w *world) honestList(at prefix.Host, pull *wire.Packet) wire.Tips {
+	w.ration(at, pull)
 	packed, room := pull.Flags&wire.Long != 0, wire.TipRoom
 	if packed && pull.Flags&wire.Crawl == 0 {
 		room = gossipRoom
@@ -33,6 +34,25 @@ func (w *world) honestList(at prefix.Host, pull *wire.Packet) wire.Tips {
 	}
 	tips, _ := wire.AppendList(nil, hosts, room, packed)
 	return tips
+}
+
+// wholeList is one that a node gives a prefix only once in ten minutes.
+type wholeList struct {
+	from   prefix.Host
+	sector bool
+}
+
+// ration turns a pull for a crawl into one for gossip, if the daemon has lately had that list.
+func (w *world) ration(at prefix.Host, pull *wire.Packet) {
+	if pull.Flags&wire.Crawl == 0 {
+		return
+	}
+	list := wholeList{at, pull.Flags&wire.Sector != 0 && w.sectors() >= leastSectors}
+	if last, given := w.given[list]; given && w.now-last < 10*time.Minute {
+		pull.Flags &^= wire.Crawl | wire.Sector
+		return
+	}
+	w.given[list] = w.now
 }
 
 func (w *world) sectors() int { return wire.Sectors(core.RightFloor(w.Prefixes)) }

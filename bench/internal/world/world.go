@@ -103,6 +103,8 @@ type world struct {
 	errands []errand
 	// open has the requests to the daemon, until they are answered.
 	open map[wire.Nonce]request
+	// given has when the daemon last had each whole list.
+	given map[wholeList]time.Duration
 	// holder has just seated the daemon, and so has the cookie that a pull needs. So many pulls are due.
 	holder caller
 	pulls  float64
@@ -153,6 +155,7 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 		network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed)), born: time.Now(), open: map[wire.Nonce]request{},
 	}
 	w.daemon, w.opener, w.keys = w.ownAddress(), seal.NewCaller(w.network), map[prefix.Host]*nodeKeys{}
+	w.given = map[wholeList]time.Duration{}
 	w.populate()
 	return w, nil
 }

@@ -1,6 +1,8 @@
 # In a loss of a quarter, some nodes stop
 
-Open. The lab showed it once it judged each node in a loss, and not only their sum. Each node can be shown to bear only 23%, and a small network two prefixes less.
+Fixed by [laps](../laps.md), with which each node bears a quarter. `TestLossesOfJustOverAQuarterStopNobody` holds that. The rest of this file is from before.
+
+The lab showed it once it judged each node in a loss, and not only their sum. Each node can be shown to bear only 23%, and a small network two prefixes less.
 
 ## How it shows
 

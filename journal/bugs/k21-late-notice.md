@@ -2,6 +2,8 @@
 
 Open on a link that is slow or full, and in one or two cuts of 100 where half of the remembered hosts or more are dead. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
 
+With laps the line is 4 points deeper, and so is the cut that these figures are about: [a later entry](../one-budget.md#noticing-a-cut) has those of 34%.
+
 ## How it showed
 
 A cut of 30% was once promised to be noticed in 20 s, and the manual came to allow 40. In the modelled network the median of 300 such cuts was 13.5 s, and 3 took over 20.

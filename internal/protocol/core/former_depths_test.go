@@ -3,6 +3,8 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // Release 0.7.1 served in these losses, and independent draws did not always.
@@ -40,4 +42,19 @@ func TestLossesOfJustOverAQuarterStopNobody(t *testing.T) {
 			c.run(newOutage(t, c.prefixes, seed)).wantServed(t, 100, 100)
 		})
 	}
+}
+
+func TestNodeThatStopsNearItsLineCanTakeOverAMinuteToServeInALossOf28Percent(t *testing.T) {
+	t.Parallel()
+	late := false
+	for seed := uint64(0); seed < 20 && !late; seed++ {
+		o := newOutage(t, 2000, seed)
+		o.settle(Config{})
+		o.lose(32)
+		o.during(2 * time.Minute)
+		o.lose(28)
+		o.during(time.Minute)
+		late = !o.serving()
+	}
+	knownbug.Shows(t, "slow-proof-in-a-loss", late, "it still refuses after a minute: %v", late)
 }

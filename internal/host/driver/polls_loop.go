@@ -14,9 +14,8 @@ func (l *loop) receivePoll(now core.Instant, p *udp.Packet) (taken bool) {
 		return false
 	}
 	// A node without an application declines promptly, or every poll that holds it would last until its timeout.
-	if l.core.NetworkVotes() {
-		polls := l.openPolls(now)
-		polls.usedUntil = max(polls.usedUntil, now+core.Validity)
+	if until := now + core.Validity; (l.polls == nil || l.polls.usedUntil < until) && l.core.NetworkVotes() {
+		l.openPolls(now).usedUntil = until
 	}
 	if l.polls == nil {
 		return false
@@ -78,7 +77,7 @@ func (l *loop) advancePolls(now core.Instant) {
 	if p == nil {
 		return
 	}
-	if l.voting.gather = p.demand.pause(now, &p.Counters); p.LinkStrained() {
+	if l.voting.gather = p.demand.pause(now, &p.Counters, p.Durations.Sum); p.LinkStrained() {
 		l.voting.gather = poll.GatherTime // the link's gauge allows for no more
 		l.space(now)
 		// A rest's worth of draws is more than is left of a short queue.

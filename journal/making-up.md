@@ -38,6 +38,16 @@ The daemons showed two faults that the property can't, since it has no `WhenDue`
 - The round that fell due just after a step was dropped before the next event could replace it. An expired round now waits until it is overtaken.
 - **A small step is added to ages, and a seat leaves only 3.5 s for looking ahead.** So for 26 s a third of the rounds had expired when they were due. That was so at any pace of steps, and nobody had seen it. Such seats now end sooner, but only when a round is dealt that far ahead. Ending them for every caller would have cost all of them 9% of their seats.
 
+Those peers were busy, and answered the check at once. With none of them voting, they rest, and the check takes about half a second:
+
+| An hour, every | `Sample` | `Polls` | `WhenDue`, 0, 1.5 and 3 s ahead |
+|---|---|---|---|
+| 16 s | 374 | 384 | 381, 383, 377 |
+| 8 s | **359** | 383 | 372, 371, 367 |
+| 4 s | **340** | 383 | **362**, 370, **355** |
+
+So a step then costs `Sample` 1.8 calls, which is 5% at one step in 9 s. A long round trip adds to that, and the daemons had none. In the model, whose steps are coarse, a check takes 1.1 s.
+
 At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since twelve are redrawn each time.
 
 ## A wrong guess

@@ -50,7 +50,7 @@ Fixed, and new in this release. In a small network `status` showed the host's ot
 |---|---|---|
 | `TestAFreezeEarlyInAProofIsNoticed` | 4 of 9; new | A freeze in a proof's second second went unnoticed, and gave stale peers for 14 s. Fixed: a proof now leaves out its first second |
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow`, two rounds a second | 10 of 85; 0 of 63 | **A change for the worse, on the safe side.** At 22% lost the table calls for 35 samples a second. A node keeps its highest requirement until that is a fifth too high, so one in eight refuses 40 for minutes. The manual allows that, and it is the price of no short spells |
-| `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | Its own seed | **A small change for the worse.** The rarest host has 0.086, 0.078 and 0.075 of an even part, for 0.097, 0.086 and 0.078, over 8 seeds each. Draws and challenges are the same, so dealing is the likely cause. It was not traced further. The test also ignored `-reseed` |
+| `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | Its own seed | **A small change for the worse.** The rarest host has 0.086, 0.078 and 0.075 of an even part, for 0.097, 0.086 and 0.078, over 8 seeds each. Draws and challenges are the same, so dealing is the likely cause. It has since been [traced and mended](rarest-hosts.md). The test also ignored `-reseed` |
 | `TestRefusalQuotesACountUnderWhatItNeeds` | 4 of 22; 1 of 23 | **A small change for the worse, not traced.** Of 12 prefixes that are left, the lowest count of 15 cuts is 8.4 on average, for 9.1, and one was 3. No message quotes it, and its comment says that it can be off by half |
 | `TestSlotsFillInTimeAmongTheDead` | 1 of 30; 0 of 30 | [An open bug](bugs/dead-run-delays-a-neighbour.md) |
 | `TestNoFaultOfTheNetworkPutsAVoterOnStandby` | 0 of 25; 4 of 24 | [Already fixed](bugs/healed-cut-passes-for-router.md), and the test is unchanged |

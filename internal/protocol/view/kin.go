@@ -55,11 +55,9 @@ func (v *View) adoptFirst(now time.Duration, k *Kin) {
 }
 
 // allowance returns how many of so many new seats a user takes before its rested ones, and how many it may take in all.
-// It leaves its elders what they lack of a hand, and so does any user that has one itself.
+// It leaves its elders what they lack of a hand, and so does any user that has one itself. Even a lone
+// user takes no more than a hand first, or contests, which pass on older seats, would get too few of its samples.
 func (v *View) allowance(u *user, fresh int) (first, most int) {
-	if len(u.kin.users) == 1 {
-		return fresh, fresh
-	}
 	const hand = fastHand * usualRound
 	var lacked, bequeathed int
 	elder := true

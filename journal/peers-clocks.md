@@ -65,6 +65,8 @@ The reader also found a hole. With four witnesses kept of each second, a freeze 
 | A join | 8.3, 9.8, 13.4 s | 9.5, 10.5, 13.4 s | 9.5, 9.8, 13.4 s |
 | A restart | 7.5, 7.5, 7.3 s | 9.0, 9.0, 9.1 s | 8.0, 8.7, 8.1 s |
 
+The periods are now 250 ms, and [the bar costs one step](quick-starts.md#what-each-part-gains).
+
 Taking the first 24 *answers* for the witnesses would cost less. But attackers answer first, and could then fail every start of a node on a slow link.
 
 Fresh seeds showed two more flaws:

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -135,6 +136,39 @@ func TestPeersWhoStateALargerSizeStopAHastyStart(t *testing.T) {
 		first.addView(s.victim, s.isHostile)
 	}
 	first.wantAtMost(t, 14)
+}
+
+// shortlisted returns the attackers' share of newcomers' first views. Their seeds name them all, nine tenths of the
+// network, and so many dead prefixes. Honest lists come late.
+func shortlisted(t *testing.T, dead int) (first share) {
+	for seed := range uint64(250) {
+		s := newSiege(t, 300, seed)
+		s.runsAlready()
+		honest := s.honest
+		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+			return honest(i, request, reply) + 1500*time.Millisecond*time.Duration(oneIf(request.Kind == wire.Pull))
+		}
+		s.answerLying(func(i int) prefix.Host {
+			return hostIf(i < s.prefixes*9/10 || i >= s.prefixes && i < s.prefixes+dead, s.host(i))
+		})
+		s.boot(Config{})
+		s.passUntil(true, 30*time.Second)
+		first.addView(s.victim, s.isHostile)
+	}
+	return first
+}
+
+// The share has a standard error of 0.11 points, and is 11.1% in nine tenths of the network.
+func TestShortListsGiveAttackersNoMoreOfAFirstView(t *testing.T) {
+	t.Parallel()
+	shortlisted(t, 0).wantAtMost(t, 10.4)
+}
+
+func TestPaddedListsGiveAttackersMoreOfAFirstView(t *testing.T) {
+	t.Parallel()
+	first := shortlisted(t, 24)
+	first.wantAtMost(t, 12.5)
+	knownbug.Shows(t, "padded-lists-bias-a-first-view", first.percent() > 10.4, "%.1f%% are hostile", first.percent())
 }
 
 // No node can know of a freeze before its peers have answered, which takes a serving one about 2 s.

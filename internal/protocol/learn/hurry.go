@@ -66,7 +66,7 @@ func (l *Learner) seekAmong(news []prefix.Host) {
 	}
 }
 
-// sweepAtOnce earns the pulls for that, once.
+// sweepAtOnce earns a newcomer the pulls for all its keepers, once.
 func (l *Learner) sweepAtOnce() {
 	if l.hurries() && !l.hurry.runs {
 		l.hurry.runs = true

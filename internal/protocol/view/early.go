@@ -6,7 +6,7 @@ import (
 )
 
 // A seat waits for seconds after its draw, so that slow honest hosts get their share. But the floor bounds attackers
-// among any prefixes that meet it. So the winners of a first view sit early, as far as the answers up to theirs show the floor.
+// among any prefixes that meet it. So the winners of a first view sit early, as far as the answers up to theirs show that.
 //
 // Attackers answer first, and want the slow to lose their share. So a slower winner sits as soon as it answers.
 // Or they answer late, so that all their seats are new at once, and fill a few rounds. So a late seat is hardly
@@ -15,7 +15,8 @@ import (
 const (
 	// earlyNotice is time for a round trip to a peer that rests.
 	earlyNotice = 1500 * time.Millisecond
-	// A late seat is lateFavour times as likely to be new. That makes up for the picks that a slow host has missed, and keeps attackers within the floor's bound.
+	// A late seat is lateFavour times as likely to be new. That makes up for the picks
+	// that a slow host has missed, and keeps attackers within the floor's bound.
 	lateFavour = 1.2
 	// Draws may sit early until earlyTime after the proof. That takes in the second choices of the slots that were silent.
 	earlyTime = firstNotice

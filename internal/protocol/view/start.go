@@ -11,7 +11,7 @@ import (
 //
 // Twenty independent rounds take a whole view, and a client takes them in five seconds. So a start has to draw faster
 // than usual. It is the only burst of a node's life, and after a launch or a heal every node's comes at once. So a node sprints
-// only while its host is idle, and is slower than any client while the cores are full, since those that already serve would lose rounds.
+// only while its host is idle, and hardly hastens while the cores are full, since those that already serve would lose rounds.
 
 const (
 	// fillTime is how long a whole view takes to draw in haste, and sprintTime in a sprint.
@@ -22,7 +22,7 @@ const (
 	longestSprint, sprintRest = 3 * time.Second, 60
 	// No winner sits early unless peers state a size. Their answers have shown that after blindSprint.
 	blindSprint = 1250 * time.Millisecond
-	// After a longer step than sprintStep it makes no larger a burst.
+	// A step makes at most the draws of sprintStep.
 	sprintStep = 250 * time.Millisecond
 	// A host is idle while it has idleSpare of its room.
 	idleSpare = 0.9

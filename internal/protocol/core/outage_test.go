@@ -73,15 +73,15 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		loss  float64
 		span  time.Duration
 	}{
-		{[]int{8}, 24.5, 6 * time.Minute},
-		{[]int{0, 40}, 24.5, 6 * time.Minute},
-		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.5, 6 * time.Minute},
+		{[]int{8}, 28.7, 6 * time.Minute},
+		{[]int{0, 40}, 28.7, 6 * time.Minute},
+		{[]int{8, 8, 8, 8, 8, 8, 8}, 28.7, 6 * time.Minute},
 		// The slow ones say so, and are refused.
-		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.5, 6 * time.Minute},
+		{[]int{0, 8, 1, 1, 1, 1, 1}, 28.7, 6 * time.Minute},
 		{[]int{2, 4, 4, 8}, 27, 6 * time.Minute},
 		// These need more draws than the cap.
-		{[]int{0, 80, 8, 8, 8}, 25, 6 * time.Minute},
-		{[]int{0, 80, 8, 8, 8}, 24.5, 10 * time.Minute},
+		{[]int{0, 80, 8, 8, 8}, 28.7, 6 * time.Minute},
+		{[]int{0, 80, 8, 8, 8}, 28.7, 10 * time.Minute},
 	} {
 		onSeeds(t, fmt.Sprint(c.paces, c.loss), 3, func(t *testing.T, seed uint64) {
 			o, users := newOutage(t, 3000, seed), []*Client{nil}
@@ -127,7 +127,7 @@ func TestUsualUserKeepsItsOwnMarginBesideOthers(t *testing.T) {
 				o.round(&o.victim.client)
 			}
 			o.settle(Config{})
-			o.lose(25)
+			o.lose(28.7)
 			stops.wantServed(o, 6*time.Minute)
 		})
 	}

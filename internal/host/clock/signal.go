@@ -1,12 +1,6 @@
 package clock
 
-import (
-	"context"
-	"sync/atomic"
-)
-
-// raised says that a goroutine may have been woken since the last sleep.
-var raised atomic.Bool
+import "context"
 
 // Signal wakes one goroutine. Raising it never blocks.
 type Signal chan struct{}
@@ -16,7 +10,6 @@ func NewSignal() Signal { return make(Signal, 1) }
 
 // Raise ends the present wait, or the next.
 func (s Signal) Raise() {
-	raised.Store(true)
 	select {
 	case s <- struct{}{}:
 	default:

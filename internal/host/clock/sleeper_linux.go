@@ -32,20 +32,9 @@ type fdSleeper struct {
 	arm   func(fd uintptr) bool
 	spec  unix.ItimerSpec
 	armed bool
-	naps  int
 }
 
 func (s *fdSleeper) Sleep(d time.Duration) bool {
-	// A trial of what Go's scheduler costs. Calls of the API, timers and the collector wait for the end of such a sleep.
-	if !raised.Swap(false) && d > 20*time.Millisecond && d < 60*time.Millisecond && s.naps < 4 {
-		span := unix.NsecToTimespec(int64(d))
-		if _, _, errno := unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), uintptr(unsafe.Pointer(&span)), 0); errno == 0 {
-			s.naps++
-			return true
-		}
-		d = max(time.Duration(span.Nano()), 1)
-	}
-	s.naps = 0
 	s.spec.Value, s.armed = unix.NsecToTimespec(int64(d)), false
 	err := s.conn.Read(s.arm)
 	if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -58,10 +47,7 @@ func (s *fdSleeper) Sleep(d time.Duration) bool {
 }
 
 // Wake uses a deadline in the past, which takes no system call.
-func (s *fdSleeper) Wake() {
-	raised.Store(true)
-	_ = s.file.SetReadDeadline(time.Unix(1, 0))
-}
+func (s *fdSleeper) Wake() { _ = s.file.SetReadDeadline(time.Unix(1, 0)) }
 
 // armOnce is called before the wait, and again when the timer has fired. Setting
 // a timer clears its count, so it is never read.

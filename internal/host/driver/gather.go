@@ -20,7 +20,7 @@ import (
 const (
 	leastAllowance, mostAllowance, allowanceParts = 9500 * time.Microsecond, 19500 * time.Microsecond, 20
 	// Peers pause for as much longer as the node does. Its polls allow up to mostLinger for that, or they would repeat more queries.
-	mostLinger = 8 * time.Millisecond
+	mostLinger = 6500 * time.Microsecond
 	// longestGather bounds a single pause. With patientTimeout there is still time for a repeat to the farthest peer.
 	longestGather  = 60 * time.Millisecond
 	patientTimeout = 331*time.Millisecond + mostLinger + 300*time.Millisecond + longestGather

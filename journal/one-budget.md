@@ -14,7 +14,7 @@ A cut cost three times the steady CPU, just when all of a node's neighbours were
 | None are made once the open tries are sure to stop the node, even if all attackers answer late | The busiest 10 s of a cut of half: 379 packets a second fell to 228 |
 | None are made for a start on a full host | A first view there takes under 40 challenges a second again, for 68 |
 
-We did not time the second and third by themselves.
+We did not time the second and third by themselves. After a call-off a node sounds at half the rate for 5 minutes. At the full rate it filled a link of 150 packets again, and 2 of 176 cuts of 40% there took over 20 s.
 
 A short burst brought a fault of its own. Its last answers are the late ones, which looked like a full link and took the whole burst back: 5 of 36 cuts with late attackers took about 30 s. Soundings are now called off only if a quarter of the answers to the latest tries are late. None of 100 such cuts then took over 20 s.
 

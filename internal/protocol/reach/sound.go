@@ -68,6 +68,9 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
 		g.calm = max(g.calm, g.advanced)
 	case g.foretold():
+	case g.advanced < g.full:
+		// A link that they have filled may still have room for fewer.
+		rate = soundingsPerSecond / 2
 	case lack > urgentLack:
 		rate = urgency * soundingsPerSecond
 	default:

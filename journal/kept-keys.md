@@ -107,6 +107,10 @@ So even free cryptography would leave the voter at 0.73 and the sampler at 0.73.
 
 **Bytes stay far from 0.65.** Votes are 0.59 of 0.8.2's by themselves. Eight bytes off each query or reply would be 0.024.
 
+## A mistake
+
+At first any Answer whose last byte was 255 was taken for a box, whether or not one had been offered. No real signature ends so, but one in 256 of the core tests' hashes does. Three tests then counted 1.5% more challenges. It looked like a reroll, but eight seeds of eight showed it.
+
 ## What went with it
 
 A release works beside the one before, so these went: signed votes, Answers without the token and the Ping that checked them, challenges that are signed alone, the flag Votes, padding of ordinary Pulls, Pings without a target, and ranks without a rotation. What was called the token is now the nonce, and its hash the echo. The flag Attests stays, since 0.8.0 lacks it. So do offers of a file without a proof, which merged files need.

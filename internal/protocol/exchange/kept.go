@@ -180,9 +180,7 @@ func (x *Exchange) checkTag(r *request, p *wire.Packet, peer *Peer) bool {
 // checkBox reads a boxed Answer into the peer, and keeps its secret. The offer ends either way, so it costs one agreement at most.
 func (x *Exchange) checkBox(r *request, p *wire.Packet, peer *Peer) bool {
 	share := r.share
-	if r.offers, r.share = false, nil; share == nil {
-		return false
-	}
+	r.offers, r.share = false, nil
 	secret, ok := x.keys.caller.Unbox(p, &share.Share, r.To)
 	if ok {
 		peer.Session = new(secret.Session(share.Ticket))

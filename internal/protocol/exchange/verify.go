@@ -78,6 +78,7 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) {
 	a.Facts = p.Facts
 	a.Peer = Peer{Host: r.To, Challenged: r.sent, Key: p.Key, ServicePort: p.ServicePort, ServiceKey: string(p.ServiceKey)}
 	_, boxed := p.Box()
+	boxed = boxed && r.share != nil // any other fails as a signature
 	switch {
 	case r.Unchecked && p.Short:
 		a.Peer.Key = r.kept.ID

@@ -1,6 +1,6 @@
 # A node that waits seconds for its core can take that for a cut
 
-Open (K52). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow). It takes a deeper theft than theirs, which made no node refuse.
+Open (K52), but now rare: one node in a hundred or fewer, when nine tenths of its core are stolen for 10 s. That rest was not traced. Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
 
 ## How it showed
 
@@ -37,6 +37,25 @@ In the model no node of 12 stops for one such stall. But a real theft holds up s
 
 Theft by SIGSTOP and SIGCONT misleads. With 80% taken so for 10 s, some nodes never ran at all. And with a whole network of 80 on the stolen core, its peers are late too: 51 nodes of 7507e34d then refused, and about 60 of 9a9f63f6. Half of that core for 10 s cost neither release a round.
 
-## Test
+## What ended most of it
 
-`TestStallsAreTakenForACutOnlyIfTheyHoldUpTheChallenges`, in virtual time. A stall before the sending is its expected failure.
+The first attempt had found one of three causes. We logged each step of the nodes that said `cut_off`.
+
+| A stall | Rule | Thefts of 40 taken for a cut in virtual time, without that rule |
+|---|---|---|
+| Between a step and its sending | The step's draws are given up: none is counted, and none gives a seat. That needs no limit, since a node that is always late seats nobody and stops. | 5 |
+| While spacing holds some of its packets back | The same | 3 |
+| Between the last read and the step | The step waits for another read. It took the answers in the socket for lost. | 3 |
+
+These are the script's 120 nodes, under a thief that takes a set share, on an overloaded machine. Each cell has the nodes that said `cut_off`, one run each.
+
+| Stolen for 10 s | 0.8.2 | The first rule | And the third | All three |
+|---|---|---|---|---|
+| 80% | 2 | 2 | 0, 1 | 0, 0 |
+| 89 or 90% | 23 | 8 | 3, 9, 8 | 1, 0, 1 |
+
+**A node that finishes no step for 8 s still proves its reach again,** and says `catching_up`: 0 to 2 of the 120 at 80%, and 20 to 30 at 90%. Where the lab's clients share the core it is nearly all of them, and their starts then fill it for over 20 s. With 12 s in place of 8, 4 refused for 52. But `TestPausedNodeProvesItsReachAgain` demands a refusal after 10 s, so the limit stays.
+
+## Tests
+
+`TestATheftOfTheCoreIsNotTakenForACut`, `TestStallsAreNotTakenForACut` and `TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops`. No model shows what is left.

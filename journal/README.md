@@ -80,7 +80,15 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [peers-clocks.md](peers-clocks.md) | Peers tell a node that it was frozen; where an Answer's facts go |
 | [silent-rounds.md](silent-rounds.md) | A mostly silent round is asked again, once |
 | [status-says-what-it-saw.md](status-says-what-it-saw.md) | `status` gives facts and no verdict; the probe and the summons go |
-| [laps.md](laps.md) | Drawing in laps under the floor: measured, and not yet in the product |
+| [laps.md](laps.md) | Under the floor a node draws each prefix once a lap. It bears 28%, and traders gain |
+| [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
+| [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
+| [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
+| [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |
+| [needless-packets.md](needless-packets.md) | Every packet of a steady node by reason. Keepers' and the uplink's pings were thinned, and pulls were not |
+| [queue-or-split.md](queue-or-split.md) | The gauge tells a queue from a split, with records of real daemons |
+| [reordered-links.md](reordered-links.md) | An attempt at one rule for thin links that reorder, which failed |
+| [rarest-hosts.md](rarest-hosts.md) | Why a small crowd's rarest hosts had lost a tenth of their samples |
 | [stated-uplink.md](stated-uplink.md) | The operator can state the uplink's rate, and the slow trials go |
 
 ## The library and the daemon
@@ -114,6 +122,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [gathering-by-demand.md](gathering-by-demand.md) | How long a voter sleeps, what else it costs apart from cryptography, and each way in |
 | [shared-signatures.md](shared-signatures.md) | One signature for many challenges without leaking a nonce, brief Pulls, and keys that are remembered in a small network |
 | [keys-with-seats.md](keys-with-seats.md) | When keys are agreed and where they are kept, and what a flooded node can't leave unanswered |
+| [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
+| [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
 | [last-of-the-cost.md](last-of-the-cost.md) | Why the flooded sampler gets no cheaper, how often the collector runs, and a budget for agreeing keys |
 | [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
 | [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
@@ -162,6 +172,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
 | [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
+| [modelled-population.md](modelled-population.md) | Real daemons age for hours in virtual time, so that their hits are not forced |
 | [record-of-0.9.md](record-of-0.9.md) | Four records of real daemons under faults, and the scripts of earlier bugs, under the rules of 0.9 |
 | [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9.0 replaced |
 

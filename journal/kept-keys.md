@@ -91,6 +91,8 @@ The short packets are all of the gain in bytes. Their part of the time was not m
 
 After 48 hours a voter had 11.0 with `GOGC=75`, which is over 1.2 times 0.8.2's. So the collector gave back the room that it got when the last table went. In the same two runs the voter's time changed by 0.99 and the sampler's by 1.04. The collector is 2% of a sampler, so most of that is probably noise.
 
+**A small network with crowds got dearer.** The winners of contests have no place in the memory, so they now sign, where 0.8.2 kept a key for any host among few prefixes. Among 24 under the lab's flood, 64% of the handshakes were by a kept key, for 86%, and a sample took 1.10. Without the flood it took 0.96. Spare entries for such guests would be an exception to the table's one rule. Nor would they mend that row, whose guests are attackers who change their keys.
+
 ## The limit
 
 By `perf`, what is left of public keys:

@@ -91,6 +91,8 @@ The short packets are all of the gain in bytes. Their part of the time was not m
 
 After 48 hours a voter had 11.0 with `GOGC=75`, which is over 1.2 times 0.8.2's. So the collector gave back the room that it got when the last table went. In the same two runs the voter's time changed by 0.99 and the sampler's by 1.04. The collector is 2% of a sampler, so most of that is probably noise.
 
+**A small network with crowds got dearer.** The winners of contests have no place in the memory, so they now sign, where 0.8.2 kept a key for any host among few prefixes. Among 24 under the lab's flood, 64% of the handshakes were by a kept key, for 86%, and a sample took 1.10. Without the flood it took 0.96. Spare entries for such guests would be an exception to the table's one rule. Nor would they mend that row, whose guests are attackers who change their keys.
+
 ## The limit
 
 By `perf`, what is left of public keys:
@@ -106,6 +108,10 @@ So even free cryptography would leave the voter at 0.73 and the sampler at 0.73.
 **A flood of challenges gains only what the node's own draws do,** about 0.07 by arithmetic. Sending and receiving are 36% of that time, and one signature already serves 16 challenges. A larger tree needs a longer Answer, which would amplify, and which 0.8.2 would not read. The flood comes with cookies from 1,200 prefixes at a challenge in 4 s each, so no quota tells it from honest callers.
 
 **Bytes stay far from 0.65.** Votes are 0.59 of 0.8.2's by themselves. Eight bytes off each query or reply would be 0.024.
+
+## A mistake
+
+At first any Answer whose last byte was 255 was taken for a box, whether or not one had been offered. No real signature ends so, but one in 256 of the core tests' hashes does. Three tests then counted 1.5% more challenges. It looked like a reroll, but eight seeds of eight showed it.
 
 ## What went with it
 

@@ -49,17 +49,21 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, size int, seed uint64) *trial {
+	return newCloudyTrial(t, size, *lapClouds, seed)
+}
+
+func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
 	r := &trial{size: size}
-	if *lapClouds == 0 {
+	if clouds == 0 {
 		r.outage = newOutage(t, size, seed)
 	} else {
 		// Each cloud has four times its cap of 2%.
-		cloudy := *lapClouds * size * 8 / 100
+		cloudy := clouds * size * 8 / 100
 		r.outage = newOutage(t, size+cloudy*3/4, seed)
 		r.hostile, r.floor, r.cloudy = size*4/10, RightFloor(size), cloudy
 		r.cfg.Rules.AS = byIndex(func(i int) int {
 			if i < r.cloudy {
-				return i % *lapClouds
+				return i % clouds
 			}
 			return 100 + i
 		})
@@ -191,6 +195,33 @@ func eachCase(t *testing.T, name string, plan func(size int, depth float64) (nod
 				}
 			})
 		}
+	}
+}
+
+// Attackers have five capped clouds to themselves, or share ten with as many honest tenants.
+func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
+	t.Parallel()
+	for clouds, depth := range map[int]float64{5: 28, 10: 26} {
+		t.Run(fmt.Sprint(clouds), func(t *testing.T) {
+			t.Parallel()
+			r := newCloudyTrial(t, 2000, clouds, *sweepSeed)
+			r.settle(r.cfg)
+			r.cut(depth)
+			r.during(6*time.Minute).wantServed(t, 100, 100)
+			r.wantMargin()
+			sampled := map[int32]bool{}
+			for _, i := range slices.Concat(r.taken[len(r.taken)-int(5*time.Minute/Step):]...) {
+				sampled[i] = true
+			}
+			// A tenant is due four seats of this one node, so chance alone leaves out one in 50.
+			starved := 0
+			for i := r.hostile; i < r.cloudy; i++ {
+				starved += oneIf(!sampled[int32(i)])
+			}
+			if starved > (r.cloudy-r.hostile)/25 {
+				t.Errorf("%d of %d tenants get no sample", starved, r.cloudy-r.hostile)
+			}
+		})
 	}
 }
 

@@ -340,7 +340,7 @@ func TestStartAtTheFloorAmongAsManyDeadTakesUnderAMinute(t *testing.T) {
 	}
 }
 
-// Neither may be taken for a full router. The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers.
+// Neither may be taken for a full router. A proof can be unlucky with its answers.
 func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 	t.Parallel()
 	late := allowMisses(t, 1)
@@ -363,6 +363,19 @@ func TestNodeInALossServesWithinAMinuteOfAShortFault(t *testing.T) {
 				o.passUntil(true, time.Minute)
 			}
 		})
+	}
+}
+
+// Churn always leaves some nodes that have just started.
+func TestSuddenLossOfAQuarterStopsNoNodeThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(16) {
+		o := newOutage(t, 4000, *sweepSeed+seed)
+		o.join(Config{})
+		o.passUntil(true, time.Minute)
+		o.during(time.Duration(seed) * time.Second)
+		o.lose(25)
+		o.passWhile(true, 30*time.Second)
 	}
 }
 

@@ -52,7 +52,7 @@ func TestRestartsAndJoinsAmongPressedPeersServeWithinAMinute(t *testing.T) {
 	}
 }
 
-// The minute is promised in a loss of 23%. At 24% a proof can be unlucky with its answers, and so can the next seconds.
+// A proof can be unlucky with its answers, and so can the next seconds.
 func TestNodeInALossServesWithinAMinuteOfEveryFault(t *testing.T) {
 	t.Parallel()
 	late := allowMisses(t, 1)

@@ -29,8 +29,6 @@ type pace struct {
 	ask func(events int)
 	// measure starts a measurement of the round trip, which ends in a call of measured.
 	measure func()
-	// origin is only for the goroutine that reads the stream.
-	origin origin
 
 	mu sync.Mutex
 	// trips are the last two measurements. Any delay adds to one, so the shorter counts.

@@ -99,39 +99,6 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 	return broken(ctx, peersample.ErrClosed)
 }
 
-// streamed passes each message of a stream to use until that returns false, and then returns nil.
-// Otherwise it returns why the stream has ended. Each message but a single vote must take a turn of pace.
-func streamed[Reply any](ctx context.Context, p *pipes, request any, pace *pace, use func(*Reply) bool) error {
-	return p.client.persist(ctx, func() (begun bool, _ error) {
-		err := streamOnce(ctx, p, request, pace, func(reply *Reply) bool {
-			begun = true
-			return use(reply)
-		})
-		return begun, err
-	})
-}
-
-func streamOnce[Reply any](ctx context.Context, p *pipes, request any, pace *pace, use func(*Reply) bool) error {
-	ctx, cancel := p.client.untilClosed(ctx)
-	defer cancel()
-	end, err := p.openPaced(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { end.leave(pace.end()) }()
-	pace.ask = func(events int) { end.ask(events, 0) }
-	pace.measure = func() { go func() { pace.measured(p.measure(ctx)) }() }
-	pace.origin = origin{earliest: p.client.now()}
-	err = end.send(request)
-	for pace.start(end.trip, p.client.at.Network == "tcp"); err == nil && ctx.Err() == nil; {
-		reply := new(Reply)
-		if err = end.receive(reply); err == nil && !use(reply) {
-			return nil
-		}
-	}
-	return broken(ctx, err)
-}
-
 // openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
 func (p *pipes) openPaced(ctx context.Context) (*pipeEnd, error) {
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")

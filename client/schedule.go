@@ -122,7 +122,7 @@ func (s *pollStream) run(ctx context.Context) error {
 	defer reader.Wait()
 	defer cancel()
 	messages, ended := make(chan pollMessage), make(chan error, 1)
-	reader.Go(func() { ended <- s.receive(ctx, request, messages) })
+	reader.Go(func() { ended <- c.persist(ctx, func() (bool, error) { return s.receive(ctx, request, messages) }) })
 	var next <-chan time.Time
 	setter := querySetter{client: c, name: request.GetName(), revision: newRevision(), calls: &reader, known: request.GetPoll().GetQuery()}
 	renewQuery := func() error {
@@ -168,30 +168,43 @@ func (s *pollStream) run(ctx context.Context) error {
 	}
 }
 
-// receive passes the daemon's messages on, and returns why the stream has ended.
-func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
-	var fault error
+// receive passes the daemon's messages on. It returns why the stream has ended, and whether any had come.
+func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) (begun bool, _ error) {
+	c := s.client
+	end, err := c.streamPolls.openPaced(ctx)
+	if err != nil {
+		return false, err
+	}
 	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
-	ended := streamed(ctx, s.client.streamPolls, request, pace, func(m *pb.StreamPollsResponse) bool {
-		var message pollMessage
-		if message.PollEvent, fault = apiconv.DecodePollEvent(m); fault != nil {
-			return false
+	defer func() { end.leave(pace.end()) }()
+	pace.ask = func(events int) { end.ask(events, 0) }
+	pace.measure = func() { go func() { pace.measured(c.streamPolls.measure(ctx)) }() }
+	origin := origin{earliest: c.now()}
+	_ = end.send(request) // the first read finds any failure
+	pace.start(end.trip, c.at.Network == "tcp")
+	for m := new(pb.StreamPollsResponse); ctx.Err() == nil; m.Reset() {
+		if err := end.receive(m); err != nil {
+			return begun, broken(ctx, err)
 		}
+		event, err := apiconv.DecodePollEvent(m)
+		if begun = true; err != nil {
+			return begun, err
+		}
+		message := pollMessage{PollEvent: event}
 		if m.ElapsedMs != nil {
-			message.began = pace.origin.date(message.Elapsed)
+			message.began = origin.date(event.Elapsed)
 		} else {
-			message.began = pace.origin.dateByNumber(s.schedule.Interval, message.Number)
+			message.began = origin.dateByNumber(s.schedule.Interval, event.Number)
 		}
-		if message.origin = pace.origin; message.Arrived == nil {
-			message.turn = pace.arrived(message.Number)
+		if message.origin = origin; event.Arrived == nil {
+			message.turn = pace.arrived(event.Number)
 		}
 		select {
 		case messages <- message:
 		case <-ctx.Done():
 		}
-		return true
-	})
-	return cmp.Or(ended, fault)
+	}
+	return begun, broken(ctx, nil)
 }
 
 // timeLeft returns how long it is until a poll is stale.

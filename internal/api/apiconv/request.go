@@ -41,22 +41,18 @@ func DecodeRequest(m roundRequest) peersample.Request {
 	}
 }
 
-// EncodeStreamRequest needs a valid request.
-func EncodeStreamRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
-	return &pb.StreamRoundsRequest{Round: EncodeRequest(r.Request), Interval: durationpb.New(r.Interval), Ahead: durationpb.New(r.Ahead), Bunch: int32(r.Bunch)}
-}
-
-// EncodePacedRequest is EncodeStreamRequest for a reader that keeps the schedule itself. The daemon's own is
+// EncodePacedRequest needs a valid request, of a reader that keeps the schedule itself. The daemon's own is
 // always ahead of it, so each round is drawn as it is asked for.
 func EncodePacedRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
 	pace := max(int(time.Duration(r.Count)*time.Second/r.Interval), 1)
 	r.Pace = min(cmp.Or(r.Pace, pace), pace)
-	m := EncodeStreamRequest(peersample.StreamRequest{Request: r.Request, Interval: peersample.MinInterval, Ahead: peersample.MaxAhead})
-	m.OwnInterval = durationpb.New(r.Interval)
-	return m
+	return &pb.StreamRoundsRequest{
+		Round: EncodeRequest(r.Request), OwnInterval: durationpb.New(r.Interval),
+		Interval: durationpb.New(peersample.MinInterval), Ahead: durationpb.New(peersample.MaxAhead),
+	}
 }
 
-// DecodeStreamRequest is the inverse of EncodeStreamRequest. It does not validate.
+// DecodeStreamRequest does not validate.
 func DecodeStreamRequest(m *pb.StreamRoundsRequest) peersample.StreamRequest {
 	return peersample.StreamRequest{
 		Request: DecodeRequest(m.GetRound()), Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration(), Bunch: int(m.GetBunch()),

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -17,21 +18,14 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 		random, cuts := rand.New(rand.NewPCG(1, 0)), 0
 		points := []*atomic.Int64{&p.Stall, &p.StallAfterRead, &p.StallBeforeWrite}
 		const thefts, lasts, every = 40, 10 * time.Second, 10 * time.Millisecond
-		for i := range thefts {
+		for range thefts {
 			cut := false
-			// A loss makes a node repeat its challenges, and so hold some packets back until its next step.
-			if i%2 == 1 {
-				p.Locked(func() { p.Down = true })
-				time.Sleep(time.Second)
-				p.Locked(func() { p.Down = false })
-				time.Sleep(time.Second)
-			}
 			for began := time.Now(); time.Since(began) < 4*lasts; time.Sleep(every) {
 				if time.Since(began) < lasts && points[0].Load()+points[1].Load()+points[2].Load() == 0 {
 					points[random.IntN(len(points))].Store(random.Int64N(int64(5 * time.Second)))
 				}
 				if time.Since(began)%peersample.DefaultInterval == 0 {
-					_, err := p.Node.Sample(20)
+					_, err := p.Sample(20)
 					cut = cut || errors.Is(err, peersample.ErrCutOff)
 				}
 			}
@@ -42,5 +36,27 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 		if cuts > 0 {
 			t.Errorf("%d of %d were", cuts, thefts)
 		}
+	})
+}
+
+// Its repeats would have been answered.
+func TestAStallThatKeepsLostChallengesFromBeingRepeatedIsTakenForACut(t *testing.T) {
+	harness.AmongPuppets(t, 600, func(t *testing.T, p *harness.Puppets) {
+		cuts := 0
+		for _, stall := range []time.Duration{0, 4 * time.Second, 5 * time.Second, 6 * time.Second} {
+			p.Locked(func() { p.Down = true })
+			time.Sleep(time.Second)
+			p.Locked(func() { p.Down = false })
+			p.Stall.Store(int64(stall))
+			for range 160 {
+				time.Sleep(peersample.DefaultInterval)
+				if _, err := p.Sample(20); err != nil && stall == 0 {
+					t.Fatal(err)
+				} else if errors.Is(err, peersample.ErrCutOff) {
+					cuts++
+				}
+			}
+		}
+		knownbug.Shows(t, "k52-stolen-core", cuts > 0, "%d rounds are refused as cut off", cuts)
 	})
 }

@@ -1,6 +1,6 @@
 # A node that waits seconds for its core can take that for a cut
 
-Open (K52), but now rare: one node in a hundred or fewer, when nine tenths of its core are stolen for 10 s. That rest was not traced. Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
+Open (K52), but now rare: one node in a hundred or fewer, when nine tenths of its core are stolen for 10 s. In virtual time that rest needs a loss of packets just before: see [below](#what-is-left). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
 
 ## How it showed
 
@@ -44,7 +44,7 @@ The first attempt had found one of three causes. We logged each step of the node
 | A stall | Rule | Thefts of 40 taken for a cut in virtual time, without that rule |
 |---|---|---|
 | Between a step and its sending | The step's draws are given up: none is counted, and none gives a seat. That needs no limit, since a node that is always late seats nobody and stops. | 5 |
-| While spacing holds some of its packets back | The same | 3 |
+| While spacing holds some of its packets back | The same | 3, with a loss before half of them |
 | Between the last read and the step | The step waits for another read. It took the answers in the socket for lost. | 3 |
 
 These are the script's 120 nodes, under a thief that takes a set share, on an overloaded machine. Each cell has the nodes that said `cut_off`, one run each.
@@ -56,6 +56,10 @@ These are the script's 120 nodes, under a thief that takes a set share, on an ov
 
 **A node that finishes no step for 8 s still proves its reach again,** and says `catching_up`: 0 to 2 of the 120 at 80%, and 20 to 30 at 90%. Where the lab's clients share the core it is nearly all of them, and their starts then fill it for over 20 s. With 12 s in place of 8, 4 refused for 52. But `TestPausedNodeProvesItsReachAgain` demands a refusal after 10 s, so the limit stays.
 
+## What is left
+
+A stall also keeps lost challenges from being repeated in time. In virtual time, on fresh seeds, none of 200 thefts was taken for a cut. After a second without a link, 16 of 200 were if the theft began a second later, 5 after two seconds, and 2 after three (7 without the rule for held packets). A stall could give up all open draws, but that costs 4 s of seats at every stall. We did not show that the daemons' rest has this cause.
+
 ## Tests
 
-`TestATheftOfTheCoreIsNotTakenForACut`, `TestStallsAreNotTakenForACut` and `TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops`. No model shows what is left.
+`TestATheftOfTheCoreIsNotTakenForACut`, `TestStallsAreNotTakenForACut` and `TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops`. The first had a loss before every other theft, and passed only by luck. `TestAStallThatKeepsLostChallengesFromBeingRepeatedIsTakenForACut` now has that case, as the expected failure.

@@ -85,12 +85,17 @@ func (l *loop) run(context.Context) {
 	}
 }
 
-// checkSent tells the core if a stall has come between the sampler's last step and the sending of its packets.
 func (l *loop) checkSent(now core.Instant) {
-	late := l.sending && now-l.lastStep > core.SendTime
-	if l.sending = l.sending && !late && len(l.out.packets) > 0; late {
+	if l.sentLate(now) {
 		l.Do(func(c *core.Core, _ core.Instant) { c.SentLate() })
 	}
+}
+
+// sentLate reports, once, that a stall has come between the sampler's last step and the sending of its packets.
+func (l *loop) sentLate(now core.Instant) bool {
+	late := l.sending && now-l.lastStep > core.SendTime
+	l.sending = l.sending && !late && len(l.out.packets) > 0
+	return late
 }
 
 // nextPause aims for l.gather packets a step. It shortens at once and lengthens

@@ -17,8 +17,8 @@ func TestAChangeInTheFirstStepThatServesIsSaved(t *testing.T) {
 		})
 		check(t, err)
 		check(t, sv.ConfirmMemory(t.Context(), func(m *Memory) { m.Usual.Accepted = true }, func() error { return nil }))
-		if m, saved := sv.store.LoadMemory("test"); !saved || !m.Usual.Accepted || len(m.Hosts) > 0 != serves {
-			t.Errorf("serving %v: saved %v, with the change %v and the hosts %v", serves, saved, m.Usual.Accepted, m.Hosts)
+		if m, err := sv.store.LoadMemory("test"); err != nil || !m.Usual.Accepted || len(m.Hosts) > 0 != serves {
+			t.Errorf("serving %v: error %v, with the change %v and the hosts %v", serves, err, m.Usual.Accepted, m.Hosts)
 		}
 		check(t, sv.Close())
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -58,25 +57,22 @@ type Memory struct {
 // SaveMemory replaces the saved memory. If it fails, the old one stays.
 func (s *Store) SaveMemory(m Memory) error { return s.replace(memoryFile, memoryParts(m)...) }
 
-// LoadMemory returns the memory saved for a network, if there is one. It logs
-// why a file cannot be used, and sets a damaged one aside.
-func (s *Store) LoadMemory(network string) (Memory, bool) {
-	var m Memory
-	file, err := s.disk.read(s.path(memoryFile), maxMemoryFile)
-	if err == nil {
-		m, err = decodeMemory(file, network)
+// LoadMemory returns the memory saved for a network, or zeros. It logs why a file cannot be used, and sets
+// a damaged one aside. One that can't be read is an error, since the node would write over it.
+func (s *Store) LoadMemory(network string) (Memory, error) {
+	file, err := s.read(memoryFile, maxMemoryFile)
+	if err != nil {
+		return Memory{}, s.unread(memoryFile, err)
 	}
+	m, err := decodeMemory(file, network)
 	switch {
-	case err == nil:
-		return m, true
-	case errors.Is(err, fs.ErrNotExist):
 	case errors.Is(err, errDamaged):
 		_ = s.setAside(memoryFile) // only evidence: the next save works without it
 		s.log.Warn("the saved memory is damaged; setting it aside and joining afresh", "file", s.path(memoryFile), "error", err)
-	default:
+	case err != nil:
 		s.log.Warn("ignoring the saved memory and joining afresh", "file", s.path(memoryFile), "error", err)
 	}
-	return Memory{}, false
+	return m, nil
 }
 
 // memoryParts returns the file in pieces, so that the hosts need no copy.

@@ -86,7 +86,7 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 	}
 	sv.files = files
 	sv.twice = sv.store.holds(networkName, files) && sv.store.holds(networkCopyName, files)
-	memory, err := sv.store.recallMemory(network)
+	memory, err := sv.store.LoadMemory(network)
 	sv.worthy.Store(len(memory.Hosts) > 0)
 	return memory, files, err
 }

@@ -52,6 +52,18 @@ func explain(dir string, err error) error {
 	return fmt.Errorf("state directory %s: %w", dir, err)
 }
 
+// CheckReadable returns the error with which a start would refuse the files in dir. It changes nothing
+// there. It finds no fault if it can't read the key either, since whoever checks need not own the directory.
+func CheckReadable(dir string) error {
+	s := &Store{dir: dir, disk: systemDisk{}}
+	if _, err := s.read(keyFile, maxKeyFile); errors.Is(err, os.ErrPermission) {
+		return nil
+	}
+	_, _, err := s.readNetworkFiles()
+	_, memoryErr := s.read(memoryFile, maxMemoryFile)
+	return errors.Join(err, s.unread(memoryFile, memoryErr))
+}
+
 func (s *Store) open() error {
 	if err := makeDir(s.dir); err != nil {
 		return err
@@ -108,8 +120,11 @@ func (s *Store) read(name string, limit int64) (file []byte, err error) {
 	return file, err
 }
 
-// unread is the error for a file that must not be taken for absent.
+// unread returns the error for a file that could not be read and must not be taken for absent, or nil if it is absent.
 func (s *Store) unread(name string, cause error) error {
+	if cause == nil || errors.Is(cause, os.ErrNotExist) {
+		return nil
+	}
 	return explain(s.dir, fmt.Errorf("the file %q may be intact, but cannot be read; mend that, or move it away to start without it: %w", name, cause))
 }
 

@@ -46,7 +46,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: interval, changed: make(chan struct{}, 1), turns: turns}
+		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -74,7 +74,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 // held keeps the events of a stream that have not been yielded.
 type held struct {
 	interval time.Duration
-	changed  chan struct{}
+	changed  clock.Signal
 	dropped  missed.Rounds
 	turns    clock.Turns
 
@@ -201,10 +201,7 @@ func (h *held) change(edit func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	edit()
-	select {
-	case h.changed <- struct{}{}:
-	default:
-	}
+	h.changed.Raise()
 }
 
 func (h *held) await() (Event, error) {

@@ -13,9 +13,9 @@ func (n *Node) state(withMemory bool) (s store.State) {
 		if !withMemory {
 			return
 		}
-		kept := c.Keep()
-		m.Usual, m.Met, m.Hosts = kept.Usual, kept.Met, store.NewHosts(kept.Most)
-		for host := range kept.Hosts {
+		kept, hosts, most := c.Keep()
+		m.Usual, m.Met, m.Hosts = kept.Usual, kept.Met, store.NewHosts(most)
+		for host := range hosts {
 			m.Hosts = m.Hosts.Append(host)
 		}
 	})

@@ -56,7 +56,7 @@ func (d *steppingDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleR
 
 func (d *steppingDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) (err error) {
 	for number := uint64(1); number <= 2 && err == nil; number++ {
-		m := apiconv.EncodeEvent(Event{Number: number, Refusal: cutOff})
+		m := new(apiconv.Encoder).Event(Event{Number: number, Refusal: cutOff})
 		if round, refusal := d.Sample(ctx, nil); refusal == nil {
 			m.Result = &pb.StreamRoundsResponse_Round{Round: round}
 		}

@@ -102,7 +102,7 @@ func (*eagerDaemon) Sample(context.Context, *pb.SampleRequest) (*pb.SampleRespon
 
 func (d *eagerDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsRequest, stream *connect.ServerStream[pb.StreamRoundsResponse]) error {
 	return d.eachTick(ctx, func(number uint64, elapsedMs *float64) error {
-		return stream.Send(apiconv.EncodeEvent(Event{Number: number, Elapsed: time.Duration(*elapsedMs) * time.Millisecond, Round: oldRound()}))
+		return stream.Send(new(apiconv.Encoder).Event(Event{Number: number, Elapsed: time.Duration(*elapsedMs) * time.Millisecond, Round: oldRound()}))
 	})
 }
 

@@ -47,7 +47,7 @@ func dueIn(left time.Duration, number uint64, refusal error) *pb.StreamRoundsRes
 	for i := range round.Peers {
 		round.Peers[i].KeepUntil = round.Peers[i].ExpiresAt.Add(round.Peers[i].Age - core.Validity + 5*time.Second)
 	}
-	return apiconv.EncodeEvent(Event{Number: number, Round: round, Refusal: refusal})
+	return new(apiconv.Encoder).Event(Event{Number: number, Round: round, Refusal: refusal})
 }
 
 func first(events iter.Seq2[Event, error]) (Event, error) {

@@ -171,10 +171,7 @@ func (c *call) beLast() {
 // little. The connection ends with the reply, or a crowd of such callers would hold them all.
 func (c *call) turnAway(ctx context.Context) {
 	c.beLast()
-	select {
-	case <-time.After(endpoint.RefusalDelay):
-	case <-ctx.Done():
-	}
+	sleep(ctx, endpoint.RefusalDelay)
 }
 
 // prepare waits until the server has the memory for a reply of so many peers.

@@ -17,7 +17,7 @@ func TestMessagesWithoutGeneratedCodeAreWrittenToo(t *testing.T) {
 
 // Connect reuses its buffer as soon as a message has been read.
 func TestRoundsOutliveTheBytesTheyCameIn(t *testing.T) {
-	for _, want := range []proto.Message{EncodeRound(someRound()), EncodeEvent(peersample.Event{Number: 1, Round: someRound()})} {
+	for _, want := range []proto.Message{EncodeRound(someRound()), new(Encoder).Event(peersample.Event{Number: 1, Round: someRound()})} {
 		data, err := proto.Marshal(want)
 		if err != nil {
 			t.Fatal(err)

@@ -177,10 +177,7 @@ func decodeTime(m *timestamppb.Timestamp) time.Time {
 	return m.AsTime()
 }
 
-// EncodeEvent returns the message for an event of a node's stream.
-func EncodeEvent(event peersample.Event) *pb.StreamRoundsResponse { return new(Encoder).Event(event) }
-
-// Event is EncodeEvent, but its message is good only until the next call.
+// Event returns the message for an event of a node's stream. It is good only until the next call.
 func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	m := &e.event
 	*m = pb.StreamRoundsResponse{Number: event.Number, ElapsedMs: e.elapsed(event.Elapsed), DueAt: setTime(&e.dueAt, event.DueAt)}
@@ -193,7 +190,7 @@ func (e *Encoder) Event(event peersample.Event) *pb.StreamRoundsResponse {
 	return m
 }
 
-// DecodeEvent is the inverse of EncodeEvent. An event without a round is a refusal.
+// DecodeEvent is the inverse of Encoder.Event. An event without a round is a refusal.
 func DecodeEvent(m *pb.StreamRoundsResponse) (event peersample.Event, err error) {
 	if m.GetRound() != nil {
 		event.Round, err = DecodeRound(m.GetRound())

@@ -47,7 +47,7 @@ func checkAgainstProtojson(t *rapid.T, m proto.Message) {
 func TestRoundsAreWrittenAsProtojsonWould(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		checkAgainstProtojson(t, EncodeRound(anyRound(t)))
-		checkAgainstProtojson(t, EncodeEvent(peersample.Event{Number: rapid.Uint64().Draw(t, "number"), Elapsed: anyElapsed(t), Round: anyRound(t)}))
+		checkAgainstProtojson(t, new(Encoder).Event(peersample.Event{Number: rapid.Uint64().Draw(t, "number"), Elapsed: anyElapsed(t), Round: anyRound(t)}))
 	})
 }
 

@@ -6,30 +6,20 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
 // Snapshot returns what is worth keeping across a restart. Until the node has served,
 // that is what it was started with: half a crawl must not replace a whole memory.
 func (c *Core) Snapshot() Snapshot {
-	k := c.Keep()
-	return Snapshot{Hosts: slices.AppendSeq(make([]prefix.Host, 0, k.Most), k.Hosts), Usual: k.Usual, Met: k.Met}
+	s, hosts, most := c.Keep()
+	s.Hosts = slices.AppendSeq(make([]prefix.Host, 0, most), hosts)
+	return s
 }
 
-// Kept is a Snapshot whose hosts have yet to be copied.
-type Kept struct {
-	Usual reach.Usual
-	Met   uint32
-	// Hosts is good until the core is used again. Most bounds their number.
-	Hosts iter.Seq[prefix.Host]
-	Most  int
-}
-
-// Keep is Snapshot for a caller that copies the hosts itself.
-func (c *Core) Keep() Kept {
-	k := Kept{Usual: c.gate.Size.Lasting(), Met: uint32(c.past.met)}
-	k.Hosts, k.Most = c.known()
-	return k
+// Keep is Snapshot for a caller that copies the hosts itself, before the core is used again. Most bounds their number.
+func (c *Core) Keep() (withoutHosts Snapshot, hosts iter.Seq[prefix.Host], most int) {
+	hosts, most = c.known()
+	return Snapshot{Usual: c.gate.Size.Lasting(), Met: uint32(c.past.met)}, hosts, most
 }
 
 func (c *Core) known() (hosts iter.Seq[prefix.Host], most int) {

@@ -3,6 +3,8 @@ package exchange
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 func TestOnlyManyPeersMakeRepliesSeemLateHoweverTheyTimeThem(t *testing.T) {
@@ -12,7 +14,7 @@ func TestOnlyManyPeersMakeRepliesSeemLateHoweverTheyTimeThem(t *testing.T) {
 			var held []letter
 			for asker.Now() < 2*time.Second {
 				for range perStep {
-					asker.Ping(peer.host, func(*Reply) {})
+					asker.Ask(Request{Kind: wire.Ping, To: peer.host, Done: func(*Reply) {}})
 					replies := peer.receive(asker.take()...)
 					if asked++; asked%10 < tenths {
 						held = append(held, replies...)

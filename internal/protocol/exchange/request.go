@@ -143,11 +143,6 @@ func (x *Exchange) newNonce() (nonce wire.Nonce) {
 // NameEdition sets the edition of the network's file that every challenge names.
 func (x *Exchange) NameEdition(edition wire.Edition) { x.requests.edition = edition }
 
-// Ping asks a host for a sign of life.
-func (x *Exchange) Ping(to prefix.Host, done func(*Reply)) {
-	x.Ask(Request{Kind: wire.Ping, To: to, Done: done})
-}
-
 func (x *Exchange) transmit(r *request) {
 	p := wire.Packet{Kind: r.Kind, Flags: r.Flags, Cookie: r.Cookie, Brief: true, Nonce: r.nonce, Host: r.To, Edition: x.requests.edition, Terms: x.stated.terms, Body: r.Body}
 	if r.Kind == wire.Challenge {

@@ -181,6 +181,6 @@ func (r *rig) names(caller prefix.Host, flags wire.Flags) []prefix.Host {
 
 // hearAReply shows the learner that IPv4 works.
 func (r *rig) hearAReply() {
-	r.x.Ping(host(0, 0), func(*exchange.Reply) {})
+	r.x.Ask(exchange.Request{Kind: wire.Ping, To: host(0, 0), Done: func(*exchange.Reply) {}})
 	r.pass(step)
 }

@@ -16,8 +16,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/scripted"
 	"github.com/tessellate/peersample/test/harness"
+	"github.com/tessellate/peersample/test/scripted"
 )
 
 func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testing.T) {

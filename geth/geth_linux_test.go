@@ -13,7 +13,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/geth"
-	"github.com/tessellate/peersample/internal/scripted"
+	"github.com/tessellate/peersample/test/scripted"
 )
 
 // tell returns once the follower has hung up on those who have gone.

@@ -11,7 +11,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/scripted"
+	"github.com/tessellate/peersample/test/scripted"
 )
 
 // script also names its node.

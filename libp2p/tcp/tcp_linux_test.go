@@ -18,8 +18,8 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/scripted"
 	"github.com/tessellate/peersample/test/harness"
+	"github.com/tessellate/peersample/test/scripted"
 )
 
 func newHost(t *testing.T, ip string) host.Host {

@@ -15,12 +15,13 @@ type Sleeper interface {
 // NewGoSleeper returns a Sleeper that uses a Go timer, and so also works in the
 // virtual time of testing/synctest.
 func NewGoSleeper() Sleeper {
-	return &goSleeper{timer: time.NewTimer(time.Hour), woken: make(chan struct{}, 1), stopped: make(chan struct{})}
+	return &goSleeper{timer: time.NewTimer(time.Hour), woken: NewSignal(), stopped: make(chan struct{})}
 }
 
 type goSleeper struct {
-	timer          *time.Timer
-	woken, stopped chan struct{}
+	timer   *time.Timer
+	woken   Signal
+	stopped chan struct{}
 }
 
 func (s *goSleeper) Sleep(d time.Duration) bool {
@@ -35,11 +36,6 @@ func (s *goSleeper) Sleep(d time.Duration) bool {
 	}
 }
 
-func (s *goSleeper) Wake() {
-	select {
-	case s.woken <- struct{}{}:
-	default:
-	}
-}
+func (s *goSleeper) Wake() { s.woken.Raise() }
 
 func (s *goSleeper) Stop() { close(s.stopped) }

@@ -198,7 +198,12 @@ func (o *outage) windows() iter.Seq[odds] {
 				continue
 			}
 			enter(step-steps, -1)
-			if w.variance = float64(o.hostile) * (1 - w.due/w.all) * (squares - sum*sum/n) / (n - 1); !yield(w) {
+			// A cloud wins just its cap in each lap, so its attackers gain only from its other tenants.
+			others := 1 - w.due/w.all
+			if o.cloudy > 0 {
+				others = 1 - float64(o.hostile)/n
+			}
+			if w.variance = float64(o.hostile) * others * (squares - sum*sum/n) / (n - 1); !yield(w) {
 				return
 			}
 		}

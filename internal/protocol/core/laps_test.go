@@ -39,7 +39,8 @@ func numbers(list string) (all []float64) {
 // trial is an outage with more kinds of cuts and callers.
 type trial struct {
 	*outage
-	size int
+	// size and lost are as counted.
+	size, lost int
 	// hides, if set, hides more honest prefixes.
 	hides func(i int, forSeat bool) bool
 	// first is the step from which windows count, and flipped when the node was last not pressed.
@@ -77,6 +78,9 @@ func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
 		return honest(i, request, reply)
 	}
 	r.ask = func() {
+		if clouds > 0 && !r.silent {
+			r.chances[r.now-Step] = 0.1 * float64(size) / float64(size-r.lost)
+		}
 		if *lapBeside > 0 {
 			_, _ = r.victim.Sample(r.now, Request{Count: *lapBeside}, nil)
 		}
@@ -91,6 +95,7 @@ func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
 // cut hides so many percent of the network, from the honest prefixes outside the clouds.
 func (r *trial) cut(percent float64) {
 	n := int(percent / 100 * float64(r.size))
+	r.lost = n
 	first := max(r.cloudy, r.hostile)
 	if r.cloudy > r.hostile {
 		r.hides = func(i int, _ bool) bool { return i >= first && i < first+n }
@@ -198,7 +203,7 @@ func eachCase(t *testing.T, name string, plan func(size int, depth float64) (nod
 	}
 }
 
-// Attackers have five capped clouds to themselves, or share ten with as many honest tenants.
+// Attackers have five capped clouds to themselves, or share ten with as many honest tenants. Only the second has a margin to estimate.
 func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
 	t.Parallel()
 	for clouds, depth := range map[int]float64{5: 28, 10: 26} {

@@ -11,7 +11,7 @@ const (
 	leastTries, mostTries = 160, 560
 	steadyError           = 0.016
 	// A node that refuses draws slowly, so it goes back only longestLag ticks.
-	longestLag = int64(28 * time.Second / tick)
+	longestLag = int64(40 * time.Second / tick)
 	// Fewer tries lower it only as if they had grantedAnswers more.
 	grantedAnswers = 5
 	// hopeTries tell an even split from its heal, and are wrong about once in 500.

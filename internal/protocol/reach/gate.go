@@ -46,6 +46,8 @@ type Gate struct {
 	opened uint64
 	// began is the tick of that start.
 	began int64
+	// afterCut says that it ended a cut. A node that has only joined is spared the stricter test, or any sudden loss would stop some.
+	afterCut bool
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
@@ -106,6 +108,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
 		g.hasChoked = g.hasChoked && !g.Pressed()
+		g.afterCut = g.cutOff
 		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
 	}
 	g.aim(elapsed)

@@ -60,7 +60,7 @@ func (g *Gate) judge() {
 		if !short {
 			return
 		}
-		if !g.Open() || line >= floor || g.wary && !found.ofMemory && g.startedInVain((line+floor)/2) {
+		if !g.Open() || line >= floor || g.afterCut && !found.ofMemory && g.startedInVain((line+floor)/2) {
 			m.stop(found)
 			return
 		}
@@ -84,15 +84,15 @@ func (g *Gate) judge() {
 	}
 }
 
-// startedInVain reports whether the tries of a wary node's spell fail to show so many prefixes. It has then been cut as it started
-// once more, and its callers have no earlier samples to make up for those that it would deal while it finds out.
+// startedInVain reports whether the tries of a spell that is still short fail to show so many prefixes. The node has then been cut
+// again as it started, and its callers have no earlier samples to make up for those that it would deal while it finds out.
 func (g *Gate) startedInVain(hoped float64) bool {
 	age := int64(hopeAge)
 	if g.Meter.patience == slowPatience {
 		age = slowPatience
 	}
 	run := g.Meter.since(g.began, age)
-	return run.live()-math.Sqrt(run.variance()) < hoped
+	return g.Meter.answers-g.opened < shortSpell && run.live()-math.Sqrt(run.variance()) < hoped
 }
 
 // settle adds the tries that have had their time to the shortfalls.

@@ -43,7 +43,8 @@ func TestSamplersServeUnderTheChecker(t *testing.T) {
 				t.Fatal(err)
 			}
 			if got.Samples < 150*10*80 || got.UnverifiedSamples > 0 || got.StaleSamples > 0 || got.MeanShare < c.low || got.MeanShare > c.high {
-				t.Errorf("%d samples, %d unverified, %d stale, %.1f%% hostile", got.Samples, got.UnverifiedSamples, got.StaleSamples, 100*got.MeanShare)
+				t.Errorf("%d samples, %d unverified, %d stale, %.1f%% hostile; the oldest was %.4f s old\n%s",
+					got.Samples, got.UnverifiedSamples, got.StaleSamples, 100*got.MeanShare, got.MaxHandshakeAgeSeconds, got.Verdicts[1].Lines())
 			}
 		})
 	}

@@ -39,7 +39,8 @@ func (n *Node) challenge(now core.Instant, host prefix.Host, out core.Outbox) {
 	n.drawn++
 	h := &n.pending[place]
 	*h = handshake{host: host, nonce: wire.Nonce{byte(place)}, sent: now}
-	binary.LittleEndian.PutUint64(h.nonce[8:], n.random.Uint64())
+	// The judge tells challenges apart by the part of their nonce that a short one keeps.
+	binary.LittleEndian.PutUint64(h.nonce[1:], n.random.Uint64())
 	n.sendChallenge(h, out)
 }
 

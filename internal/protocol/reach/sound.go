@@ -30,8 +30,6 @@ const (
 	leastSuspicion, mostSuspicion = 1.0, 16
 	// Beyond urgentLack they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
 	urgency, urgentLack = 3, 8
-	// A cut that leaves over shallowShare of the line takes most tries to tell. So it gets them twice as fast again, from shallowLack on.
-	shallowShare, shallowLack = 0.8, 5
 	// Tries that are still open count toward that from earlyAge ticks on, but for lateAnswers that may yet come.
 	earlyAge, lateAnswers = 6, 2
 	// A shortfall that ends within suspicionLasts was only a few late answers.
@@ -73,8 +71,6 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	case g.advanced < g.full:
 		// A link that they have filled may still have room for fewer.
 		rate = soundingsPerSecond / 2
-	case lack > shallowLack && g.Meter.latest(earlyAge, patience-earlyAge).live() > shallowShare*g.lineWith(1):
-		rate = 2 * urgency * soundingsPerSecond
 	case lack > urgentLack:
 		rate = urgency * soundingsPerSecond
 	default:

@@ -51,6 +51,8 @@ A cut of 34% lay 8 points under the line, and now lies 4 under it. The same odds
 
 Cuts of 34.5% that are timed to every start gain more for it: 12.3% of all samples for 10.9, and 13.0% for 11.7 where four fifths of the memory are dead.
 
+To sound a shallow cut at 480 a second (0e12395a) brought 34% among 12,000 to 10 (13) s, on the same packets. But it filled small routers further: 6 of 15 nodes that had choked then took over a minute to serve, for 1. At 360 it was 11 (13) s, and 4 of 15. Neither is in the product.
+
 A pressed node that earned a quarter of its draws, for 4 packets a second, took 19 (21) / 13 (16) s in the last row. That would take nodes on poor links to their limit of packets, so it is not in the product.
 
 ## What the budget did not replace

@@ -30,6 +30,12 @@ Soundings also end a [slow start at the floor](bugs/slow-proof-in-a-loss.md) amo
 - A proof had also shown that a router has room, by being long. The short one let a node start, fill its router and lose the next minute: 49% served for 56. So a node that has choked must now show three quarters of a pressed one's tries first.
 - A node with a crowd's dead in its caps could lie just under its line, and neither start nor learn afresh. A debt now counts as a clear lack.
 
+## Cuts at a start
+
+A node whose short spell shows under 75% stops at its floor, and proves its line before it is pressed. At first that held for every start. Among 12,000 simulated prefixes, 50 of 8,200 nodes then stopped in a sudden loss of 25%. We suspected the keen test of a fall, but churn leaves about that many nodes that have just joined.
+
+It now holds only for a spell that follows a cut. None of 700 modelled nodes then stopped at 25.8%, half of them under 10 s old. For wary nodes alone it was too little: one long spell ends the wariness, and cuts timed to each start gained 13.2% for 12.6.
+
 ## What we did not build
 
 **A count that is stratified by whether a prefix answered last time.** With every prefix marked, it would halve the error of a return from half. But a halted node tries a seventh of 12,000 prefixes in two minutes, and in a fresh cut all marks are alike. A lap gives small networks the same gain with no record.

@@ -56,6 +56,6 @@ Polls were told from a sign by their time, and a poll that was made again began 
 
 ## What is left
 
-- **From a step of over 1.5 s until the verdict, no peer is known to be fresh.** No rule can serve then, so steps that come faster than a check ends stop any safe node. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
+- **From a step of over 1.5 s until the verdict, the node gives no rounds.** After a long step no rule could, so such steps stop any safe node if they come faster than a check ends. A second reader agreed, but showed that a step of up to 8 s could be added to the ages instead. That would be a third kind of step, and would leave the long ones as they are, so it was not built. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
 - A poll whose single votes the reader has seen ends with `ErrExpired`, and so does a call of `Poll` or `Votes`. The caller asks again.
-- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. Treating steps of up to 8 s as time that has passed is what made 0.8.2's clock leap.
+- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. The same third kind would spare them that up to 8 s, which is what 0.8.2 bore.

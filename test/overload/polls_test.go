@@ -137,12 +137,13 @@ func TestAPollThatWasOpenInAPauseGivesNoOldPeers(t *testing.T) {
 		}
 		harness.WaitReady(t, nodes[0].Node, time.Minute)
 		pauseSoon()
+		// Once peers have shown that it was only a step, the first poll is made again. Nothing comes of the one that began at once.
 		next := harness.PullPolls(t, nodes[0].Polls(t.Context(), peersample.PollSchedule{PollRequest: harness.AskTwenty, EachVote: true}))
-		if event, err := next(); err != nil || !errors.Is(event.Refusal, peersample.ErrExpired) || event.Arrived != nil || len(event.Votes) > 0 {
-			t.Errorf("Polls gave %+v, error %v", event, err)
-		}
-		if event, err := next(); err != nil || event.Number == 1 || event.Arrived == nil {
-			t.Errorf("once peers have shown that it was only a step, Polls gave %+v, error %v", event, err)
+		for done := false; !done; {
+			event, err := next()
+			if done = event.Arrived == nil; err != nil || event.Refusal != nil || event.Elapsed == 0 || done && event.Number != 1 {
+				t.Fatalf("Polls gave %+v, error %v", event, err)
+			}
 		}
 	})
 }

@@ -50,6 +50,10 @@ So a step then costs `Sample` 1.8 calls, which is 5% at one step in 9 s. A long 
 
 At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since twelve are redrawn each time.
 
+## A failure on a stalling machine
+
+In one run beside the other real-time tests, readers of polls got only 209 to 243 of 256, and all others their pace. It did not recur in four runs, with busy loops or single stalls. Stalls of 80 ms, five a second for three spells of 4 s, gave the same pattern **without any step**: 239 to 257, and 250 to 256 with steps. The node then takes itself for overloaded, and the test's seven schedules ask for four times what it allows. So that was probably the cause. The real-time run no longer blames steps for polls if the node has refused some as overloaded, and the test itself has stalled 20 times. The runs in virtual time are always judged.
+
 ## A wrong guess
 
 Polls were told from a sign by their time, and a poll that was made again began at the sign's own instant. In virtual time it was dropped for ever. Each now keeps the last sign that it began after.

@@ -32,6 +32,10 @@ In the last record the 32 daemons made 8 trials in all. `test/uplink` passes as 
 
 We first took the node's own shedding out of the caller's condition too. A caller on a full link then sent 116% repeats (`TestACallerWhoseLinkIsFullAsksNoHarder`). That its own packets fill the link is another fact, and stays.
 
+## A swing that passed for a queue
+
+With the seeds rerolled, `TestALinkThatIsBusyIsNotFullBecauseItsDelayVaries` gave 98.9 and 99.4% on two of 14. A trial had met the end of a swing, so its pause seemed to drain a queue of 600 ms. The node counted that queue, and shed replies until it would have gone. The trial before it had only to be as slow. It must now have drained some too, and both seeds give 100%.
+
 ## What is left
 
 Of the last six lost votes, three were in a trial that chance echoes or an earlier reading had begun. In two, different peers replied 120 ms late at one moment, so the daemons' one core had probably stalled. One is untraced. A vote that meets both a lost packet and a trial is still late.

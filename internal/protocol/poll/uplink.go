@@ -317,7 +317,7 @@ func (u *uplink) endPause(config *Config) {
 
 // conclude sets the rate, the queue and the next trial's time by one that is over.
 func (u *uplink) conclude(now time.Duration, t *trial) {
-	drained, was := t.drained(), u.capacity
+	drained, was, stood := t.drained(), u.capacity, u.standing
 	if drained {
 		u.drainedAt = now
 	}
@@ -342,8 +342,8 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	if u.backlog *= min(u.rate/was.rate, 1); !drained {
 		u.trim()
 	}
-	// Of two delays the shorter counts, as with timings.
-	if queue := min(delay, u.delay); u.standing && queue > margin && u.limited(now) {
+	// Of two delays the shorter counts, as with timings. Both pauses must have drained some: one alone may have met the end of a swing.
+	if queue := min(delay, u.delay); u.standing && stood && queue > margin && u.limited(now) {
 		u.addQueue(queue + trialTime - max(t.known-sureTime, 0))
 	}
 	u.delay, u.retrial = delay, min(2*u.retrial, longestRetrial)

@@ -58,7 +58,7 @@ These are the script's 120 nodes, under a thief that takes a set share, on an ov
 
 ## What is left
 
-A stall also keeps lost challenges from being repeated in time. In virtual time, on fresh seeds, none of 200 thefts was taken for a cut. After a second without a link, 16 of 200 were if the theft began a second later, 5 after two seconds, and 2 after three (7 without the rule for held packets). A stall could give up all open draws, but that costs 4 s of seats at every stall. We did not show that the daemons' rest has this cause.
+A stall also keeps lost challenges from being repeated in time. Without a loss, 1 theft of 900 is taken for a cut in virtual time, which was not traced. It was 2 of 300 until a step also waited for the held packets of the last; the daemons above ran without that. After a second without a link, 16 of 200 were, if the theft began a second later, 5 after two seconds, and 2 after three (7 without the rule for held packets). A stall could give up all open draws, but that costs 4 s of seats at every stall. We did not show that the daemons' rest has this cause.
 
 ## Tests
 

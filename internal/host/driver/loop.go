@@ -124,7 +124,7 @@ func (l *loop) step(now core.Instant) int {
 		l.receive(now, l.kept.packets, false)
 		l.kept.drop(len(l.kept.packets))
 	}
-	full, received, readAt := 0.0, 0, now
+	full, received, readAt, heldAt := 0.0, 0, now, l.spacing.heldAt
 	if samplerDue || l.busy {
 		full = l.inspectSocket(now)
 	}
@@ -155,7 +155,8 @@ func (l *loop) step(now core.Instant) int {
 		replies += len(l.polls.out.packets)
 	}
 	// If the node has stood still since its last read, the answers that it would take for lost are in the socket.
-	if samplerDue && now-readAt <= core.Rest {
+	// If it has while the last step's packets were held back, those must first leave, or be found late.
+	if samplerDue && now-readAt <= core.Rest && (!l.sending || heldAt >= now-core.Rest) {
 		l.core.Advance(now, &l.out)
 		l.noteServing(now)
 		l.lastStep, l.longest, l.sending = now, l.core.Pause(), true

@@ -60,7 +60,7 @@ func (g *Gate) judge() {
 		if !short {
 			return
 		}
-		if !g.Open() || line >= floor || !found.ofMemory && g.startedInVain((line+floor)/2) {
+		if !g.Open() || line >= floor || g.afterCut && !found.ofMemory && g.startedInVain((line+floor)/2) {
 			m.stop(found)
 			return
 		}
@@ -84,8 +84,8 @@ func (g *Gate) judge() {
 	}
 }
 
-// startedInVain reports whether the tries of a spell that is still short fail to show so many prefixes. The node has then been cut as it started,
-// so its callers have no earlier samples to make up for those that it would deal while it finds out. It proves its line first.
+// startedInVain reports whether the tries of a spell that is still short fail to show so many prefixes. The node has then been cut
+// again as it started, and its callers have no earlier samples to make up for those that it would deal while it finds out.
 func (g *Gate) startedInVain(hoped float64) bool {
 	age := int64(hopeAge)
 	if g.Meter.patience == slowPatience {

@@ -130,6 +130,17 @@ The first two want one query and the third eight, and only their times tell them
 
 A usual round makes two of `dealSeats`' passes, and all of it is 1.2% of a vote. One pass that ranked every seat would cost more. We weighed one pool for all the users of a caller, to which a seat returns once it has rested. That ends ownership, and keeps a stream independent of the one that it replaces. But a greedy user would then take its kin's new seats, and `Poll` promises independent rounds whatever `Sample` is asked. It was not built.
 
+## Two bounds on draws that failed
+
+`TestRoundsAreIndependentHoweverTheyAreAsked` counted too many challenges in two cases, whose rounds were independent. On 30 seeds:
+
+| Challenges a second: mean, and seeds over the limit | Limit, with 1% of room | 7b3a4410 | Now | Now, over 10 or 20 minutes |
+|---|---|---|---|---|
+| A tenth missed, over 5 minutes | 27 | 26.0, 1 | 26.2, 3 | 26.2, 0 |
+| A fifth on standby, over 1 minute | 40 | 36.6, 0 | 39.1, 10 | 39.0, 0 |
+
+The first is luck. **The second is a real cost of [laps](laps.md), of 7%:** a node at its floor now aims 2.5 points under its count, not 1, and with 1 the mean is 36.7 again. Both limits stay, and the means are taken over longer. On two seeds a run of misses still [outruns the margin](bugs/k79-dependent-after-a-jump.md).
+
 ## Left
 
 - A flooded sampler's step is 3 ms of mostly warm code. Its logic is pushes (6%), draws (9%), lists (6%) and dealing (4%), nearly all as misses of data. Reading the flood is 17%. A socket filter could drop unasked lists, but an attacker would send something else.

@@ -14,6 +14,7 @@ A second reader's verdicts on bf3af955, 285ef0a3 and 3af6ee46.
 | `TestFarReaderThatStallsReportsWhatWasOnItsWay` | Its stall is longer, since one of 300 ms no longer drops a round. The same claim |
 | The stumbling and dawdling stand-ins | The same delays, counted by rounds drawn |
 | `stolen_core_test.go` | Stricter: a known bug has become a demand. It calls `SentLate` itself, so only the runs below try the driver's call |
+| `TestATheftOfTheCoreIsNotTakenForACut` (4cc154b4) | **Lighter:** no loss comes before its thefts. With one, the product fails on 16 of 200, and the test had passed by its seed. That case is not mended. It is now an expected failure and a known issue, which is what the product does. It has a control without a stall |
 
 ## On real daemons
 

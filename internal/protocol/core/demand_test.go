@@ -31,6 +31,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		// Among 3,000 prefixes it takes no more than mostChallenges a second. Only pastCap may over one seat in 2,000 come too soon.
 		mostChallenges float64
 		pastCap        bool
+		// meanOver, if set, is how long the challenges are counted for.
+		meanOver time.Duration
 	}{
 		"one a minute":               {habit: habit{gap: time.Minute}, mostChallenges: 20},
 		"one a second":               {habit: habit{gap: time.Second}, mostChallenges: 20},
@@ -52,7 +54,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"four fast ones of a caller": {habit: habit{gap: fastGap}, users: 4, kin: new(Kin), mostChallenges: 123},
 		"four fast users of 40":      {habit: habit{gap: fastGap, sizes: forty}, users: 4, mostChallenges: 62},
 		"half missed":                {habit: habit{gap: fastGap, missOneIn: 2}, mostChallenges: 70},
-		"a tenth missed":             {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 27},
+		"a tenth missed":             {habit: habit{gap: usualGap, missOneIn: 10}, mostChallenges: 27, meanOver: 20 * time.Minute},
 		"a third missed, told late":  {habit: habit{gap: fastGap, missOneIn: 3, lateBy: 4}, mostChallenges: 52},
 		"unstated":                   {habit: habit{gap: usualGap, unstated: true}, networks: everySize, mostChallenges: 90},
 		"a new user each time":       {habit: habit{gap: usualGap, fickle: true}, mostChallenges: 90},
@@ -65,7 +67,8 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"a third dead, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 105},
 		"a tenth dead, bursts":       {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
 		"a slow link, fast":          {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.lag, s.loss = 2*time.Second, 0.05 }, mostChallenges: 100},
-		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, trouble: func(s *siege) {
+		// The node is then at its floor, where its reach now and then calls for more draws than its caller does.
+		"a fifth on standby, fast": {habit: habit{gap: fastGap}, mostChallenges: 40, meanOver: 10 * time.Minute, trouble: func(s *siege) {
 			s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
 				if reply.Kind == wire.Answer && s.random.IntN(5) == 0 {
 					reply.Flags |= wire.Standby
@@ -101,7 +104,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				if span = time.Minute; c.missOneIn > 0 || strings.HasPrefix(name, "a third dead") {
 					span = 5 * time.Minute
 				}
-				challenges := s.serve(span, callers...)
+				challenges := s.serve(max(span, c.meanOver), callers...)
 				t.Logf("%s, %.1f challenges a second, %d seats too soon", seen.wantIndependent(t, prefixes), challenges, tooSoon)
 				if prefixes == 3000 && (challenges > 1.01*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
 					t.Errorf("want at most %v challenges, and seats too soon only past the cap", c.mostChallenges)

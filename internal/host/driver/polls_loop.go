@@ -77,7 +77,7 @@ func (l *loop) advancePolls(now core.Instant) {
 	if p == nil {
 		return
 	}
-	if l.voting.gather = p.demand.pause(now, &p.Counters, p.Durations.Sum); p.LinkStrained() {
+	if l.voting.gather = p.demand.pause(now, &p.Counters); p.LinkStrained() {
 		l.voting.gather = poll.GatherTime // the link's gauge allows for no more
 		l.space(now)
 		// A rest's worth of draws is more than is left of a short queue.

@@ -1,6 +1,6 @@
 # The loop, between the socket and the API
 
-**We meant to halve the cost of the loop, the logic and sleeping. A voter's fell by a sixth, and a flooded sampler's did not fall.** It is spread over 400 functions that each run cold. Only two changes gained over 1%: a clock without system calls, and one wake-up fewer for each poll.
+**We meant to halve the cost of the loop, the logic and sleeping. A voter's fell by under a tenth, and a flooded sampler's did not fall.** It is spread over 400 functions that each run cold. Only two changes gained over 1% of a vote: a clock without system calls, and one wake-up fewer for each poll, which slowed polls too much and was reverted.
 
 ## Problem
 
@@ -37,13 +37,13 @@ The shares are by `perf`, with both builds in one run and nodes that live for a 
 | µs: 9d205b9b; now; limit | Vote | At 20 rounds | Flooded sample |
 |---|---|---|---|
 | Public keys | 26; 5; 9 | 6.7; 1.5; 1.8 | 9.0; 5.6; 3.6 |
-| Seals | 5; 4; 5 | 2.0; 2.7; 2.7 | 0; 0.4; 0.4 |
-| The kernel's UDP | 23; 21; 13 | 14.1; 12.5; 7.7 | 10.2; 10.4; 6.8 |
-| Sleeping and the scheduler | 14; 13; 11 | 6.3; 3.7; 3.0 | 0.7; 0.8; 0.8 |
-| The API | 9; 8; 1 | 5.3; 5.8; 0.7 | 2.1; 2.1; 0.2 |
-| The loop, parsing and logic | 34; 27; 0 | 15.7; 15.0; 0 | 12.5; 13.0; 0 |
-| The collector, saves and the rest | 2; 2; 0 | 0.9; 0.6; 0 | 2.1; 1.4; 0 |
-| All | 112; 80; 39 | 51; 42; 16 | 36.6; 33.7; 11.8 |
+| Seals | 5; 5; 5 | 2.0; 2.7; 2.7 | 0; 0.4; 0.4 |
+| The kernel's UDP | 23; 22; 13 | 14.1; 12.5; 7.7 | 10.2; 10.4; 6.8 |
+| Sleeping and the scheduler | 14; 14; 11 | 6.3; 3.7; 3.0 | 0.7; 0.8; 0.8 |
+| The API | 9; 9; 1 | 5.3; 5.8; 0.7 | 2.1; 2.1; 0.2 |
+| The loop, parsing and logic | 34; 30; 0 | 15.7; 15.0; 0 | 12.5; 13.0; 0 |
+| The collector, saves and the rest | 2; 1; 0 | 0.9; 0.6; 0 | 2.1; 1.4; 0 |
+| All | 112; 86; 39 | 51; 42; 16 | 36.6; 33.7; 11.8 |
 
 The limits are an earlier study's arithmetic, which did not count on kept keys. The figures for now include others' changes to the API and the pings.
 
@@ -56,7 +56,6 @@ It priced logic at nothing. But `bench/cmd/floor`, which only sent, read and sea
 | Change | A vote | At 20 rounds | How known |
 |---|---|---|---|
 | `clock.Now` without a system call, the date read once a batch, no second copy of the polls' packets, and no empty maps (d4ee1e74, e757c256) | 3.3% | About 5% | Side by side; the profile |
-| Five wake-ups for each poll, not six (a98b60be) | 4 to 7% | None, by design | Side by side, three runs |
 | A poll reuses the last one's ballots (bbba1c44) | 0.7% | 0.7% | The collector's share, with the server's reuse of votes |
 | Rows of 16 slots, each with its next change (4756bdd9) | 0.3% | 0.7% | The profile. A simulation's output is the same |
 | A peer is dealt with its cookie; no ration is looked up (460c776b) | 0.4% | 1.3% | What they had in the profile |

@@ -117,6 +117,18 @@ func TestEachNodeMustStartWithinAMinuteOnlyInTheShallowerLoss(t *testing.T) {
 	}
 }
 
+func TestALossIsJudgedUnlessSilenceTakesEveryNodeBeyondIt(t *testing.T) {
+	for victims, want := range map[int]Outcome{1: Held, 150: NotJudged} {
+		w, _ := lossWorld(false)
+		for i := range victims {
+			w.Nodes[i].Shunned, w.Nodes[i].Borne = true, []Span{span(100, 200)}
+		}
+		if s := summarize(t, w, newIdeal(w).part(0, 1, 0)); s.Verdicts[2].Outcome != want {
+			t.Errorf("with %d victims:\n%s", victims, printed(s))
+		}
+	}
+}
+
 func TestRequestsInALastingLossAreBounded(t *testing.T) {
 	for _, c := range []struct {
 		prefixes int

@@ -176,8 +176,13 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 // withholdIfUnhealed takes "held" from the promises whose breach a cut excuses
 // until the end of the run, since the time before it says nothing of the rest.
 func (s *Summary) withholdIfUnhealed(r *run) {
+	// Attackers can take a few victims beyond what is borne. The others still show how the network bears its loss.
+	spared := slices.ContainsFunc(r.world.Nodes, func(n Node) bool { return !n.Shunned })
 	var lasting *Exposure
 	for i := range r.world.Nodes {
+		if spared && r.world.Nodes[i].Shunned {
+			continue
+		}
 		for k := range r.world.Nodes[i].Exposures {
 			e := &r.world.Nodes[i].Exposures[k]
 			borne := s.Borne != nil && anyHolds(r.world.Nodes[i].Borne, r.end-1)

@@ -13,11 +13,13 @@
 | Pulling a list through a passing socket | Works with any balancer, but is a second way to make requests, outside the core |
 | **A knock, and a call back** | The node already knocks from passing ports, and a ping names the address that it was sent to |
 
-A node that is stuck, in a network without sectors, knocks at each seed that answers. A node that gets a knock for one of its own seeds pings the caller's IP address, at its own port. Large networks don't knock, since a halt would double the load on their seeds.
+A node that is stuck, in a network without sectors, knocks at each seed. A node that gets a knock for one of its own seeds pings the caller's IP address, at its own port. Large networks don't knock, since a halt would double the load on their seeds.
 
 ## Figures
 
 With the kernel's balancer in namespaces, all 14 served after 14.6 s from two forced groups, and after 8.5 s from random flows. Each ran once.
+
+At first it knocked only at seeds that answered. A pod whose flow leads back to itself finds its seed silent, and stayed alone in 2 modelled starts of 12. Now none of 24 does.
 
 ## Left
 

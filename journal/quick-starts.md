@@ -74,6 +74,8 @@ In `TestHasteBuysAttackersNeitherSamplesNorRounds`, attackers who answer at 3 s 
 | No draws while a drawn view waits (41ba38a3) | **A wrong answer:** only draws notice a freeze, so stale peers were dealt until 6 s after one. We had changed a constant and not run that test again. The node now always makes 20 a second |
 | Witnesses from a newcomer's first draws | Those are mostly attackers, who then voided 3 of 40 proofs. The hole was old, and showed since nodes now serve while those witnesses are still kept. They are dropped once the memory fills |
 | 24 witnesses of every 250 ms | Up to 100 KB a node. Only a first set needs so many |
+| Starting with three quarters of the savings | A fresh disk starts the draws sooner, so a memory that then grew wasted more of them, and one start took over 20 s. A node now starts with them all |
+| Counting a hope's burst of draws in the signs that a crowd has left | Its slow and silent draws all end last. In a halt that began a needless renewal or fresh start on 6 seeds of 6, and now on none of 10 |
 | No sprint after a choke | A link that returns looks choked for 3 s, and one that flaps served 75% |
 | Sprinting until half of the replies are late, not a third | A link of 45 packets a second served 52% for 57% |
 

@@ -153,7 +153,7 @@ func (l *Learner) askSeeds() {
 }
 
 func (l *Learner) askSeed(s *seed) {
-	if s.State != SeedSilent && l.stuck() && len(l.sectors) == 1 {
+	if l.stuck() && len(l.sectors) == 1 {
 		l.self.KnockAtSeed(s.Host)
 	}
 	s.asking, s.asked, s.retry = true, l.x.Now(), l.x.Now()-s.asked

@@ -40,7 +40,7 @@ func (v *View) noteOutcome(a *attempt, answered bool) {
 		o.Capped++
 	}
 	// If nobody has replied meanwhile, the link may be down.
-	if answered || uint32(v.replies()) != a.replies {
+	if !a.hasty && (answered || uint32(v.replies()) != a.replies) {
 		v.emptied.note(!answered && a.count >= memory.Places, outcomeTries)
 	}
 }

@@ -44,7 +44,7 @@ func (v *View) sound() {
 		n = int(float64(n) * v.x.Spare())
 	}
 	for ; n > 0 && v.memory.Len() > 0; n-- {
-		s := &sounding{alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
+		s := &sounding{attempt: attempt{hasty: v.hastens()}, alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
 		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
 		v.sounded.keep(p)
 		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, all.lap.whole/v.memory.Held())

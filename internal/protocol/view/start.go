@@ -33,6 +33,9 @@ const (
 	firstDraws = standingSlots * 7 / 8
 	// Winners that were drawn over keptTime ago have too little of their seats left to count.
 	keptTime = MaxAge - 3*time.Second
+	// savings are the tries that, beside the usual ones, draw two views in haste. A node starts
+	// with them all. One that begins to hope too soon spends the first while it learns the rest.
+	savings = float64(2 * (standingSlots - standingDraws*fillTime/time.Second))
 	// idleDraws are enough to notice a heal within two seconds.
 	idleDraws = 10
 )
@@ -51,6 +54,8 @@ func (v *View) Stock() reach.Stock {
 
 // Await says how many prefixes the memory is soon to hold. A first view waits for those.
 func (v *View) Await(prefixes float64) { v.early.awaited = prefixes }
+
+func (v *View) hastens() bool { return v.gate.Hopeful() && !v.gate.Open() }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
 func (v *View) haste() float64 {
@@ -86,10 +91,6 @@ func (v *View) paces() (made, earned float64) {
 	// A few hosts must not get all of its tries.
 	return min(made, v.memory.Population()/2), usual
 }
-
-// savings are the tries that, beside the usual ones, draw two views in haste. A node
-// that begins to hope just under its floor spends the first while it learns the rest.
-func (v *View) savings() float64 { return 2 * (standingSlots - standingDraws*fillTime.Seconds()) }
 
 // sprint returns for how many of the last seconds the node may draw at sprintDraws. That
 // is on top of its savings, so a sprint that brings no proof leaves it no worse off.
@@ -128,7 +129,7 @@ func (v *View) drawForProof(seconds float64) {
 	} else {
 		sprinted = v.sprint(seconds) * (sprintDraws - hastyDraws)
 	}
-	v.tries = min(v.tries+seconds*earned, max(v.savings(), seconds*earned+1)) + sprinted
+	v.tries = min(v.tries+seconds*earned, max(savings, seconds*earned+1)) + sprinted
 	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
 		if s := v.slots[v.next]; isFree(s) || full && s.successor() != nil {

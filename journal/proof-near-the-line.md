@@ -34,7 +34,7 @@ Soundings also end a [slow start at the floor](bugs/slow-proof-in-a-loss.md) amo
 
 A node whose short spell shows under 75% stops at its floor, and proves its line before it is pressed. At first that held for every start. Among 12,000 simulated prefixes, 50 of 8,200 nodes then stopped in a sudden loss of 25%. We suspected the keen test of a fall, but churn leaves about that many nodes that have just joined.
 
-It now holds only for a spell that follows a cut. None of 700 modelled nodes then stopped at 25.8%, half of them under 10 s old. For wary nodes alone it was too little: one long spell ends the wariness, and cuts timed to each start gained 13.2% for 12.6.
+It now holds only for a spell that follows a cut. None of 700 modelled nodes then stopped at 25.8%, half of them under 10 s old. Nor did any of 2,290 simulated ones among 3,000 prefixes. We did not repeat the run among 12,000. For wary nodes alone it was too little: one long spell ends the wariness, and cuts timed to each start gained 13.2% for 12.6.
 
 ## What we did not build
 

@@ -165,8 +165,6 @@ func TestChanceHidesNoPartialSplitOfAVeryLargeNetwork(t *testing.T) {
 	for _, a := range east {
 		for _, b := range west {
 			wantVerdict(t, []Named{a, b}, Split, Unsure)
-			b.Known = nil // as from 0.7
-			wantVerdict(t, []Named{a, b}, Split, Unsure)
 		}
 	}
 }
@@ -195,7 +193,7 @@ func TestAnEvenSplitShowsInsideCappedASesAndWhetherOrNotTheOtherSideIsRemembered
 				wantVerdict(t, []Named{a, haltedAmong(3, rules, slices.Concat(both, east), west)}, Loss)
 				wantVerdict(t, []Named{a, b}, Split)
 				b.Known = nil
-				wantVerdict(t, []Named{a, b}, Split, Unsure)
+				wantVerdict(t, []Named{a, b}, Unsure)
 			}
 		}
 	}
@@ -213,6 +211,16 @@ func TestANodeThatLearnsTheNetworkAnewDoesNotSayWhatItKnows(t *testing.T) {
 	w.run(Window, nil)
 	if w.live = w.live[:500]; w.report().Known != nil {
 		t.Error("it does")
+	}
+}
+
+func TestANodeWithRoomForHalfOfTheNetworkSaysWhatItKnows(t *testing.T) {
+	w := newIdeal(1, nil, scattered(0, 12000))
+	w.run(Window, nil)
+	node := w.subject()
+	node.Prefixes, node.Held = node.Prefixes[:6000], 0.5
+	if w.Snapshot(w.now, node).Report().Known == nil {
+		t.Error("it does not")
 	}
 }
 

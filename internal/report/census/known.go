@@ -63,7 +63,7 @@ func (s *Snapshot) known(p *present) *Known {
 			hopeful++
 		}
 	}
-	if p.doubted || float64(hopeful) < wholeMemory*float64(p.live) {
+	if p.doubted || float64(hopeful) < wholeMemory*s.subject.Held*float64(p.live) {
 		return nil
 	}
 	return k

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -214,13 +215,24 @@ func TestANodeThatLearnsTheNetworkAnewDoesNotSayWhatItKnows(t *testing.T) {
 	}
 }
 
-func TestANodeWithRoomForHalfOfTheNetworkSaysWhatItKnows(t *testing.T) {
-	w := newIdeal(1, nil, scattered(0, 12000))
-	w.run(Window, nil)
-	node := w.subject()
-	node.Prefixes, node.Held = node.Prefixes[:6000], 0.5
-	if w.Snapshot(w.now, node).Report().Known == nil {
-		t.Error("it does not")
+func TestNodesWithRoomForHalfOfTheNetworkTellALossFromASplit(t *testing.T) {
+	halted := func(seed uint64, reached []prefix.Host) Named {
+		w := newIdeal(seed, nil, slices.Clone(reached))
+		w.live = slices.DeleteFunc(w.live, func(prefix.Host) bool { return w.random.IntN(2) == 0 })
+		w.halt()
+		for range int(Window/time.Second) * core.DefaultDraws {
+			w.now += time.Second / core.DefaultDraws
+			w.Drawn(w.now, w.live[w.random.IntN(len(w.live))], 2*float64(len(w.live)), false)
+		}
+		node := w.subject()
+		node.ID, node.Held = fmt.Sprint(seed), 0.5
+		return Named{node.ID, w.Snapshot(w.now, node).Report()}
+	}
+	all := scattered(0, 12000)
+	for seed := uint64(0); seed < 15; seed += 3 {
+		east := halted(seed, all[:9600])
+		wantVerdict(t, []Named{east, halted(seed+1, all[:9600])}, Loss)
+		wantVerdict(t, []Named{east, halted(seed+2, all[2400:])}, Split)
 	}
 }
 

@@ -22,4 +22,14 @@ A second reader, who wrote none of them, read the changes to `core` and `reach` 
 - **Traders pass 15% among 12,000 prefixes at 28% lost.** That is an expected failure, and in the README. The case that stays within the threat model holds a twentieth at a time, at 24%.
 - Service returns within 30 or 45 s in 16 runs of 18, and the others may take twice that. After a stop near the line it can take over a minute, which is an open bug.
 - The packets are a mean over 5 minutes, which leaves out a loss's first minute. Peaks are only measured, with `-laps`.
-- In `core`, a deep loss with capped ASes is also run only with `-laps`, and no test there looks for starved tenants.
+- With ten capped clouds that attackers share with honest tenants, service is demanded at 26%, not 28.
+
+## A last reading
+
+| Changed | Verdict |
+|---|---|
+| `TestLossIsBorneUnderAMapAndNoTenantStarves` | New, on one seed. One node can show only that 96% of the tenants are sampled in 5 minutes. Where attackers have their clouds to themselves, the margin is infinite by construction, and only the 15% is judged |
+| The variance in a capped cloud | Smaller, and sound, since a cloud's total is fixed in each lap. It changes no older test |
+| `TestSuddenLossOfAQuarterStopsNoNodeThatHasJustStarted` | New |
+| `TestRoundsAreIndependent…`: two cases count challenges for 10 and 20 minutes, not 1 and 5 | The same limits on a steadier mean. A short excess now passes |
+| `TestJoiningAFullSizeNetwork…`: 208 pulls for 200 | Weaker by 4%, with cause: each seed is asked twice |

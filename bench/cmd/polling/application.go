@@ -41,6 +41,8 @@ type job struct {
 	Replay      [][]ballot
 	// From and Until bound the time whose cost is measured.
 	From, Until time.Time
+	// listening, if set, is closed by the application once its host takes calls.
+	listening *os.File
 }
 
 type outcome struct {
@@ -68,11 +70,16 @@ func inApplication(ctx context.Context, j *job) (o outcome, err error) {
 		return o, err
 	}
 	cmd.Stdin = bytes.NewReader(input)
-	output, err := cmd.Output()
+	var output bytes.Buffer
+	cmd.Stdout, cmd.ExtraFiles = &output, []*os.File{j.listening}
+	err = cmd.Start()
+	if _ = j.listening.Close(); err == nil { // it may be nil
+		err = cmd.Wait()
+	}
 	if err != nil {
 		return o, errors.Join(err, context.Cause(ctx))
 	}
-	return o, json.Unmarshal(output, &o)
+	return o, json.Unmarshal(output.Bytes(), &o)
 }
 
 func runApplication(ctx context.Context, in io.Reader, out io.Writer) error {
@@ -113,6 +120,9 @@ func pollOverLibp2p(ctx context.Context, c *client.Client, j *job) (rounds [][]b
 		return nil, counted, err
 	}
 	defer h.Close()
+	if j.Client == adapter {
+		_ = os.NewFile(3, "listening").Close() // its exit would close it too
+	}
 	counting := make(chan connections, 1)
 	go func() { counting <- countConnections(ctx, h, j.From, j.Until) }()
 	if rounds, err = clients[j.Client](ctx, h, c, j); err != nil {

@@ -150,7 +150,18 @@ func measureAdapter(ctx context.Context, f *far, d *world.Daemon, j job, out io.
 	j.Until = j.From.Add(f.duration)
 	others := &callers{far: f}
 	var calling sync.WaitGroup
-	calling.Go(func() { others.run(ctx, j.From, j.Until) })
+	listens, listening, err := os.Pipe()
+	if err != nil {
+		return nil, bill{}, err
+	}
+	defer listens.Close()
+	j.listening = listening
+	calling.Go(func() {
+		// On a busy machine the application may take seconds to start.
+		_, _ = io.Copy(io.Discard, listens)
+		from := time.Now().Add(f.warmUp)
+		others.run(ctx, from, from.Add(f.duration))
+	})
 	o, b, err := runBilled(ctx, d, &j, f.bytes.Load)
 	if err != nil {
 		return nil, b, err

@@ -55,10 +55,12 @@ func (g *gauge) due(now time.Duration, alert bool) bool {
 
 // notePrompt takes a poll for a reading that is not high, if most of its votes have come as soon as such a reading's pings do.
 // Its queries have passed the same queue, and its peers are as random. Attackers are too few to make it so.
+// A policer can pass the queries and drop replies, so that does not hold while many callers ask again.
 func (u *uplink) notePrompt(now time.Duration, p *Poll) {
 	g := &u.gauge
 	prompt := now-p.began <= g.usual+margin && len(p.Settled) >= Witnesses/2 && !p.mostlySilent()
-	if prompt && p.began > g.began && !g.high && now-g.read < usualPause && u.overdue.lead == 0 {
+	calm := !g.high && u.overdue.lead == 0 && float64(g.echoes) <= echoShare/2*float64(g.replies)
+	if prompt && calm && p.began > g.began && now-g.read < usualPause {
 		g.began, g.replies, g.echoes, u.unheard = p.began, 0, 0, 0
 	}
 }

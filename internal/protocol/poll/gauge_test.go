@@ -11,13 +11,16 @@ func TestPromptPollsStandForReadingsUnlessOnlyAttackersArePrompt(t *testing.T) {
 	const every, span, pingTrip = 250 * time.Millisecond, 2 * usualPause, 150 * time.Millisecond
 	for name, c := range map[string]struct {
 		// queue delays the honest peers' votes.
-		queue     time.Duration
-		size      int
+		queue time.Duration
+		size  int
+		// echoes come with each 20 replies.
+		echoes    int
 		low, high int
 	}{
-		"a clear link":      {0, 20, 2, 3},
-		"late honest votes": {pingTrip + margin, 20, 15, 17},
-		"polls of three":    {0, 3, 15, 17},
+		"a clear link":           {0, 20, 1, 2, 3},
+		"callers that ask again": {0, 20, 2, 15, 17},
+		"late honest votes":      {pingTrip + margin, 20, 0, 15, 17},
+		"polls of three":         {0, 3, 0, 15, 17},
 	} {
 		w, pings := newInternet(t, 300*time.Millisecond, 0), 0
 		carry := w.carry
@@ -41,6 +44,8 @@ func TestPromptPollsStandForReadingsUnlessOnlyAttackersArePrompt(t *testing.T) {
 					round[n] = w.peers[n*internetPeers/c.size+w.random.IntN(internetPeers/c.size)]
 				}
 				w.caller.uplink.asked = w.now // as its callers' queries do
+				w.caller.uplink.gauge.replies += 20
+				w.caller.uplink.gauge.echoes += c.echoes
 				w.caller.poll(Request{Peers: w.caller.sampled(round...), Timeout: usualTimeout})
 			})
 		}

@@ -74,3 +74,35 @@ constants. With the product's, a change there would have sped up the earlier rel
 ## What went
 
 `bench/cmd/floor` was the least program with 0.8's packets and cryptography: 23 µs a sample, and 86 a vote of 200 bytes. Those packets are gone. It was last in 7b3a4410.
+
+## The comparison
+
+0.8.2 and 580a7539 took turns on an idle machine of 32 cores, with 16 rows at once: `SEED=75311 bench/costs`, with the rows named. A run took 3.5 minutes. The host's speed drifted by a tenth between runs, which
+is more than several of the gains. Two builds side by side in one run of `steady` differ by about 1% when equal, and are the better tool for a small change.
+
+| µs, run by run | 0.8.2 | 580a7539 | Medians' share |
+|---|---|---|---|
+| `vote-day` | 99.5, 111.7, 104.5 | 79.9, 92.0, 72.2 | 0.76 |
+| `vote-churn` | 106.1, 130.5, 108.4 | 98.3, 108.7, 90.9 | 0.91 |
+| `vote20-day` | 49.1, 53.4, 52.8 | 46.2, 51.5, 43.4 | 0.88 |
+| `flood-day` | 33.3, 38.5, 35.5 | 34.6, 38.4, 31.8 | 0.97 |
+| `flood-churn` | 40.2, 45.9, 39.9 | 42.1, 47.9, 42.5 | 1.06 |
+| `challenges-day` | 57.1, 62.2, 62.6 | 59.2, 64.0, 57.9 | 0.95 |
+| `challenges-churn` | 66.2, 76.2, 69.8 | 68.7, 76.0, 73.6 | 1.05 |
+| `shares-day` | 57.5, 62.7, 63.3 | 62.4, 72.0, 59.7 | 1.00 |
+| `trickle-day` | 27.5, 30.3, 29.4 | 38.5, 42.8, 37.7 | [1.31](bugs/trickle-of-shares.md) |
+| `vote-library` | 90.0, 106.7, 93.7 | 68.9, 78.6, 64.8 | 0.74 |
+| `vote-json` | 108.8, 130.4, 117.0 | 90.9, 102.4, 84.9 | 0.78 |
+| `vote-grpc` | 113.1, 124.1, 117.0 | 94.9, 109.0, 82.2 | 0.81 |
+| `vote-24` | 86.6, 109.9, 90.7 | 82.8, 98.1, 82.4 | 0.91 |
+| `flood-library` | 37.4, 44.1, 41.5 | 40.8, 46.1, 37.7 | 0.98 |
+| `flood-24` | 60.6, 64.4, 62.4 | 66.0, 77.2, 67.8 | 1.09 |
+
+- **Polls were slower:** the median by 5 ms where nodes live for a day, and by 19 at the churn and among 24 prefixes. The longer pauses that caused it were reverted, which gave back 3 to 7% of a vote's gain.
+- **A flooded sampler gains little.** Public keys were three tenths of its time. A quarter of its handshakes still need them, since attackers and contests' winners have no key, and hostile callers buy two agreements a second. Side by side on a busy machine it took 0.88 to 0.91.
+- **At the churn a sampler keeps no keys,** so nothing offsets the collector's tighter setting. Side by side, GOGC 55 took 1.02 of 0.8.2 there, and 75 took 0.98. For a day both took 0.91, but 75 had 10.7 MiB for 9.9, which is the limit of 1.2. So 55 stays.
+- **Among 24 prefixes a flood's contests** go to hosts that have no place in the memory. 0.8.2 kept their keys too, so 83% of its handshakes had one, for 63% now.
+- A voter's own memory at ten hours was 9.5 MiB for 8.8. In the library it is 8.1 for 6.6.
+
+`versus` ran three times each for 1accaed and 5b76cc52. In the third, discv5 fell short of its rate on a busy host and took 828 µs, for our 17.2. That run is left out of the ratio.
+Its window is the first minute, when the keys are agreed. With 400 identities and 100 s to warm up, one run side by side gave 16.0 µs, for 17.1 of 0.8.2 and 24.4 of 1accaed.

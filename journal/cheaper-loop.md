@@ -67,9 +67,19 @@ Clocks were 3% of a voter, and 5.7% at 20 rounds. We had thought that a system c
 
 Go has no quick way to `CLOCK_BOOTTIME`. But a suspend adds the same time to the date as to that clock. So while the date keeps step with Go's monotonic clock, the last exact reading can be carried forward. We first built this for the driver alone, because of `testing/synctest`. There a time has no monotonic reading, which is easy to see, so every caller now has it.
 
+## What lost
+
+| Tried | Result |
+|---|---|
+| Reading the step's 228 hot functions, 130 KB, before each step, so that their misses overlap | 1.002. It took 4.6% of the time, and saved as much. So misses of code are about a twentieth of a vote |
+| The heap in huge pages; the program too | 0.986; 0.992, for 2.6 MiB more. Collapsing only full ones: 1.009 |
+| A raw `nanosleep` after a step that has woken nobody (ede6975b, reverted) | 0.970. That is a bound, since calls, timers and the collector wait for it. A true one would have to find and watch the runtime's own poller |
+| No profile of allocations; `FreeOSMemory` after the start | No gain in memory beyond the noise of 0.2 MiB |
+| `GOGC=50`; 35 | 0.6 to 0.8 MiB less, for 1% of the CPU; 1.3 MiB less, for 3% |
+
 ### Five wake-ups
 
-A wake-up costs a voter about 95 µs in all, mostly since the kernel's paths for sending and reading are cold too. The median poll may be up to 10 ms slower than 9d205b9b's. A model of the benchmark's network, with round trips of 20 to 300 ms and 2% loss:
+**It saved 3 to 7% of a vote, in three runs. It was landed (a98b60be, ec56b57a, 00b70074), and then reverted (a4492dee).** A wake-up costs a voter about 95 µs in all, mostly since the kernel's paths for sending and reading are cold too. The median poll may be up to 10 ms slower than 9d205b9b's. A model of the benchmark's network, with round trips of 20 to 300 ms and 2% loss:
 
 | Wake-ups in 250 ms | First repeat, ms | Median poll | Mean | 15th vote |
 |---|---|---|---|---|
@@ -84,21 +94,11 @@ A wake-up costs a voter about 95 µs in all, mostly since the kernel's paths for
 
 We first doubled [the allowance](gathering-by-demand.md) and moved the repeat for all nodes. That was wrong in three ways:
 
-- Where round trips are short, a poll that waits for all 20 would be about 12 ms later, by arithmetic. So the allowance is now a twentieth of the time that the node's polls take, from 9.5 ms to 19.5. Near networks are as before.
-- At 20 rounds the median was 36 ms later, for 1% of the CPU, since results wait for each other. So the upper bound falls with the pace, and from 8 rounds a second nothing has changed.
-- `TestOverloadCostsOnlyTheExcessPolls` failed, with attackers at 12.36% where 12.345% is allowed. Over nine seeds it failed four times with the later repeat, and three times without: that limit lies at its mean. The repeat now moves only at nodes with the larger allowance, which that test has none of. An overloaded daemon has long polls, and so may have those 0.03 points.
+- Where round trips are short, a poll that waits for all 20 would be about 12 ms later, by arithmetic. So the allowance became a twentieth of the time that the node's polls take, from 9.5 ms to 19.5. Near networks were then as before.
+- At 20 rounds the median was 36 ms later, for 1% of the CPU, since results wait for each other. So the upper bound fell with the pace, and from 8 rounds a second nothing changed.
+- `TestOverloadCostsOnlyTheExcessPolls` failed, with attackers at 12.36% where 12.345% is allowed. Over nine seeds it failed four times with the later repeat, and three times without: that limit lies at its mean. The repeat then moved only at nodes with the larger allowance, which that test has none of.
 
-**What it costs,** on daemons, with the repeat 8 ms later: the median poll took 6 to 13 ms more, and the mean 12 to 17. Missing votes rose from 1 in 10,000 to 2. The median was too near its bound, so the repeat is now 6.5 ms later. Silent attackers can lengthen polls, and so bring about the larger allowance, but no more.
-
-## What lost
-
-| Tried | Result |
-|---|---|
-| Reading the step's 228 hot functions, 130 KB, before each step, so that their misses overlap | 1.002. It took 4.6% of the time, and saved as much. So misses of code are about a twentieth of a vote |
-| The heap in huge pages; the program too | 0.986; 0.992, for 2.6 MiB more. Collapsing only full ones: 1.009 |
-| A raw `nanosleep` after a step that has woken nobody (ede6975b, reverted) | 0.970. That is a bound, since calls, timers and the collector wait for it. A true one would have to find and watch the runtime's own poller |
-| No profile of allocations; `FreeOSMemory` after the start | No gain in memory beyond the noise of 0.2 MiB |
-| `GOGC=50`; 35 | 0.6 to 0.8 MiB less, for 1% of the CPU; 1.3 MiB less, for 3% |
+**What it cost,** on daemons, with the repeat 8 ms later: the median poll took 6 to 13 ms more, and the mean 12 to 17. Missing votes rose from 1 in 10,000 to 2. The median was too near its bound, so we made that 6.5 ms. Three alternating runs then gave a median that was 5 ms slower where nodes live for a day, but **19 ms at the brief's churn and among 24 prefixes.** We had measured only the first, and the shorter wait probably moved it nearer the cliff. A vote took 0.76 in those runs, and so missed 0.70 anyway. Without the change, one run on a fresh seed gave 0.79, and a median of 341 ms for 339.
 
 ### Fewer draws for open rounds
 

@@ -91,4 +91,4 @@ That shows only that the usual scenarios don't need them. These runs are small, 
 
 ## Verdict
 
-The first two lists come to about 2,700 lines, and 3,290 are wanted. **So the target can't be met without reversing one large decision,** even if every new rule works and nothing is added meanwhile. The uplink's trials are the one to reverse: no other cut is as large, its replacement is already shipped, and an operator knows the fact that it guesses. Its price is a default that fails on links too thin for their votes.
+The first two lists come to about 2,700 lines, and about 3,280 are wanted. **So the target can't be met without reversing one large decision,** even if every new rule works and nothing is added meanwhile. The uplink's trials are the one to reverse: no other cut is as large, its replacement is already shipped, and an operator knows the fact that it guesses. Its price is a default that fails on links too thin for their votes.

@@ -9,3 +9,5 @@ A second reader's verdicts, from the diff of 0e2054ea. They were read, and not r
 | The partial split "as from 0.7" | Deleted with its estimate |
 | The error for a census from before 0.7 | Only the wording differs. It is still refused, though no longer with the advice to upgrade |
 | `TestANodeWithRoomForHalfOfTheNetworkSaysWhatItKnows` | New, and needed, since such a node would otherwise always be in doubt. It shows that the part is there, and not that a verdict from half a memory is right |
+
+The author then replaced that last test by `TestNodesWithRoomForHalfOfTheNetworkTellALossFromASplit`, which demands both verdicts on five sets of seeds. It fails without the change to `known.go`. The second reader has not read it.

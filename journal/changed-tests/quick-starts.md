@@ -11,3 +11,5 @@ A second reader's verdict on af34628a to 41ba38a3. The reader did not write them
 | `TestNewcomerLearnsAsFastAmongPeersThatKeepNoSector` | A sixteenth more pulls | Slightly looser, for the same reason |
 | `TestAfterItsJoinANodeRestsThroughACutAndItsHeal` | A sprint may take short steps | As strict: only after the heal, and the share of short steps keeps its bound |
 | `TestOnlyAShortSpellOfServingSlowsTheNextStart` | The next start is 0.5 s slower, for 2 s | **Weaker as a number,** since the same draws now take less time. What it guards is that cuts timed to each start gain nothing, so we tried those in the simulator: 11 rhythms of isolation, open for 1.5 to 16 s. No node that served a fifth of its rounds passed 12.3%, against 12.4% before |
+
+A later change lets `TestJoiningAFullSizeNetworkIsQuickAndCheap` make 208 pulls, for 200. That is looser by just the second list that each of 8 seeds is asked for, and is a small regression too.

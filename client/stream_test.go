@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -92,5 +93,25 @@ func TestStreamEndsWithItsContext(t *testing.T) {
 	defer cancel()
 	if _, err := first(scripted(t).Stream(ctx, farAhead)); !errors.Is(err, context.DeadlineExceeded) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheStockLeavesTimeToDial(t *testing.T) {
+	for ahead := time.Duration(0); ahead <= peersample.MaxAhead; ahead += peersample.DefaultInterval {
+		closed, _ := net.Pipe()
+		closed.Close()
+		request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Ahead: ahead}
+		s := &stock{client: newClient(t, "unix:none"), request: request, end: &pipeEnd{socket: socket{Conn: closed}}}
+		table, now := timetable{stock: s, start: time.Hour, next: 1}, time.Hour
+		var longest time.Duration
+		for range 10 {
+			wait := table.order(now)
+			longest = max(longest, table.turn(uint64(len(s.asked)))-now)
+			now += wait
+		}
+		left := core.Validity - core.MaxAge - longest
+		if want := max(1500*time.Millisecond, ahead+500*time.Millisecond); left != want {
+			t.Errorf("%v ahead: the oldest peer is handed over with %v left, want %v", ahead, left, want)
+		}
 	}
 }

@@ -50,12 +50,16 @@ So a step then costs `Sample` 1.8 calls, which is 5% at one step in 9 s. A long 
 
 At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since twelve are redrawn each time.
 
+## A failure on a stalling machine
+
+In one run beside the other real-time tests, readers of polls got only 209 to 243 of 256, and all others their pace. It did not recur in four runs, with busy loops or single stalls. Stalls of 80 ms, five a second for three spells of 4 s, gave the same pattern **without any step**: 239 to 257, and 250 to 256 with steps. The node then takes itself for overloaded, and the test's seven schedules ask for four times what it allows. So that was probably the cause. The real-time run no longer blames steps for polls if the node has refused some as overloaded, and the test itself has stalled 20 times. The runs in virtual time are always judged.
+
 ## A wrong guess
 
 Polls were told from a sign by their time, and a poll that was made again began at the sign's own instant. In virtual time it was dropped for ever. Each now keeps the last sign that it began after.
 
 ## What is left
 
-- **From a step of over 1.5 s until the verdict, no peer is known to be fresh.** No rule can serve then, so steps that come faster than a check ends stop any safe node. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
+- **From a step of over 1.5 s until the verdict, the node gives no rounds.** After a long step no rule could, so such steps stop any safe node if they come faster than a check ends. A second reader agreed, but showed that a step of up to 8 s could be added to the ages instead. That would be a third kind of step, and would leave the long ones as they are, so it was not built. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
 - A poll whose single votes the reader has seen ends with `ErrExpired`, and so does a call of `Poll` or `Votes`. The caller asks again.
-- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. Treating steps of up to 8 s as time that has passed is what made 0.8.2's clock leap.
+- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. The same third kind would spare them that up to 8 s, which is what 0.8.2 bore.

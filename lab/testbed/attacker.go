@@ -212,7 +212,8 @@ func (v *victim) follow(now time.Duration) {
 func (v *victim) Send(from, to prefix.Host, packet []byte, extra time.Duration) {
 	p := v.attacker.plan
 	delay, _ := p.Network.Fate(v.leaves, network.Link{}, p.Nodes[v.tenant.node].Link, 0) // attackers lose nothing
-	e := envelope{due: v.leaves + delay + extra, hostile: !v.attacker.notary.genuine(from, packet), from: from, to: to}
+	e := envelope{due: v.leaves + delay + extra, from: from, to: to}
+	packet = v.attacker.notary.stamp(&e, packet)
 	if v.plain--; v.plain >= 0 || v.attacker.spec.PlainFlood {
 		v.attacker.hose.aim(v.via)
 		v.attacker.hose.send(&e, packet)

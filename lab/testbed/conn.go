@@ -134,7 +134,12 @@ func (c *conn) ReadBatch(packets []peersample.Packet) (n int, err error) {
 		}
 		var l letter
 		l, c.unread = cutLetter(c.unread)
-		if e, packet := l.open(&c.room[n]); c.admit(now, &e, packet) {
+		e, packet := l.open(&c.room[n])
+		var key []byte
+		if end := len(packet) - len(sign.Key{}); e.keyed && end >= 0 {
+			packet, key = packet[:end], packet[end:]
+		}
+		if c.admit(now, &e, packet, key) {
 			packets[n] = peersample.Packet{Remote: e.from.AddrPort(), Local: c.local(), Data: packet}
 			n++
 		}
@@ -196,11 +201,12 @@ func (c *conn) sort(now time.Duration, l letter) {
 }
 
 // admit reports whether a packet that is due reaches the node, and tells the host if so.
-func (c *conn) admit(now time.Duration, e *envelope, packet []byte) bool {
+func (c *conn) admit(now time.Duration, e *envelope, packet, key []byte) bool {
 	if c.nat == nil && e.to != c.station.Addr || c.nat != nil && !c.nat.Admit(now, e.from, e.to) {
 		return false // for an earlier tenant of this port, or stopped by the router
 	}
 	if seen, ok := c.edge.In(now, e.from, packet, e.hostile); ok {
+		copy(seen.Key[:], key) // if the notary has stated it
 		// An answer that cannot be reported is lost, so none is used unseen.
 		return c.tap.handshakes.put(handshake{now, seen})
 	}

@@ -137,6 +137,28 @@ func TestEmulatedAddressNeverReachesTheKernel(t *testing.T) {
 	}
 }
 
+// A short answer that is held back can come after the box of the fake's next key.
+func TestAFakesShortAnswerIsPutDownToTheKeyThatMadeIt(t *testing.T) {
+	r, n, fake := newRig(t, network.Open), newNotary(), prefix.V4(20<<24, 1)
+	answers := []wire.Packet{{Key: sign.Key{1}}, {Key: sign.Key{2}}, {Key: sign.Key{1}, Short: true}, {Key: sign.Key{3}, Short: true}}
+	for i, answer := range answers {
+		if answer.Kind, answer.Nonce = wire.Answer, (wire.Nonce{byte(i)}); !answer.Short {
+			answer.SetBox(&wire.PollPacket{Data: answer.Nonce[:]})
+		}
+		r.a.write(fake, n.codec.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce}))
+		n.Saw(&answer, fake)
+		e, packet := envelope{from: fake, to: r.a.station.Addr}, n.codec.AppendMarshal(nil, &answer)
+		r.a.tap.fromAttackers.put(new(packer).pack(&e, n.stamp(&e, packet)))
+		if got := r.a.readAll(); len(got) != 1 || !bytes.Equal(got[0].Data, packet) {
+			t.Fatalf("for answer %d the node got %v", i, got)
+		}
+		var seen sign.Key
+		if r.a.tap.handshakes.drain(func(h *handshake) { seen = h.Key }); seen != answer.Key {
+			t.Errorf("answer %d is put down to key %d", i, seen[0])
+		}
+	}
+}
+
 func TestHandshakeIsReportedBeforeTheNodeSeesIt(t *testing.T) {
 	r, codec := newRig(t, network.Open), wire.NewNetwork(networkName)
 	exchange := func(nonce byte) (delivered int) {

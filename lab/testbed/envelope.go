@@ -23,7 +23,8 @@ const (
 
 	hostileFlag = 1 << 15
 	wideFlag    = 1 << 14
-	sizeMask    = wideFlag - 1
+	keyFlag     = 1 << 13
+	sizeMask    = keyFlag - 1
 	// dueUnit lets four bytes cover the longest run.
 	dueUnit = 50 * time.Microsecond
 
@@ -63,7 +64,9 @@ type envelope struct {
 	due time.Duration
 	// hostile says that the attackers sent the packet, whatever from claims.
 	// Their genuine answers, which need no check, are not marked.
-	hostile  bool
+	hostile bool
+	// keyed says that the packet, a fake's short answer, is followed by the key under which it was made.
+	keyed    bool
 	from, to prefix.Host
 }
 
@@ -82,6 +85,9 @@ func appendLetter(b []byte, e *envelope, packet []byte, stored int) []byte {
 	size := uint16(len(packet))
 	if e.hostile {
 		size |= hostileFlag
+	}
+	if e.keyed {
+		size |= keyFlag
 	}
 	if e.wide() {
 		size |= wideFlag
@@ -152,7 +158,7 @@ func (l letter) host(lower []byte, beforeEnd int) prefix.Host {
 func (l letter) open(room *[maxPacket]byte) (envelope, []byte) {
 	packet := room[:l.size()]
 	clear(packet[copy(packet, l[envelopeSize:][:l.stored()]):])
-	return envelope{l.due(), l.has(hostileFlag), l.from(), l.to()}, packet
+	return envelope{l.due(), l.has(hostileFlag), l.has(keyFlag), l.from(), l.to()}, packet
 }
 
 // packer makes the shortest letter of a packet, which is good until the next.

@@ -18,7 +18,9 @@ type notary struct {
 	codec         *wire.Network
 	last          sign.Claim
 	tag           wire.Tag
+	short         bool
 	transcriptBuf []byte
+	packetBuf     []byte
 	// signers has the latest for each place that a seed hashes to. Deriving a key costs as much
 	// as signing, and a seated fake signs many votes.
 	signers [1 << 12]notarySigner
@@ -43,14 +45,26 @@ func (n *notary) Signer(seed [32]byte) sign.Signer {
 
 func (s notarySigner) Sign(message []byte) sign.Signature {
 	last := &s.notary.last
+	s.notary.short = false
 	last.Key, last.Signature, last.Message = s.Key(), s.Signer.Sign(message), append(last.Message[:0], message...)
 	return last.Signature
 }
 
 // Saw implements adversary.Witness.
 func (n *notary) Saw(answer *wire.Packet, from prefix.Host) {
-	n.last.Key, n.last.Signature, n.tag = answer.Key, answer.Signature, answer.Tag
+	n.last.Key, n.last.Signature, n.tag, n.short = answer.Key, answer.Signature, answer.Tag, answer.Short
 	n.last.Message = n.codec.AppendTranscript(n.last.Message[:0], answer, from)
+}
+
+// stamp marks the envelope of an attacker's packet, and returns what goes in it. A short answer names no key,
+// and a fake that keeps changing its own may have several on their way at once. So the notary adds it.
+func (n *notary) stamp(e *envelope, packet []byte) []byte {
+	e.hostile = !n.genuine(e.from, packet)
+	if e.keyed = !e.hostile && n.short; !e.keyed {
+		return packet
+	}
+	n.packetBuf = append(append(n.packetBuf[:0], packet...), n.last.Key[:]...)
+	return n.packetBuf
 }
 
 // genuine reports whether packet is an answer that is rightly proved for from.

@@ -118,3 +118,5 @@ At first any Answer whose last byte was 255 was taken for a box, whether or not 
 A release works beside the one before, so these went: signed votes, Answers without the token and the Ping that checked them, challenges that are signed alone, the flag Votes, padding of ordinary Pulls, Pings without a target, and ranks without a rotation. What was called the token is now the nonce, and its hash the echo. The flag Attests stays, since 0.8.0 lacks it. So do offers of a file without a proof, which merged files need.
 
 A node ignores 0.8's offers and signs, and 0.8 ignores the new ones. So during an upgrade a vote between the releases costs a signed handshake more. In the audit's trial `rolling`, 40 voters of 0.8.2 were upgraded one by one: none of 725,840 votes was wrong, and 99.99% arrived. A first run of it shared one core with a benchmark, and failed for lack of time. It also counted 11 votes as stale, each from a daemon that had been told to stop under 3 s before.
+
+Those daemons were still of 0.8.2. The report lists eight of the votes, from six daemons. By the trace, each was the last reply that its daemon had confirmed, and within its term. The application's next `SetReply` was never confirmed. The judge ends a reply 250 ms after the signal is sent, and not when the process ends, which on that core took seconds. So the judge misdated the stop, and no replaced vote was given. We left the judge as it is: it errs only by blaming. A daemon does close its API before its node, so for that moment a `SetReply` fails while the earlier reply stands, as after any failed call.

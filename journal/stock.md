@@ -10,7 +10,7 @@ A round is open only because it may be dropped while a later one is used. So the
 
 - The daemon draws each round when it is asked for. That needs nothing new: the client asks for a paced stream at the least interval. So it works with 0.8 too. `own_interval` only keeps the daemon from taking a slow stream for a stalled one.
 - Each round is dated by when it was asked for, or later if `elapsed_ms` shows that. After a step of the date the client drops its stock and asks again, on the same pipe.
-- The lead grows by an eighth of the time that passes, up to 3 s before a round is due. Twelve rounds at once would look like a jump in demand.
+- The lead grows by an eighth of the time that passes, up to 3 s before a round is due, and [2 s before it is handed over](#time-to-dial). Twelve rounds at once would look like a jump in demand.
 - A refusal empties the stock, and is yielded at once. The client hears of it with its next bunch, within 750 ms.
 - A round is dropped if a peer would expire, or if it is over a second later than planned. Those behind it then say `TooSoon`, and the stream has no lead for 30 s. So a reader that stalls often pays once.
 - `WhenDue` states the most that it can hold, once, in `Open`.
@@ -38,8 +38,20 @@ Among 46 daemons, one was stopped for 2.4 s every 3 to 7 s. Its readers at 0, 1,
 
 A flooded sampler that reads a second ahead takes **0.945, 0.933 and 0.938** of the CPU (`steady`, 3cf5f255 beside 866b5552). It makes 20.7 challenges a second for 22.9, since a bunch is no longer open.
 
+## Time to dial
+
+A node deals a peer with 3.5 s left, and the stock and the application must share that. At first the stock took 3 s whatever `Ahead` said. But 0.8.2 said that a peer has "time to dial it", and in the comment of `MaxAhead` that every peer returned is valid for 3 s. A reader of `Rounds` can dial only after it has its round, and had half a second. Our own programs were not hurt: the libp2p poller dials a second ahead and never in a poll, and the other examples use polls.
+
+| Option | Verdict |
+|---|---|
+| Drop the rounds whose peers are old | Who holds a seat would decide which rounds are used |
+| No stock without a look-ahead | It keeps all 3.5 s, but such a reader loses rounds to any stall |
+| **Hold a round for 2 s at most** | It leaves 1.5 s, which the manual's example allows for a dial. Nothing changes from an `Ahead` of 1 s up |
+
+So a reader with no look-ahead now outlasts a stall of 1.25 to 2 s. The row above with stops of 2.4 s was measured before this, and no longer holds for it. `TestTheStockLeavesTimeToDial` has the rule. [A trial of the stock's dating](bugs/stale-by-another-key.md#the-stock-was-not-the-cause) found no stale peer.
+
 ## What it costs
 
-- A round may be 3 s old whatever `Ahead` says, so its peers may expire 250 ms after it is due.
+- A round may be 3 s old when it is due, so its peers may expire half a second later, or 250 ms if it is late. `Stream` hands them over with 1.5 s left, or `Ahead` and half a second if that is more. On 0.8.2 that was about 3.5 s.
 - With no look-ahead a reader gets rounds for up to 750 ms after its node has begun to refuse. They were drawn before.
 - A stream that ends leaves up to twelve rounds unused, so its successor's first rounds may say `TooSoon`.

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
 
@@ -165,8 +166,6 @@ func TestChanceHidesNoPartialSplitOfAVeryLargeNetwork(t *testing.T) {
 	for _, a := range east {
 		for _, b := range west {
 			wantVerdict(t, []Named{a, b}, Split, Unsure)
-			b.Known = nil // as from 0.7
-			wantVerdict(t, []Named{a, b}, Split, Unsure)
 		}
 	}
 }
@@ -195,7 +194,7 @@ func TestAnEvenSplitShowsInsideCappedASesAndWhetherOrNotTheOtherSideIsRemembered
 				wantVerdict(t, []Named{a, haltedAmong(3, rules, slices.Concat(both, east), west)}, Loss)
 				wantVerdict(t, []Named{a, b}, Split)
 				b.Known = nil
-				wantVerdict(t, []Named{a, b}, Split, Unsure)
+				wantVerdict(t, []Named{a, b}, Unsure)
 			}
 		}
 	}
@@ -213,6 +212,27 @@ func TestANodeThatLearnsTheNetworkAnewDoesNotSayWhatItKnows(t *testing.T) {
 	w.run(Window, nil)
 	if w.live = w.live[:500]; w.report().Known != nil {
 		t.Error("it does")
+	}
+}
+
+func TestNodesWithRoomForHalfOfTheNetworkTellALossFromASplit(t *testing.T) {
+	halted := func(seed uint64, reached []prefix.Host) Named {
+		w := newIdeal(seed, nil, slices.Clone(reached))
+		w.live = slices.DeleteFunc(w.live, func(prefix.Host) bool { return w.random.IntN(2) == 0 })
+		w.halt()
+		for range int(Window/time.Second) * core.DefaultDraws {
+			w.now += time.Second / core.DefaultDraws
+			w.Drawn(w.now, w.live[w.random.IntN(len(w.live))], 2*float64(len(w.live)), false)
+		}
+		node := w.subject()
+		node.ID, node.Held = fmt.Sprint(seed), 0.5
+		return Named{node.ID, w.Snapshot(w.now, node).Report()}
+	}
+	all := scattered(0, 12000)
+	for seed := uint64(0); seed < 15; seed += 3 {
+		east := halted(seed, all[:9600])
+		wantVerdict(t, []Named{east, halted(seed+1, all[:9600])}, Loss)
+		wantVerdict(t, []Named{east, halted(seed+2, all[2400:])}, Split)
 	}
 }
 

@@ -4,7 +4,7 @@ Fixed, in the lab. The product gave no stale peer that we could find.
 
 ## How it showed
 
-One of seven runs with 90 daemons on a core said that a node had returned a peer 30.9 s after its handshake (`full.toml`, seed 72, at 8112780d). The others' oldest were 29.2 to 29.5 s. The Go client had just begun to hold [a stock of rounds](../stock.md), and the lab had [once dated late clients wrongly](../late-rounds.md). Both were wrong guesses.
+One of seven runs with 90 daemons on a core said that a node had returned a peer 30.9 s after its handshake (`full.toml`, seed 72, at 8112780d). The others' oldest were 29.4 to 29.5 s. The Go client had just begun to hold [a stock of rounds](../stock.md), and the lab had [once dated late clients wrongly](../late-rounds.md). Both were wrong guesses.
 
 ## Cause
 
@@ -21,6 +21,8 @@ The run kept no trace, so this is inferred:
 5c7a754c had just mended one case: several keys answer the tries of one challenge, and the node takes the first. It left the case of two challenges. It also let a short answer under a new key, which the node refuses, vouch for the old key. That could have **hidden** a stale fake.
 
 The attackers' notary knows which key made each tag, and now states it in the envelope. The tap's guess is left for honest hosts, which keep their keys. `TestAFakesShortAnswerIsPutDownToTheKeyThatMadeIt` fails in both ways without that. The judge's limit is as it was.
+
+The case is too rare for daemons to show the fix. The probe found nothing in 821,500 samples with only 5c7a754c. Three more plans, with fakes that did little but change keys and hold answers, gave nothing before the notary's statement or after it, in about 1.5 million samples each. In two of them the attackers had too many prefixes for samplers to agree keys at all.
 
 ## The stock was not the cause
 

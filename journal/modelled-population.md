@@ -99,6 +99,7 @@ is more than several of the gains. Two builds side by side in one run of `steady
 | `flood-24` | 60.6, 64.4, 62.4 | 66.0, 77.2, 67.8 | 1.09 |
 
 - **Polls were slower:** the median by 5 ms where nodes live for a day, and by 19 at the churn and among 24 prefixes. The longer pauses that caused it were reverted, which gave back 3 to 7% of a vote's gain.
+- **After that revert** (5676c790), one run side by side on a busy machine gave a vote 0.76 for a day and 0.87 at the churn, and 0.83 of the bytes. The median polls took 334 ms for 338, and 376 for 377. Another gave a flooded sample 0.91 through JSON and 0.92 through gRPC, and a vote of the library among 24 prefixes 0.95. In both, 0.8.2 was aged for under two hours where nodes live for a day, to save time.
 - **A flooded sampler gains little.** Public keys were three tenths of its time. A quarter of its handshakes still need them, since attackers and contests' winners have no key, and hostile callers buy two agreements a second. Side by side on a busy machine it took 0.88 to 0.91.
 - **At the churn a sampler keeps no keys,** so nothing offsets the collector's tighter setting. Side by side, GOGC 55 took 1.02 of 0.8.2 there, and 75 took 0.98. For a day both took 0.91, but 75 had 10.7 MiB for 9.9, which is the limit of 1.2. So 55 stays.
 - **Among 24 prefixes a flood's contests** go to hosts that have no place in the memory. 0.8.2 kept their keys too, so 83% of its handshakes had one, for 63% now.

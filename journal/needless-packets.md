@@ -62,6 +62,9 @@ A poll's queries pass the same queue as the gauge's pings, and go to peers that 
 now counts as a reading. Pings still go every 32 s, since only they show what is usual, and at the old pace when polls are late, small or absent.
 The first sign of a queue comes up to 4 s after it begins, where the mean was 2. Callers' repeats bring a reading sooner, as before.
 
+The first version let each prompt poll clear the count of those repeats, so behind a policer that drops only replies no reading was ever due. A run of `TestVotersOnNarrowLinks` on a full machine gave 96.4% of its votes,
+for 97. Four reruns, with and without the change, gave 100%, so that may not have been the cause. A poll now counts only while under one reply in 16 is asked for again.
+
 ## Not thinned
 
 **Pulls.** A newcomer becomes known by lists that name the latest callers, so the time goes by the pulls' interval, however few newcomers there are. Half the pulls

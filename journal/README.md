@@ -83,6 +83,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [laps.md](laps.md) | Under the floor a node draws each prefix once a lap. It bears 28%, and traders gain |
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
+| [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
+| [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
+| [balanced-seeds.md](balanced-seeds.md) | A seed that is the nodes' own balancer |
 | [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
 | [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |
 | [needless-packets.md](needless-packets.md) | Every packet of a steady node by reason. Keepers' and the uplink's pings were thinned, and pulls were not |
@@ -122,6 +125,11 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [gathering-by-demand.md](gathering-by-demand.md) | How long a voter sleeps, what else it costs apart from cryptography, and each way in |
 | [shared-signatures.md](shared-signatures.md) | One signature for many challenges without leaking a nonce, brief Pulls, and keys that are remembered in a small network |
 | [keys-with-seats.md](keys-with-seats.md) | When keys are agreed and where they are kept, and what a flooded node can't leave unanswered |
+| [wait-ready.md](wait-ready.md) | Waiting in the daemon, and the rest of a start's CPU |
+| [stock.md](stock.md) | Rounds that are drawn ahead and cost no draws |
+| [api-limit.md](api-limit.md) | What the API costs a vote, and why most of it stays |
+| [cheaper-loop.md](cheaper-loop.md) | What a wake-up touches, the roofline after kept keys, and why five wake-ups a poll lost |
+| [what-can-go.md](what-can-go.md) | What was dead, and 28 mechanisms that could go, ranked, with what each buys |
 | [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
 | [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
 | [last-of-the-cost.md](last-of-the-cost.md) | Why the flooded sampler gets no cheaper, how often the collector runs, and a budget for agreeing keys |
@@ -174,7 +182,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [modelled-population.md](modelled-population.md) | Real daemons age for hours in virtual time, so that their hits are not forced |
 | [record-of-0.9.md](record-of-0.9.md) | Four records of real daemons under faults, and the scripts of earlier bugs, under the rules of 0.9 |
-| [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9.0 replaced |
+| [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9 replaced |
 
 ## Superseded
 

@@ -64,5 +64,5 @@ We measured only what it could gain at best. The node began its sprint at 35% of
 
 ## Wrong guesses
 
-- That the study's four changes would replace stages of `learn`. A launch still needs the paced sweep, and a network without keepers the crawl, so the package grew by about 150 lines.
+- That the study's four changes would replace stages of `learn`. A launch still needs the paced sweep, and a network without keepers the crawl, so the package grew by about 190 lines.
 - That draws would have to be made up for prefixes that come late. With two keepers the memory goes from a third to whole within a second.

@@ -48,6 +48,15 @@ Taking a fresh disk at once took a real daemon's restart from 3.3 to 2.8 s. A fr
 
 The sweep now ends so abruptly that keeping draws gains nothing, so that part was left out. 420 a second would double the burst for a quarter of a second.
 
+On a fresh seed, `tessellate` with 1,500 nodes (9110) gave these medians and slowest starts:
+
+| Seconds | A later join | A good disk, 8 times | The heal | The launch |
+|---|---|---|---|---|
+| 0.8.2 | 12.3; 24.1 | 8.4; 9.0 | 6.9; 15.9 | 24.2; 48.4 |
+| Now | 6.8; 19.1 | 3.1; 4.1 | 4.4; 15.0 | 24.3; 47.1 |
+
+In a run of 3,000 nodes and only 195 s (9107), later joins took 8.6 s for 13.0, since many came before any size was stated, or during the split. Its launch's 99th percentile was 41.8 s for 38.7.
+
 ## Late answers
 
 This is the real trade-off. A node that deals before slow hosts have answered must either leave them short, or favour late seats afterwards. Attackers can pose as late.

@@ -52,7 +52,7 @@ At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since t
 
 ## A failure on a stalling machine
 
-In one run beside the other real-time tests, readers of polls got only 209 to 243 of 256, and all others their pace. It did not recur in four runs, with busy loops or single stalls. Stalls of 80 ms, five a second for three spells of 4 s, gave the same pattern **without any step**: 239 to 257, and 250 to 256 with steps. The node then takes itself for overloaded, and the test's seven schedules ask for four times what it allows. So that was probably the cause. The real-time run no longer blames steps for polls if the node has refused some as overloaded, and the test itself has stalled 20 times. The runs in virtual time are always judged.
+In one run beside the other real-time tests, readers of polls got only 209 to 243 of 256, and all others their pace. It did not recur in four runs, with busy loops or single stalls. Stalls of 80 ms, five a second for three spells of 4 s, gave the same pattern **without any step**: 239 to 257, and 250 to 256 with steps. The node then takes itself for overloaded, and the test's seven schedules ask for four times what it allows. So that was probably the cause. For a while the real-time run did not judge polls on such a machine (1fe65814). A second reader found that to be an allowance with no floor, so it went again. That run is as strict as in 0.9.0, at a step in 32 s, and the runs in virtual time have one in 4 s. `-step-period 4s` gives that through every interface. **It is not shown to hold on a busy machine.**
 
 ## A wrong guess
 

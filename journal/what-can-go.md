@@ -20,7 +20,7 @@ A program type-checked the main module, `libp2p`, `geth`, `bench` and both examp
 
 ## What could go
 
-Lines are counted from the files and functions that would go, plus an estimate of their hooks, less an estimate of the new rule. They may be a quarter out. "Off" means that the mechanism was switched off in ce724371 **with nothing in its place**, and that the tests of its own files were run once. So it shows what the mechanism buys, and not what the new rule would give. No new rule below has been built.
+Lines are counted from the files and functions that would go, plus an estimate of their hooks, less an estimate of the new rule. They may be a quarter out. "Off" means that the mechanism was switched off in ce724371 **with nothing in its place**, and that the tests of its own files were run once. So it shows what the mechanism buys, and not what the new rule would give. No new rule below has been built. [finds/switches.patch](finds/switches.patch) has the switches.
 
 ### First: small losses, and no bearing on fairness
 

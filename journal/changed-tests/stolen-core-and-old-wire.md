@@ -13,4 +13,4 @@ A second reader's verdicts, from the diffs. None of these tests was run again fo
 | `lend_test.go` (fe439be8) | The same claims, for the kind of query that has a target |
 | `TestRoundsAreIndependentHoweverTheyAreAsked` (50d2ef73) | The same limits on longer means. That is **lighter** for a peak: over one minute, a fifth on standby broke its limit on no seed at 7b3a4410, and now would on 10. The mean has really risen by 7%, which [the journal](../cheaper-loop.md) says. Independence is judged over more rounds |
 | `TestAPollThatWasOpenInAPauseGivesNoOldPeers` (0f7537f5) | Rule replaced, and as strict: no event may come from the poll that began before the pause, and its number must be made again |
-| `wantPace` of `test/clocks` (1fe65814) | **Weaker: an allowance.** In real time, readers of polls are not judged if the machine has stalled 20 times and the node has refused one poll as overloaded, and then they may lose any share. The runs in virtual time still judge, but only the library. So on a busy machine nothing holds the daemon's polls to their pace over steps of the date |
+| `wantPace` of `test/clocks` (1fe65814) | **Weaker: an allowance.** In real time, readers of polls are not judged if the machine has stalled 20 times and the node has refused one poll as overloaded, and then they may lose any share. The runs in virtual time still judge, but only the library. So on a busy machine nothing holds the daemon's polls to their pace over steps of the date. It was then [taken out](../making-up.md#a-failure-on-a-stalling-machine) |

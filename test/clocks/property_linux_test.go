@@ -2,8 +2,8 @@ package clocks
 
 import (
 	"context"
+	"flag"
 	"math/rand/v2"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,12 +12,14 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/test/harness"
 )
 
-// period is that of a host which keeps setting its date.
-const period = 4 * time.Second
+// shortPeriod is that of a host which keeps setting its date.
+const shortPeriod = 4 * time.Second
+
+// Through every interface, the short period holds only on an idle machine: see journal/making-up.md.
+var realPeriod = flag.Duration("step-period", 32*time.Second, "the time between steps of the date, in real time")
 
 // anySpan is from 0.6 s to a year. Half of them are under 10 s.
 func anySpan(random *rand.Rand) time.Duration {
@@ -68,47 +70,20 @@ func (w *world) read() tally {
 	return counts
 }
 
-// wantPace fails the test if a reader misses 5% of its rounds while faults runs. But on a machine that keeps stalling,
-// a node rightly makes fewer polls. If both the test and the node have seen that, only the runs in virtual time judge polls.
-func (counts tally) wantPace(w *world, faults func()) {
-	t, refusedBefore := w.t, w.node.Status().Counters.Polling.OverloadedPolls
+// wantPace fails the test if a reader misses 5% of its rounds while faults runs.
+func (counts tally) wantPace(t *testing.T, faults func()) {
 	t.Helper()
 	for _, count := range counts {
 		count.Store(0)
 	}
 	began := time.Now()
-	stalls := stallsIn(faults)
+	faults()
 	due := int64(time.Since(began) / peersample.DefaultInterval)
-	refused := w.node.Status().Counters.Polling.OverloadedPolls - refusedBefore
-	t.Logf("the machine has stalled %d times, and the node has refused %d polls as overloaded", stalls, refused)
 	for name, count := range counts {
-		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 > due*95 {
-			continue
-		}
-		if stalls < manyStalls || refused == 0 || !strings.Contains(strings.ToLower(name), "polls") {
+		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 {
 			t.Errorf("%s has lost a twentieth or more", name)
 		}
 	}
-}
-
-const manyStalls = 20
-
-// stallsIn counts the times that the test's own sleep has ended as late as an overloaded node's step.
-func stallsIn(measure func()) (stalls int) {
-	var done atomic.Bool
-	var watching sync.WaitGroup
-	watching.Go(func() {
-		for !done.Load() {
-			began := time.Now()
-			if time.Sleep(poll.GatherTime); time.Since(began) > 2*poll.GatherTime {
-				stalls++
-			}
-		}
-	})
-	measure()
-	done.Store(true)
-	watching.Wait()
-	return stalls
 }
 
 // inEveryWay runs a property many times over for the library, in virtual time, and once through every interface.
@@ -145,7 +120,11 @@ func (w *world) stepDates(near, far time.Duration) {
 
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	inEveryWay(t, func(w *world, random *rand.Rand) {
-		w.read().wantPace(w, func() {
+		period := shortPeriod
+		if w.socket != "" {
+			period = *realPeriod
+		}
+		w.read().wantPace(w.t, func() {
 			for i := range int(64 * time.Second / period) {
 				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, period/2)
 				time.Sleep(before)
@@ -186,6 +165,6 @@ func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
 			harness.WaitReady(w.t, w.node, time.Minute)
 		}
 		time.Sleep(2 * time.Second)
-		counts.wantPace(w, func() { time.Sleep(16 * time.Second) })
+		counts.wantPace(w.t, func() { time.Sleep(16 * time.Second) })
 	})
 }

@@ -180,6 +180,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
 | [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
+| [judging-deep-losses.md](judging-deep-losses.md) | The judge's lines for a loss of 28%, the attackers of laps and of quick starts, and every run's figures |
 | [modelled-population.md](modelled-population.md) | Real daemons age for hours in virtual time, so that their hits are not forced |
 | [record-of-0.9.md](record-of-0.9.md) | Four records of real daemons under faults, and the scripts of earlier bugs, under the rules of 0.9 |
 | [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9 replaced |

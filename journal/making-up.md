@@ -54,6 +54,8 @@ At 3 s ahead and a step every 4 s, up to 8% of the rounds say `TooSoon`, since t
 
 In one run beside the other real-time tests, readers of polls got only 209 to 243 of 256, and all others their pace. It did not recur in four runs, with busy loops or single stalls. Stalls of 80 ms, five a second for three spells of 4 s, gave the same pattern **without any step**: 239 to 257, and 250 to 256 with steps. The node then takes itself for overloaded, and the test's seven schedules ask for four times what it allows. So that was probably the cause. For a while the real-time run did not judge polls on such a machine (1fe65814). A second reader found that to be an allowance with no floor, so it went again. That run is as strict as in 0.9.0, at a step in 32 s, and the runs in virtual time have one in 4 s. `-step-period 4s` gives that through every interface. **It is not shown to hold on a busy machine.**
 
+The next whole CI failed it again, with only two steps: the nameless readers of polls got 193 to 203, and the named ones 249. So the steps are not the cause, and that is how an overloaded node shares out its polls. Both failures came in CI's first 85 s, while eight steps compiled at once. We could not bring it about otherwise. Beside the same test of 7b3a4410, seven runs got 255 to 256 for its 249 to 251, at a load of 80 on 32 cores or with ten busy loops on each core. CI now runs that package alone, with its limits unchanged. **Why the node was overloaded is not traced.**
+
 ## A wrong guess
 
 Polls were told from a sign by their time, and a poll that was made again began at the sign's own instant. In virtual time it was dropped for ever. Each now keeps the last sign that it began after.

@@ -98,8 +98,11 @@ func TestNoFloorIsTakenFromCensusesOfASplitOrOfAnotherTimeOrNetwork(t *testing.T
 			Network: network, Node: fmt.Sprint(first), TakenAt: time.Now().Add(-age).Format(time.RFC3339),
 			LivePrefixes: 100, MinPrefixes: 160, Draws: 6000, WindowSeconds: 300,
 		}
-		for i := range byte(100) {
+		const sixtyDraws = 2 * 60
+		r.Known = &census.Known{Held: 1}
+		for i, distance := byte(0), first+1; i < 100; i, distance = i+1, 1 {
 			r.DrawnPrefixes = append(r.DrawnPrefixes, netip.PrefixFrom(netip.AddrFrom4([4]byte{127, first + i}), 16))
+			r.Known.Prefixes = append(r.Known.Prefixes, distance, sixtyDraws)
 		}
 		text, err := json.Marshal(r)
 		check(t, err)

@@ -11,3 +11,5 @@ A second reader's verdicts, from the diff of 0e2054ea. They were read, and not r
 | `TestANodeWithRoomForHalfOfTheNetworkSaysWhatItKnows` | New, and needed, since such a node would otherwise always be in doubt. It shows that the part is there, and not that a verdict from half a memory is right |
 
 The author then replaced that last test by `TestNodesWithRoomForHalfOfTheNetworkTellALossFromASplit`, which demands both verdicts on five sets of seeds. It fails without the change to `known.go`. The second reader has not read it.
+
+The censuses of `TestNoFloorIsTakenFromCensusesOfASplitOrOfAnotherTimeOrNetwork` had the form of 0.7, and so all became unsure. They now also say what their nodes know. Its assertions are as before. No second reader has seen that.

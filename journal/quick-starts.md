@@ -57,6 +57,38 @@ On a fresh seed, `tessellate` with 1,500 nodes (9110) gave these medians and slo
 
 In a run of 3,000 nodes and only 195 s (9107), later joins took 8.6 s for 13.0, since many came before any size was stated, or during the split. Its launch's 99th percentile was 41.8 s for 38.7.
 
+## The comparison
+
+0.8.2 (9d205b9b) and 6bdac36d took turns on an idle AMD EPYC machine of 32 cores: `starts -daemons 9 -seed 60413 it=bin`, with `bench/build bin` in each checkout. The seed was fresh, and the same in all runs. A run took 159 s. Each figure is of 27 daemons, nine through each way in.
+
+| Median (slowest) seconds, run by run | Prefixes | 0.8.2 | 6bdac36d | Medians' share |
+|---|---|---|---|---|
+| Join | 24 | 9.03 (9.5), 8.92 (9.6), 9.08 (9.6) | 4.52 (4.8), 4.52 (4.8), 4.52 (4.8) | 0.50 |
+| | 600 | 9.09 (9.5), 9.04 (9.5), 9.08 (9.8) | 4.77 (5.0), 4.78 (5.0), 4.77 (5.0) | 0.53 |
+| | 12,000 | 12.27 (13.2), 12.27 (13.4), 12.35 (13.7) | 6.06 (6.5), 6.08 (6.8), 6.07 (6.6) | 0.49 |
+| Restart | 24 | 7.60 (8.3), 7.62 (8.3), 7.56 (8.3) | 2.77 (2.9), 2.77 (2.8), 2.77 (2.8) | 0.36 |
+| | 600 | 7.76 (8.3), 7.56 (8.0), 7.61 (8.0) | 2.77 (2.8), 2.78 (2.8), 2.78 (2.8) | 0.37 |
+| | 12,000 | 7.61 (8.3), 7.62 (8.5), 7.80 (8.3) | 2.78 (3.0), 2.78 (3.0), 2.78 (3.1) | 0.36 |
+| Heal | 24 | 9.41 (10.4), 9.19 (10.4), 9.25 (10.3) | 4.52 (5.8), 4.58 (6.3), 4.60 (6.2) | 0.50 |
+| | 600 | 7.74 (8.4), 7.75 (8.6), 7.69 (8.8) | 4.05 (5.1), 4.02 (5.2), 4.15 (5.1) | 0.52 |
+| | 12,000 | 7.89 (8.6), 7.87 (8.7), 7.80 (8.8) | 3.99 (5.0), 3.97 (5.1), 3.91 (4.8) | 0.50 |
+
+The waiter is the client's process or the command. The library has none.
+
+| Median ms of CPU until then: the node's + its waiter's | Prefixes | 0.8.2 | 6bdac36d | Share of the node's |
+|---|---|---|---|---|
+| Join | 24 | 122+77, 112+67, 106+63 | 58+11, 61+11, 59+11 | 0.53 |
+| | 600 | 132+75, 126+69, 119+64 | 67+11, 70+11, 66+10 | 0.53 |
+| | 12,000 | 195+92, 188+89, 170+79 | 134+11, 143+12, 138+11 | 0.73 |
+| Restart | 24 | 99+55, 103+62, 94+53 | 52+10, 57+11, 57+11 | 0.58 |
+| | 600 | 109+56, 114+61, 107+54 | 59+10, 62+11, 65+11 | 0.57 |
+| | 12,000 | 118+56, 125+61, 117+53 | 79+11, 80+10, 81+11 | 0.68 |
+| Heal | 24 | 71+47, 74+49, 90+57 | 27+1, 24+1, 26+1 | 0.35 |
+| | 600 | 72+39, 71+40, 83+47 | 32+1, 29+1, 31+1 | 0.43 |
+| | 12,000 | 103+39, 102+41, 131+45 | 42+1, 36+1, 44+1 | 0.41 |
+
+That span is shorter now. Over a fixed 20 s the library among 12,000 prefixes is dearer: a restart took 134, 143 and 142 ms for 115, 123 and 113, and a heal 180, 163 and 166 for 126, 128 and 151.
+
 ## Late answers
 
 This is the real trade-off. A node that deals before slow hosts have answered must either leave them short, or favour late seats afterwards. Attackers can pose as late.

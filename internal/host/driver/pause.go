@@ -11,24 +11,13 @@ import (
 )
 
 // A frozen machine's steady clock can leave out the time that it stood still. Its date may then be set forward, as
-// it also is when it was merely wrong. That moves no clock here. It has the core ask its peers whether time was lost.
-
-// unseen is the longest freeze that peers' clocks may not show, since a peer may read a challenge late.
-// A step of up to that is therefore added to the ages that it may hide, in case it was one.
-const unseen = core.PauseSlack + core.Rest
-
-type dateStep struct {
-	at   core.Instant
-	gain time.Duration
-}
+// it also is when it was merely wrong. That moves no clock here. The core adds it to ages, or asks its peers whether time was lost.
 
 // pauses follows the signs of a pause. The driver's mu guards it, but for suspected.
 type pauses struct {
-	// gains sums the date's steps forward. The core has been told of them up to told.
-	gains      func() time.Duration
-	seen, told time.Duration
-	// small has the latest steps of up to unseen, which are enough to add up to that.
-	small [5]dateStep
+	// gains sums the date's steps forward. The core has been told of them up to seen.
+	gains func() time.Duration
+	seen  time.Duration
 	// signAt is when the date last gained, or peers' clocks showed a pause.
 	signAt core.Instant
 	// suspected has the loop give the sampler its next step at once.
@@ -51,16 +40,10 @@ func (d *Driver) lookAtDate(now core.Instant) {
 	if gains == p.seen {
 		return
 	}
-	if gain := gains - p.seen; gain <= unseen {
-		copy(p.small[1:], p.small[:])
-		p.small[0] = dateStep{now, gain}
-	}
-	if p.seen, p.signAt = gains, now; p.seen-p.told > core.PauseSlack {
-		p.told = p.seen
-		d.core.SuspectPause()
-		p.suspected.Store(true)
-		d.pacer.sleeper.Wake()
-	}
+	d.core.DateStepped(now, gains-p.seen)
+	p.seen, p.signAt = gains, now
+	p.suspected.Store(true)
+	d.pacer.sleeper.Wake()
 }
 
 // noteDoubt ends the waits of AwaitVerdict, if it is time. The caller holds mu.
@@ -87,16 +70,8 @@ func (d *Driver) AwaitVerdict(ctx context.Context) error {
 	return d.Await(ctx, settled)
 }
 
-// Uncounted returns how much time since an instant the clock may have left out, unseen by peers.
-// Only functions that Do runs may call it.
-func (d *Driver) Uncounted(since core.Instant) (lost time.Duration) {
-	for _, step := range d.pauses.small {
-		if since <= step.at {
-			lost += step.gain
-		}
-	}
-	return min(lost, unseen)
-}
+// Uncounted returns how much time since an instant the clock may have left out. Only functions that Do runs may call it.
+func (d *Driver) Uncounted(since core.Instant) time.Duration { return d.core.Uncounted(since) }
 
 // LastSign returns when there last was a sign of a pause. If that changes during a poll, its votes may be stale.
 func (d *Driver) LastSign() (at core.Instant) {

@@ -18,10 +18,7 @@ func (d *Driver) Deal(request Request, ahead time.Duration, use func(round core.
 	}
 	d.pacer.noteRound(now)
 	d.miss(request.User, request.Missed)
-	// Time that the clock may have left out comes off what a seat leaves for looking ahead.
-	if lack := ahead + d.Uncounted(now-core.MaxAge) - core.MaxAhead; lack > 0 {
-		d.core.EndSeats(now + lack)
-	}
+	d.core.EndDoubtfulSeats(now, ahead)
 	round, err := d.deal(now, request)
 	if err != nil {
 		return err

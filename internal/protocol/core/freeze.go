@@ -1,22 +1,31 @@
 package core
 
-import "github.com/tessellate/peersample/internal/protocol/freeze"
+import (
+	"time"
 
-// PauseSlack is the most time that the node's clock may miss and not be doubted.
-const PauseSlack = freeze.Slack
+	"github.com/tessellate/peersample/internal/protocol/freeze"
+)
 
 // checkStep is the step while witnesses are asked, since clients may be waiting for them.
 const checkStep = Step / 4
 
-// SuspectPause says that the machine may have stood still for over PauseSlack without the node's clock showing it, as when the
-// date has been set forward. The node refuses until its peers have told it, which takes about half a second. Call Advance next.
-func (c *Core) SuspectPause() { c.freeze.Doubt() }
+// DateStepped says that the date has been set forward, so that the machine may have stood still for as long. After a step
+// of over 8 s the node refuses until its peers have told it, which takes about half a second. Call Advance next.
+func (c *Core) DateStepped(now Instant, gain time.Duration) { c.freeze.Stepped(now, gain) }
 
 // Doubting reports whether the node still waits for that.
 func (c *Core) Doubting() bool { return c.freeze.Doubting() }
 
-// EndSeats ends now the seats that would end by a time.
-func (c *Core) EndSeats(by Instant) { c.view.EndSeats(by) }
+// Uncounted returns how much older than it seems a proof from an instant may be, by the shorter steps.
+func (c *Core) Uncounted(since Instant) time.Duration { return c.freeze.Uncounted(since) }
+
+// EndDoubtfulSeats comes before a round that is due in so long. It ends the seats that those steps may have made too old for it.
+// Up to freeze.Unseen comes off what a seat leaves for looking ahead.
+func (c *Core) EndDoubtfulSeats(now Instant, ahead time.Duration) {
+	if lack := c.Uncounted(now-MaxAge) - min(MaxAhead-ahead, freeze.Unseen); lack > 0 {
+		c.view.EndSeats(now + lack)
+	}
+}
 
 // voidProofs has the node prove the network and each peer again.
 func (c *Core) voidProofs(tell func()) {

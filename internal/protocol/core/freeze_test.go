@@ -56,7 +56,7 @@ func (c *clocks) thaw(frozen time.Duration, dateIsSet bool) (stale time.Duration
 	c.lost += frozen
 	thawed := c.now
 	if dateIsSet {
-		c.victim.SuspectPause()
+		c.victim.DateStepped(c.now, min(frozen, time.Minute))
 	}
 	for c.now < thawed+Validity {
 		round, _ := c.victim.Sample(c.now, Request{Count: 20, Client: &c.victim.client, AllowPartial: true}, nil)
@@ -98,7 +98,7 @@ func TestPeersTellANodeThatItWasFrozen(t *testing.T) {
 func TestNoStalePeerFollowsAFreezeAfterWhichTheDateIsSet(t *testing.T) {
 	inEachSize(t, func(t *testing.T, prefixes int) {
 		for seed, wrongBy := range []func(int) time.Duration{dates["right dates"], scatteredDates, func(int) time.Duration { return never }} {
-			for _, frozen := range []time.Duration{3 * time.Second, time.Hour} {
+			for _, frozen := range []time.Duration{8*time.Second + 1, time.Hour} {
 				c := newClocks(t, prefixes, uint64(seed), wrongBy)
 				c.victim.KeepNeighbours(4)
 				c.passWhile(true, 10*time.Second)
@@ -118,7 +118,7 @@ func TestAStepOfTheDateCostsOnlyARoundTrip(t *testing.T) {
 			var refused time.Duration
 			const steps, gap = 20, 32 * time.Second
 			for range steps {
-				c.victim.SuspectPause()
+				c.victim.DateStepped(c.now, time.Minute)
 				c.wantRefusal(ErrCatchingUp)
 				took := c.passUntil(true, 2*time.Second)
 				c.passWhile(true, gap-took)
@@ -126,6 +126,79 @@ func TestAStepOfTheDateCostsOnlyARoundTrip(t *testing.T) {
 			}
 			if t.Logf("each step costs %v", refused/steps); c.voided > 0 || refused > steps*gap/20 {
 				t.Errorf("that is over 5%%, or the proofs were voided %d times", c.voided)
+			}
+		}
+	})
+}
+
+// rounds deals one in each step for a time. It counts those that are refused or too soon, and wants no peer to be older in truth than is said.
+// The victim was frozen at the times in froze, each time for so long.
+func (c *clocks) rounds(span time.Duration, froze []time.Duration, each time.Duration) (refused, tooSoon int) {
+	for end := c.now + span; c.now < end; c.step() {
+		c.victim.EndDoubtfulSeats(c.now, 0)
+		round, err := c.victim.Sample(c.now, Request{Count: 20, Client: &c.victim.client}, nil)
+		if err != nil {
+			refused++
+		} else if round.TooSoon > 0 {
+			tooSoon++
+		}
+		neighbours, refusal := c.victim.Neighbours(c.now, 4, nil)
+		for i := 0; refusal == nil && i < len(neighbours); i++ {
+			round.Peers = append(round.Peers, &neighbours[i])
+		}
+		for _, p := range round.Peers {
+			age := c.now - p.Challenged
+			stated := age + c.victim.Uncounted(p.Challenged)
+			for _, at := range froze {
+				if p.Challenged <= at {
+					age += each
+				}
+			}
+			if age > stated || stated >= Validity {
+				c.t.Fatalf("a peer of %v is dealt as one of %v", age, stated)
+			}
+		}
+	}
+	return refused, tooSoon
+}
+
+func noClocks(int) time.Duration { return never }
+
+func TestAStepOfUpToEightSecondsCostsNoRound(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for name, wrongBy := range map[string]func(int) time.Duration{"right dates": dates["right dates"], "a fifth unknown": dates["a fifth unknown"], "no clocks": noClocks} {
+			for _, gain := range []time.Duration{time.Second, 4 * time.Second, 8 * time.Second} {
+				c := newClocks(t, prefixes, uint64(gain), wrongBy)
+				c.victim.KeepNeighbours(4)
+				c.passWhile(true, 10*time.Second)
+				var refused, tooSoon int
+				for range 4 {
+					c.victim.DateStepped(c.now, gain)
+					r, s := c.rounds(32*time.Second, nil, 0)
+					refused, tooSoon = refused+r, tooSoon+s
+				}
+				if t.Logf("%s, %v: %d of 512 rounds are too soon", name, gain, tooSoon); refused > 0 || c.voided > 0 {
+					t.Errorf("%d were refused, and the proofs were voided %d times", refused, c.voided)
+				}
+			}
+		}
+	})
+}
+
+func TestShortFreezesAfterWhichTheDateIsSetAreAddedToAges(t *testing.T) {
+	inEachSize(t, func(t *testing.T, prefixes int) {
+		for seed, wrongBy := range []func(int) time.Duration{dates["right dates"], scatteredDates, noClocks} {
+			for _, each := range []time.Duration{700 * time.Millisecond, 2 * time.Second, 3 * time.Second, 8 * time.Second} {
+				c := newClocks(t, prefixes, uint64(seed), wrongBy)
+				c.victim.KeepNeighbours(4)
+				c.passWhile(true, 10*time.Second)
+				var froze []time.Duration
+				for _, gap := range []time.Duration{35, 3, 3, 12, 3, 35} {
+					c.lost, froze = c.lost+each, append(froze, c.now)
+					c.victim.DateStepped(c.now, each)
+					c.rounds(gap*time.Second, froze, each)
+				}
+				c.passUntil(true, 15*time.Second)
 			}
 		}
 	})

@@ -25,7 +25,9 @@ func (c *Core) Neighbours(now Instant, count int, buf []Peer) ([]Peer, *Refusal)
 	switch {
 	case !c.Serving(now):
 		return peers, c.refusal(now)
-	case slices.ContainsFunc(peers, func(p Peer) bool { return now >= p.Challenged+Validity || p.Challenged < c.validFrom }):
+	case slices.ContainsFunc(peers, func(p Peer) bool {
+		return now+c.Uncounted(p.Challenged) >= p.Challenged+Validity || p.Challenged < c.validFrom
+	}):
 		return peers, &Refusal{Reason: ErrCatchingUp, Have: c.memory.Len(), Need: int(math.Ceil(c.gate.Size.Required()))}
 	}
 	return peers, nil

@@ -6,7 +6,7 @@
 //	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
 //	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
 //
-// So no date has to be right. A check begins when the host has seen a sign of a pause, or when
+// So no date has to be right. A check begins when the date has been set forward (steps.go), or when
 // over a third of the latest draws state clocks that are ahead of the witnesses' median.
 //
 // An attacker wants to stop a node by stating a clock that leaps. That begins a check at most, and the node serves
@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// Slack is how far a clock may gain on the node's and be in step. A peer may read a challenge 750 ms late.
-	Slack = 1500 * time.Millisecond
-	slack = int32(Slack * wire.ClockTicks / time.Second)
+	// slack is how far a clock may gain on the node's and be in step. A peer may read a challenge 750 ms late.
+	slack = int32(1500 * time.Millisecond * wire.ClockTicks / time.Second)
 
 	// The median of under leastWitnesses is too often an attacker's to go by, and under leastAhead draws may be a few wrong dates.
 	leastWitnesses, leastAhead = 12, 6
@@ -44,17 +43,18 @@ type Watch struct {
 	// check is the one in progress, if any. Draws can begin none before rested.
 	check  *check
 	rested time.Duration
-	// suspect is set from the host's sign of a pause until the check for that begins.
-	suspect bool
+	// steps are the date's that count toward ages. Suspect is set from one until a check begins, and doubted if the node must wait for that.
+	steps            []step
+	suspect, doubted bool
 	// filled is set once the memory has been.
 	filled bool
 }
 
 type check struct {
-	// doubted is set if the host has asked for it.
+	// doubted is set if the node waits for it.
 	doubted bool
-	// Of all the witnesses, so many have yet to answer, are in step, and have stayed silent.
-	all, open, inStep, silent int
+	// Of all the witnesses, so many have yet to answer, are surely in step, are not surely ahead, and have stayed silent.
+	all, open, inStep, notAhead, silent int
 }
 
 // New returns a watch that calls frozen when the node's proofs are void.
@@ -85,7 +85,7 @@ func (w *Watch) Advance(filled bool) {
 		w.findMedian()
 	}
 	all, ahead := w.draws.latest(now, w.median+slack)
-	if w.suspect || w.known && ahead >= leastAhead && ahead > all/3 && w.check == nil && now >= w.rested {
+	if w.check == nil && (w.suspect || w.known && ahead >= leastAhead && ahead > all/3 && now >= w.rested) {
 		w.begin()
 	}
 }
@@ -104,66 +104,62 @@ func (w *Watch) findMedian() {
 	}
 }
 
-// Doubt has the next step begin a check, for a sign that the host has seen. Earlier answers say nothing of that, so it replaces any other.
-func (w *Watch) Doubt() { w.suspect, w.check = true, nil }
+// Doubting reports whether the node must wait for a check.
+func (w *Watch) Doubting() bool { return w.doubted || w.check != nil && w.check.doubted }
 
-// Doubting reports whether such a check has yet to end.
-func (w *Watch) Doubting() bool { return w.suspect || w.check != nil && w.check.doubted }
-
-// Checking reports whether any has.
+// Checking reports whether any has yet to end.
 func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
 
 func (w *Watch) begin() {
-	all := w.draws.witnesses(w.x.Now(), nil)
-	c := &check{doubted: w.suspect, all: len(all), open: len(all)}
-	w.check, w.suspect = c, false
+	all, began, stepped := w.draws.witnesses(w.x.Now(), nil), w.x.Now(), w.suspect
+	c := &check{doubted: w.doubted, all: len(all), open: len(all)}
+	w.check, w.suspect, w.doubted = c, false, false
 	w.judge()
-	over := func() bool { return w.check != c }
+	moot := func() bool { return w.check != c && (!stepped || c.inStep > c.all/2) }
 	for _, kept := range all {
-		w.x.Ask(exchange.Request{Kind: wire.Challenge, To: kept.host, Tries: exchange.Insist, Aside: true, Moot: over, Done: func(r *exchange.Reply) {
-			if over() {
-				return
+		w.x.Ask(exchange.Request{Kind: wire.Challenge, To: kept.host, Tries: exchange.Insist, Aside: true, Moot: moot, Done: func(r *exchange.Reply) {
+			if w.count(c, kept, r); c.inStep > c.all/2 {
+				w.clear(began)
 			}
-			if c.open--; r == nil {
-				c.silent++
-			} else if w.inStep(c, kept, r) {
-				c.inStep++
+			if w.check == c {
+				w.judge()
 			}
-			w.judge()
 		}})
 	}
 }
 
-// judge ends the check once its outcome is sure. Unless the host has seen a sign, up to half
-// of the witnesses may abstain by silence. Otherwise a sudden loss would add to the attackers' say.
-func (w *Watch) judge() {
-	c := w.check
-	voters := c.all
-	if !c.doubted {
-		voters -= min(c.silent, c.all/2)
-	}
-	if cleared := c.inStep > voters/2; cleared || c.inStep+c.open <= voters/2 {
-		w.end(!cleared)
+// count takes a witness's answer, or nil. One that is slow or states no clock is neither surely in step nor surely ahead.
+func (w *Watch) count(c *check, kept witness, r *exchange.Reply) {
+	c.open--
+	switch {
+	case r == nil:
+		c.silent++
+	case !kept.stated || r.Facts.Clock == 0:
+		c.notAhead++
+	case w.lead(r, r.Peer.Challenged)-kept.lead <= slack:
+		c.inStep, c.notAhead = c.inStep+1, c.notAhead+1
+	case w.lead(r, r.Peer.Challenged+r.Took)-kept.lead <= slack:
+		c.notAhead++
 	}
 }
 
-// inStep reports whether a witness clears the node. After a sign it must show that no time was lost. Otherwise it need
-// only not show the opposite, so that neither a slow link nor a peer without a clock can stop the node.
-func (w *Watch) inStep(c *check, kept witness, r *exchange.Reply) bool {
-	if !kept.stated || r.Facts.Clock == 0 {
-		return !c.doubted
-	}
-	read := r.Peer.Challenged
+// judge ends the check once its outcome is sure. After a long step most witnesses must show that no time was lost. Otherwise
+// they need only not show the opposite, and up to half may abstain by silence. So no slow link, old release or sudden loss stops the node.
+func (w *Watch) judge() {
+	c := w.check
+	voters, clearing := c.all, c.inStep
 	if !c.doubted {
-		read += r.Took
+		voters, clearing = c.all-min(c.silent, c.all/2), c.notAhead
 	}
-	return w.lead(r, read)-kept.lead <= slack
+	if cleared := clearing > voters/2; cleared || clearing+c.open <= voters/2 {
+		w.end(!cleared)
+	}
 }
 
 func (w *Watch) end(frozen bool) {
 	w.check, w.rested = nil, w.x.Now()+restTime
 	if frozen {
-		w.draws, w.known = newDraws(w.x.Now()), false
+		w.draws, w.known, w.steps = newDraws(w.x.Now()), false, nil
 		w.frozen()
 	}
 }

@@ -60,8 +60,31 @@ The next whole CI failed it again, with only two steps: the nameless readers of 
 
 Polls were told from a sign by their time, and a poll that was made again began at the sign's own instant. In virtual time it was dropped for ever. Each now keeps the last sign that it began after.
 
-## What is left
+## Steps of up to 8 s are added to ages
 
-- **From a step of over 1.5 s until the verdict, the node gives no rounds.** After a long step no rule could, so such steps stop any safe node if they come faster than a check ends. A second reader agreed, but showed that a step of up to 8 s could be added to the ages instead. That would be a third kind of step, and would leave the long ones as they are, so it was not built. `Sample` never waits and has no schedule, so it loses the calls of that time, and so does a stream without look-ahead. The check takes a round trip and the median witness's rest.
+A step of over 1.5 s stopped the rounds until the verdict, and among peers of 0.8.2, which state no clock, it cost a new proof: a third of the rounds at one step in 32 s. But a step of 4 s can hide a freeze of 4 s at most, and the gate bears a stall of 8 s anyway.
+
+**The rule:** each step is added to the ages of the proofs from before it, and seats that it makes too old end. Witnesses are asked meanwhile, and take it off again. The node waits for them only while the steps of the last 30 s come to over 8 s. The driver's ring of small steps has gone into that one list.
+
+| Option | Verdict |
+|---|---|
+| Add the step, and never take it off | A line or two less, but every step then costs what the last column shows |
+| Let the core's clock leap by up to 8 s | The cause of three wrong answers in 0.8.2 |
+| Ask 96 witnesses, of which 30 must be in step | By arithmetic the wait falls from 400 to 230 ms, for four times the challenges. It only moves the limit below |
+
+`TestAStepOfUpToEightSecondsCostsNoRound`, of 512 rounds with a step every 32 s, among 150 and 5,000 resting prefixes. None is refused, and no proof is void. These say `TooSoon`:
+
+| Step | Peers state clocks, or four fifths do | None does |
+|---|---|---|
+| 1 s | 0 | 0 |
+| 4 s | 0 | 0 and 2 |
+| 8 s | 6 to 7 | 52 and 84 |
+
+`TestShortFreezesAfterWhichTheDateIsSetAreAddedToAges` makes each step a true freeze, and no peer or neighbour is older than it is said to be.
+
+## What is left, and why no rule can end it
+
+- **After a step of over 30 s, no safe node gives a round until peers have answered.** Take two nodes in the same state. One has its date corrected by an hour. The other is frozen for an hour, in which all its peers leave, and then has its date set. Until a packet comes that was asked for after the step, they have had the same inputs, so they do the same, and the second must refuse. Answers from a tenth of the peers prove nothing, since attackers can state any clock. So each such step costs a round trip and the rest of the median witness, which is 1.8 calls of `Sample` among resting peers. That is 5% at one step in 9 s, and any protocol has such a period. `Polls` and `WhenDue` make up for it, but `Sample` never waits.
+- **Among peers of 0.8.2 such a step costs a new proof.** No packet of theirs tells 30 s from none: a cookie changes once in 2 minutes. So the node must do what it would after a real freeze, and that takes over 4 s, since speed must buy attackers nothing.
+- Steps of 8 to 26 s are treated as the long ones. Some seats would outlast them, but the gate's proof does not outlast a stall of over 8 s.
 - A poll whose single votes the reader has seen ends with `ErrExpired`, and so does a call of `Poll` or `Votes`. The caller asks again.
-- Peers of 0.8.2 state no clock, so among them a step of over 1.5 s can't be told from a freeze, and costs a new proof. The same third kind would spare them that up to 8 s, which is what 0.8.2 bore.

@@ -79,7 +79,7 @@ Fresh seeds showed two more flaws:
 - Until its peers have answered, a node is in the very state that it would have without the freeze. No rule can end that first moment.
 - A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
 - A silent freeze of 3 s costs a whole new proof, about 11 s, though no peer is yet too old.
-- Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. A cure would be a second rule, only for old peers.
+- Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. Steps of up to 8 s are [now added to ages](making-up.md#steps-of-up-to-8-s-are-added-to-ages) instead.
 
 ## A later reading, on daemons
 

@@ -68,7 +68,7 @@ On 24 real daemons, of 512 rounds, with the dates of one daemon and its Go appli
 
 ## What is left
 
-The first two have since been [ended](making-up.md).
+The first three have since been [ended](making-up.md), the third for steps of up to 8 s.
 
 - A step forward costs the polls in flight, so steps every few seconds cost more than 5%.
 - `WhenDue` drops each round that it holds if the new date has passed a peer's expiry. That is up to its whole look-ahead a step: 4.7% at 1.5 s every 32 s, and by arithmetic 9.4% at 3 s. It could keep them once a later round has come without a refusal. But if only the reader's machine was frozen, the daemon never refuses, and they are stale.

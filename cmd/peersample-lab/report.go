@@ -44,6 +44,7 @@ func conclude(cmd *cobra.Command, summary *check.Summary, out string) error {
 		summary.PrintMeasures(cmd.OutOrStdout())
 		fmt.Fprintln(cmd.OutOrStdout())
 	}
+	summary.Time.Print(cmd.OutOrStdout())
 	summary.Print(cmd.OutOrStdout())
 	fmt.Fprintln(cmd.OutOrStdout(), "report:", filepath.Join(out, "report.html"))
 	switch summary.ExitStatus() {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/tessellate/peersample/lab/check/timing"
 )
 
 // Life is one node's record of serving and refusing.
@@ -34,6 +36,8 @@ type Stint struct {
 	Serving time.Duration
 	// Waited is how long the node ran before it, while the floor could not yet be met.
 	Waited time.Duration
+	// Spent is what the process did from the stint's beginning until it served.
+	Spent timing.Spent
 }
 
 // allowed returns how long the stint may take to serve. In an ordinary cold start, the wait
@@ -77,6 +81,9 @@ type life struct {
 	borne, each []Span
 	// lastSent is when its traffic was last noted.
 	lastSent time.Duration
+	// spent reads its counters, and before is the reading from which the last stint counts.
+	spent  func() timing.Spent
+	before timing.Spent
 
 	running, serving bool
 	// inStint says that the last of Stints is still open.
@@ -95,7 +102,7 @@ type life struct {
 }
 
 func newLife(n *Node) life {
-	l := life{pace: pace{asked: n.rate()}, borne: n.Borne, each: n.Each}
+	l := life{pace: pace{asked: n.rate()}, borne: n.Borne, each: n.Each, spent: func() (none timing.Spent) { return none }}
 	for i := range n.Exposures {
 		e := &n.Exposures[i]
 		l.changes = append(l.changes, change{e.From, e, true}, change{e.To, e, false})
@@ -136,13 +143,16 @@ func (l *life) openStint(t time.Duration, cause Start, waited time.Duration) {
 	l.closeStint(t)
 	if l.running && l.cut == 0 {
 		l.Stints = append(l.Stints, Stint{Span: Span{t, t}, Cause: cause, Serving: -1, Waited: waited})
-		l.inStint = true
+		l.inStint, l.before = true, l.spent()
 	}
 }
 
 func (l *life) closeStint(t time.Duration) {
 	if l.inStint {
-		l.Stints[len(l.Stints)-1].To = t
+		s := &l.Stints[len(l.Stints)-1]
+		if s.To = t; s.Serving < 0 {
+			s.Spent = l.spent().Plus(-1, l.before)
+		}
 		l.inStint = false
 	}
 }
@@ -174,7 +184,7 @@ func (l *life) served(t time.Duration, samples, hostile int) {
 	}
 	if l.inStint {
 		if s := &l.Stints[len(l.Stints)-1]; s.Serving < 0 {
-			s.Serving = t - s.From
+			s.Serving, s.Spent = t-s.From, l.spent().Plus(-1, l.before)
 		}
 	}
 	for _, e := range l.latest {

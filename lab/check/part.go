@@ -20,7 +20,7 @@ import (
 const (
 	// maxPart bounds what ReadPart unpacks.
 	maxPart     = 1 << 30
-	partVersion = 6
+	partVersion = 7
 )
 
 // HostInfo is what a driver says of the host on which it judged.
@@ -29,12 +29,13 @@ type HostInfo struct {
 	Index, Count int
 	// Real is true for processes, and false for the simulator.
 	Real bool
-	// CPUShare is how busy the whole host was, from 0 to 1.
+	// CPUShare is how busy the host's Cores were, from 0 to 1.
+	Cores    int
 	CPUShare float64
 	// HarnessCPU is what everything but the nodes used: clients, attackers, judge.
-	HarnessCPU time.Duration
-	Health     measure.Health
-	Notes      []string
+	HarnessCPU, AttackerCPU time.Duration
+	Health                  measure.Health
+	Notes                   []string
 }
 
 // Part is one host's judgement of its own nodes, and what they saw of others.

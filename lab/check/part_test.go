@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/lab/check/timing"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -106,6 +107,15 @@ func TestPartOfAThousandHostsIsSmall(t *testing.T) {
 		}
 	}
 	part.Sightings = j.seen.Encode(len(w.Nodes))
+	// Real counters differ at each node, in its start, its heal, a restart and its whole life.
+	spent := func() timing.Spent {
+		n := func() int64 { return random.Int64N(60_000) }
+		return timing.Spent{Age: n(), CPU: n(), User: n(), Kernel: n(), Queued: n(), Disk: n(), Busy: n(), Stolen: n(), Received: n()}
+	}
+	for i := range part.Rows {
+		row := &part.Rows[i]
+		row.Lived, row.Life.Stints = spent(), []Stint{{Spent: spent()}, {Spent: spent()}, {Spent: spent()}}
+	}
 	if size := len(part.File()); size > 50_000 {
 		t.Errorf("%d bytes", size)
 	} else {

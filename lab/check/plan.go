@@ -38,6 +38,12 @@ func FromPlan(p *plan.Plan) *World {
 			Up: upSpans(n.Events), Unreachable: !n.NAT.Reachable() || n.NoClient, NoClient: n.NoClient, Slow: n.Link.Poor(),
 			Shunned: p.Scenario.Attack.Shuns() && adversary.SinglesOut(p.Scenario, i),
 			Rate:    n.RoundsPerSecond * scenario.RoundSize, Seed: i < p.Founders, Greedy: n.RoundsPerSecond > p.Scenario.Clients.RoundsPerSecond,
+			Victim: adversary.SinglesOut(p.Scenario, i),
+		}
+		for _, seed := range n.Seeds {
+			if owner, ok := p.Lookup(seed); ok && !owner.Fake() {
+				w.Nodes[i].Seeds = append(w.Nodes[i].Seeds, owner.Index)
+			}
 		}
 	}
 	for i, f := range p.Scenario.Faults {

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/timing"
 )
 
 // slowRound is the wait beyond which a round is counted as slow.
@@ -36,13 +37,19 @@ type Recorder struct {
 	traffic          measure.Traffic
 	cpu              time.Duration
 	maxRSS           int64
+	// See Watch and Lived.
+	counters func() timing.Spent
+	streams  bool
+	lived    timing.Spent
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
-	return &Recorder{
+	r := &Recorder{
 		judge: j, index: index, verified: verified{handshakes: table{uses: usesMask}},
 		life: newLife(&j.world.Nodes[index]), fair: newFairness(j.world), rounds: newRounds(j.world, index),
 	}
+	r.life.spent = r.spent
+	return r
 }
 
 // roundsPanel is about the most nodes whose rounds are measured.
@@ -98,6 +105,7 @@ func (r *Recorder) MoveTo(t time.Duration, next *Recorder) {
 	r.Down(t)
 	next.fair, r.fair = r.fair, next.fair
 	next.life.remembers = r.life.remembers
+	next.Watch(r.counters, r.streams)
 	next.life.start(next.at(t), moved)
 }
 
@@ -155,9 +163,13 @@ func (r *Recorder) Round(t time.Duration, peers []*core.Peer, latency time.Durat
 	switch {
 	case latency <= 0:
 	case anyHolds(r.judge.world.Faults, now):
-		tally.FaultLatency.Add(latency)
+		if tally.FaultLatency.Add(latency); r.streams {
+			tally.Streamed[1].Add(latency)
+		}
 	default:
-		tally.Latency.Add(latency)
+		if tally.Latency.Add(latency); r.streams {
+			tally.Streamed[0].Add(latency)
+		}
 		if latency > slowRound && !anyHolds(r.judge.world.Faults, now-latency) {
 			tally.SlowRounds++
 		}
@@ -285,6 +297,8 @@ type Row struct {
 	Samples, HonestGossip, HostileGossip, Bytes uint64
 	CPU                                         time.Duration
 	MaxRSS                                      int64
+	// Lived adds up its processes that have ended.
+	Lived timing.Spent
 }
 
 // finish judges the node as if the run ended at end, and leaves r as it was.
@@ -308,6 +322,7 @@ func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 		Bytes:         r.traffic.BytesIn + r.traffic.BytesOut,
 		CPU:           r.cpu,
 		MaxRSS:        r.maxRSS,
+		Lived:         r.lived,
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/lab/check/measure"
+	"github.com/tessellate/peersample/lab/check/timing"
 	"github.com/tessellate/peersample/lab/check/voting"
 )
 
@@ -82,6 +83,7 @@ type Summary struct {
 	CPUPerSample   *float64       `json:"cpu_us_per_sample,omitempty"`
 	MaxRSSMiB      *float64       `json:"max_rss_mib,omitempty"`
 
+	Time         timing.Table          `json:"where_the_time_goes"`
 	Voting       []voting.Row          `json:"voting,omitempty"`
 	Cost         measure.Cost          `json:"cost"`
 	Recoveries   []Recovery            `json:"recovery"`
@@ -167,6 +169,7 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s.addCost(r)
 	s.addStarts(r)
+	s.addTime(r)
 	s.FirstSeconds = r.totals.FirstRounds.Seconds()
 	s.HostRows = r.hostRows()
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })

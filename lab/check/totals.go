@@ -21,13 +21,15 @@ type Totals struct {
 	Streaks [RoundSize + 1]uint32
 	// Latency is outside faults, and FaultLatency during them.
 	Latency, FaultLatency measure.Latencies
-	Bins                  []Bin
-	Seconds               []Second
-	Traffic               measure.Traffic
-	Unowned               uint64
-	Steady                measure.Steady
-	Independence          measure.RoundTotals
-	FirstRounds           measure.FirstRounds
+	// Streamed has the part of each of those that came from streams.
+	Streamed     [2]measure.Latencies
+	Bins         []Bin
+	Seconds      []Second
+	Traffic      measure.Traffic
+	Unowned      uint64
+	Steady       measure.Steady
+	Independence measure.RoundTotals
+	FirstRounds  measure.FirstRounds
 }
 
 // Bin is a few seconds of the run, with every sample, in a split or not.
@@ -86,6 +88,8 @@ func (t *Totals) add(o *Totals) {
 	for i := range t.Latency {
 		t.Latency[i] += o.Latency[i]
 		t.FaultLatency[i] += o.FaultLatency[i]
+		t.Streamed[0][i] += o.Streamed[0][i]
+		t.Streamed[1][i] += o.Streamed[1][i]
 	}
 	for i, from := range o.Bins {
 		b := &t.Bins[i]

@@ -6,7 +6,7 @@
 // [Summarize]. All shared state is sums and unions of integers, so the result
 // does not depend on how the nodes were spread over goroutines.
 //
-// Figures that no verdict rests on are in package measure, the tally of votes in
+// Figures that no verdict rests on are in packages measure and timing, the tally of votes in
 // package voting, and who was sampled when in package sighting.
 package check
 
@@ -116,6 +116,9 @@ type Node struct {
 	Slow bool
 	// Attackers go silent toward a Shunned node, which adds a tenth to any loss.
 	Shunned bool
+	// Attackers single out a Victim. Seeds are its honest ones.
+	Victim bool
+	Seeds  []int
 	// Rate is how many samples a second its client asks for. Zero means MinRate.
 	Rate int
 	// Seed nodes are the founders, and Greedy ones have a client that asks for more than usual.

@@ -12,8 +12,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // Process is a child. It is reaped by polling, because exec.Cmd.Wait would hold
@@ -105,11 +103,7 @@ func (p *Process) measure() {
 	if p.exited {
 		return
 	}
-	// This is the clock that clock_getcpuclockid(3) names.
-	var used unix.Timespec
-	if unix.ClockGettime(int32(^p.pid<<3|2), &used) == nil {
-		p.usage.CPU = time.Duration(used.Nano())
-	}
+	p.usage.CPU = max(p.usage.CPU, cpuTime(p.pid, exact))
 	p.usage.MaxRSS = max(p.usage.MaxRSS, peakRSS(p.pid))
 }
 

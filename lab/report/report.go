@@ -1,8 +1,9 @@
 // Package report writes a judged run to a directory: summary.json for programs,
-// and for people report.html and its first plot as share.svg.
+// and for people report.html, its first plot as share.svg, and time.md.
 package report
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,11 +27,13 @@ func Write(dir string, s *check.Summary) error {
 	share := shareChart(s)
 	html, pageErr := render("page", page{s, share, servingChart(s), crowdChart(s)})
 	svg, chartErr := render("chart", share)
+	var time bytes.Buffer
+	s.Time.Print(&time)
 	write := func(name string, content []byte) error { return os.WriteFile(filepath.Join(dir, name), content, 0o644) }
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return errors.Join(pageErr, chartErr, write("summary.json", append(summary, '\n')), write("report.html", html), write("share.svg", svg))
+	return errors.Join(pageErr, chartErr, write("summary.json", append(summary, '\n')), write("report.html", html), write("share.svg", svg), write("time.md", time.Bytes()))
 }
 
 // Merge judges the parts found in and below dirs as one run, and writes the

@@ -146,6 +146,7 @@ func Run(ctx context.Context, config Config) (*Result, error) {
 	// Spare threads would only wake each other. But a lone one reads no reply until it has nothing else to do.
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(max(2, runtime.GOMAXPROCS(0)), 2+len(h.taps)/nodesPerThread)))
 
+	h.vitals.beat(newLoad())
 	watching, stopWatching := context.WithCancel(ctx)
 	var watchers, lineages sync.WaitGroup
 	watchers.Go(func() {

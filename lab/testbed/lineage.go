@@ -171,6 +171,7 @@ func (l *lineage) start(ctx context.Context, steps []step) (err error) {
 		return err
 	}
 	l.subject.queue = l.process.Queue()
+	l.subject.meter.start(l.process.Queue())
 	l.vitals.follow(l.port, l.subject.queue)
 	if len(l.Program) > 0 && !l.plan.Nodes[s.node].NoClient {
 		l.stopProgram = l.startProgram(ctx, s.first)
@@ -219,6 +220,7 @@ func (l *lineage) stop(planned bool) {
 	if l.stopProgram != nil { // first, so that it does not fail for want of its daemon
 		l.stopProgram()
 	}
+	l.subject.meter.stop()
 	l.process.Kill()
 	if l.stopClients != nil {
 		l.stopClients()
@@ -257,6 +259,7 @@ func (l *lineage) throttle(ctx context.Context, t time.Duration) {
 func (l *lineage) inspect() {
 	if l.process.Alive() {
 		l.observer.bill(l.subject, l.process.Bill())
+		l.subject.meter.look()
 		l.wantsOld = l.wantsOld && !l.disk.keepFirstMemory()
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,9 @@ import (
 
 // loadTick is the unit of the kernel's counters.
 const loadTick = 10 * time.Millisecond
+
+// cores is how many this process may run on.
+var cores = runtime.NumCPU()
 
 // load is a reading of the machine's CPU counters and of this process's.
 type load struct {

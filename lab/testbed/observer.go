@@ -56,6 +56,7 @@ type subject struct {
 	tap     *tap
 	// queue is set before its clients start.
 	queue *machine.Queue
+	meter meter
 
 	mu       sync.Mutex
 	addr     prefix.Host
@@ -164,13 +165,14 @@ func (o *observer) life(s *subject, t time.Duration, event string) {
 }
 
 func (o *observer) up(node int, tap *tap, how check.Start) *subject {
-	s := &subject{addr: o.host.plan.Nodes[node].Addr, tap: tap, gone: true}
+	s := &subject{addr: o.host.plan.Nodes[node].Addr, tap: tap, gone: true, meter: meter{host: o.host}}
 	now := o.enter(s)
 	defer o.exit(s)
 	s.recorder, s.gone = o.judge.Node(node), false
 	o.mu.Lock()
 	o.subjects[s] = struct{}{}
 	o.mu.Unlock()
+	s.recorder.Watch(s.meter.spent, !o.host.calls(&o.host.plan.Nodes[node]))
 	s.recorder.Up(now, how)
 	o.life(s, now, "up")
 	return s
@@ -181,6 +183,7 @@ func (o *observer) leave(s *subject, planned bool) {
 	defer o.exit(s)
 	o.drain(s, now)
 	s.gone = true
+	s.recorder.Lived(s.meter.stop())
 	o.mu.Lock()
 	delete(o.subjects, s)
 	o.mu.Unlock()

@@ -24,8 +24,8 @@ type vitals struct {
 	// missed counts the rounds that a client had before they were due, and came too late to use.
 	missed atomic.Uint64
 	queues [queuePorts]atomic.Pointer[machine.Queue]
-	// stolen is load.stolen at the last heartbeat.
-	stolen atomic.Uint64
+	// busy and stolen are those of the load at the last heartbeat.
+	busy, stolen atomic.Uint64
 
 	mu sync.Mutex
 	// first is the reading at the start of the run.
@@ -49,7 +49,7 @@ func (h *host) watch(ctx context.Context) {
 			return
 		}
 		late, now := h.clock()-due, newLoad()
-		v.stolen.Store(now.stolen)
+		v.beat(now)
 		v.mu.Lock()
 		if late > v.health.Stall {
 			v.health.Stall, v.health.StallAt = late, due
@@ -63,6 +63,11 @@ func (h *host) watch(ctx context.Context) {
 			v.readQueues(due)
 		}
 	}
+}
+
+func (v *vitals) beat(now load) {
+	v.busy.Store(now.busy)
+	v.stolen.Store(now.stolen)
 }
 
 // follow sets the process at a port, or nil.
@@ -110,6 +115,7 @@ func (h *host) describe(attackers time.Duration) check.HostInfo {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	info := check.HostInfo{Index: h.Index, Count: len(h.Hosts), Real: true, HarnessCPU: now.own - v.first.own + attackers, Health: v.health}
+	info.Cores, info.AttackerCPU = cores, attackers
 	info.CPUShare, info.Health.Steal = now.since(v.first)
 	info.Health.PeakCPU = max(info.Health.PeakCPU, info.CPUShare) // a run may be shorter than the window
 	info.Health.Drops = machineDrops() - v.dropsBefore

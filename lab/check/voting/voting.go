@@ -25,6 +25,8 @@ const (
 
 var conditionNames = [Conditions]string{"usual", "nodes killed", "split and heal", "own link poor"}
 
+func (c Condition) String() string { return conditionNames[c] }
+
 // Contested reports whether the honest nodes begin a question with different colours.
 func Contested(question int) bool { return question%2 == 1 }
 

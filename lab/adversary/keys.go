@@ -14,6 +14,18 @@ type Witness interface {
 	Saw(answer *wire.Packet, from prefix.Host)
 }
 
+// Sealers is a signature scheme that keeps the fakes' responders, since making one costs more than many votes.
+type Sealers interface {
+	Sealer(seed [32]byte) *seal.Responder
+}
+
+func (g *Agent) sealer(now time.Duration, fake prefix.Host) *seal.Responder {
+	if kept, ok := g.army.scheme.(Sealers); ok {
+		return kept.Sealer(g.keySeed(now, fake))
+	}
+	return seal.NewResponder(g.army.network, g.keySeed(now, fake))
+}
+
 // prove completes an Answer. Fakes take up every offer, which costs their victim most, and answer short challenges
 // under their present key, whichever that was at the agreement. They keep the victim's ticket, which its other peers have too.
 func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, challenge, answer *wire.Packet) {
@@ -21,10 +33,10 @@ func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, c
 	switch {
 	case challenge.Short:
 		answer.Short, g.replay.ticket = true, challenge.Ticket
-		seal.NewResponder(network, g.keySeed(now, fake)).Tag(answer, challenge.Ticket, fake)
+		g.sealer(now, fake).Tag(answer, challenge.Ticket, fake)
 	case challenge.Share != wire.Share{}:
 		g.replay.share = challenge.Share
-		seal.NewResponder(network, g.keySeed(now, fake)).Box(answer, challenge.Share, fake) // an honest share is good
+		g.sealer(now, fake).Box(answer, challenge.Share, fake) // an honest share is good
 	default:
 		answer.Signature = signer.Sign(network.AppendTranscript(g.buf[:0], answer, fake))
 		return

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -78,7 +77,7 @@ func (g *Agent) vote(now time.Duration, fake prefix.Host, query *wire.PollPacket
 	if g.uses(now, scenario.Dawdle) {
 		flags = wire.Overloaded
 	}
-	reply, _ := seal.NewResponder(network, g.keySeed(now, fake)).Seal(query, flags, vote) // an honest share is good
+	reply, _ := g.sealer(now, fake).Seal(query, flags, vote) // an honest share is good
 	reply.Nonce = nonce
 	return network.AppendPoll(g.buf[:0], &reply)
 }

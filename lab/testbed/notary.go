@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -30,17 +31,29 @@ type notarySigner struct {
 	sign.Signer
 	seed   [32]byte
 	notary *notary
+	sealer *seal.Responder // nil until it is needed
 }
 
 func newNotary() *notary { return &notary{codec: wire.NewNetwork(networkName)} }
 
 // Signer implements sign.Scheme.
-func (n *notary) Signer(seed [32]byte) sign.Signer {
+func (n *notary) Signer(seed [32]byte) sign.Signer { return *n.signerOf(seed) }
+
+// Sealer implements adversary.Sealers.
+func (n *notary) Sealer(seed [32]byte) *seal.Responder {
+	s := n.signerOf(seed)
+	if s.sealer == nil {
+		s.sealer = seal.NewResponder(n.codec, seed)
+	}
+	return s.sealer
+}
+
+func (n *notary) signerOf(seed [32]byte) *notarySigner {
 	s := &n.signers[crc32.ChecksumIEEE(seed[:])%uint32(len(n.signers))]
 	if s.Signer == nil || s.seed != seed {
-		*s = notarySigner{n.Ed25519.Signer(seed), seed, n}
+		*s = notarySigner{n.Ed25519.Signer(seed), seed, n, nil}
 	}
-	return *s
+	return s
 }
 
 func (s notarySigner) Sign(message []byte) sign.Signature {

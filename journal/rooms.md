@@ -46,6 +46,12 @@ Leaving the deliberate misuses out of the crowd test was tried, and did not help
 
 The saving in code is small. The ledger and its helpers had 784 lines, and the rooms, calls and raw sockets have about 640.
 
+## Streams that wait behind their own
+
+`TestNoClientHurtsAnother` once refused a newcomer its stream, beside 2,048 unread streams of the same process. With 40 copies on four cores that happened in 5 runs of 1,000. Of the 64 streams that had places, 62 were queued for the memory of a large reply. That counted as a stall of their connections, but not of the streams, and the other two had only just begun to write.
+
+We first guessed that parked connections took the places which a hang-up had freed, but pauses of 2 to 400 ms before the newcomer's call did not show that. Now a queued stream counts as stalled, and 1,600 runs passed. Other calls don't, since they leave by themselves, and a pool of gRPC channels under overload would be hung up on.
+
 ## A crowd at the door
 
 The audit's trial `busy` failed in two ways at 2,560 callers. The crowd filled the kernel's queue, so another process's dials gave `EAGAIN`. And on starved hosts 83, 79, 60 and 50% of the peak's votes got through, where 80% must.

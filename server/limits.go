@@ -57,7 +57,7 @@ func newRooms() rooms {
 		watches:     newRoom(32, 16, time.Second),
 		polled:      newRoom(maxPolled, maxPolled-1024, time.Second),
 	}
-	r.polls.graded, r.polled.graded = true, true
+	r.polls.graded, r.polled.graded, r.streams.endless = true, true, true
 	return r
 }
 

@@ -20,6 +20,8 @@ type room struct {
 	reserve int
 	// graded has every process leave free the same part of what it holds as one with a whole share does. So several greedy ones leave room too.
 	graded bool
+	// endless says that its occupants never leave by themselves. One that is queued behind its process's unread replies then counts as stalled too.
+	endless bool
 	// haste, unless it is zero, replaces patience when a few strangers' connections would keep another's waiting.
 	// That takes a crowd that has lasted: a burst of sound clients is through within patience.
 	haste time.Duration
@@ -85,11 +87,18 @@ type occupant struct {
 	conn *conn
 	// waitingSince is when the server began to wait for the client, counted from epoch, or zero.
 	waitingSince atomic.Int64
+	// queuedSince is the same for a wait behind other calls of its process.
+	queuedSince atomic.Int64
 	// grace is how much longer it may stall before another such occupant of its own process displaces it.
 	grace atomic.Int64
 	// stay, unless it is zero, is how long it needs its places. From until on they go to whoever lacks room.
 	stay  time.Duration
 	until time.Time
+}
+
+func (g *occupant) queued(busy int, since int64) {
+	g.queuedSince.Store(since)
+	g.conn.mark(busy, since)
 }
 
 var epoch = time.Now().Add(-time.Second)
@@ -163,6 +172,9 @@ func (r *room) admit(g *occupant, places int) (victim *occupant, admitted bool) 
 	oldest, hasty := int64(time.Since(epoch)-r.patience), !ownOnly && r.haste > 0 && r.jammed(0)
 	for other := range r.occupants {
 		since, own := other.waitingSince.Load(), other.conn.process == process
+		if r.endless {
+			since = cmp.Or(since, other.queuedSince.Load())
+		}
 		// To hang up on the occupant's own connection would make room for nobody.
 		if since == 0 || ownOnly && !own || other.conn == g.conn {
 			continue
@@ -197,14 +209,14 @@ func (r *room) await(ctx context.Context, g *occupant, places int) bool {
 	own := r.wantTurn(in, 1)
 	defer r.wantTurn(in, -1)
 	// To queue behind its own calls is to wait for the client.
-	g.conn.mark(-1, int64(time.Since(epoch)))
+	g.queued(-1, int64(time.Since(epoch)))
 	select {
 	case own.taken <- struct{}{}:
-		g.conn.mark(1, 0)
+		g.queued(1, 0)
 		own.since.Store(int64(time.Since(epoch)))
 		defer func() { own.since.Store(0); <-own.taken }()
 	case <-ctx.Done():
-		g.conn.mark(1, 0)
+		g.queued(1, 0)
 		return false
 	}
 	r.noteWaiting(1)

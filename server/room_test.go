@@ -134,3 +134,15 @@ func TestGreedyProcessesLeavePlacesForAnothersPolls(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamThatIsQueuedBehindUnreadRepliesGivesWay(t *testing.T) {
+	for _, endless := range []bool{false, true} {
+		r, queued := newRoom(1, 1, time.Millisecond), occupantOf(t, "a", 0)
+		r.endless = endless
+		r.enter(queued)
+		queued.queued(-1, int64(time.Since(epoch)-900*time.Millisecond))
+		if admitted := r.enter(occupantOf(t, "a", 0)); admitted != endless || queued.conn.closed.Load() != endless {
+			t.Errorf("where occupants never leave is %v, a newcomer got the place: %v", endless, admitted)
+		}
+	}
+}

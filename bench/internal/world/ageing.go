@@ -49,7 +49,7 @@ func (w *world) age(line *os.File) {
 
 // Hits counts the daemon's challenges that a node has answered, by how that proved its key.
 type Hits struct {
-	// Kept needed no public-key work, and Agreed an agreement. The others were signed.
+	// Kept needed no public-key work, and Agreed made a key or started a chain. The others were only signed.
 	Kept, Agreed, All float64
 }
 
@@ -63,9 +63,9 @@ func (h Hits) String() string {
 }
 
 func (h *Hits) add(f form, weight float64) {
-	if h.All += weight; f == withTicket {
+	if h.All += weight; f.isShort() {
 		h.Kept += weight
-	} else if f == withShare {
+	} else if f != signed {
 		h.Agreed += weight
 	}
 }

@@ -22,7 +22,12 @@ const (
 	signed form = iota
 	withShare
 	withTicket
+	// withAnchor is signed too, and starts a chain.
+	withAnchor
+	withLink
 )
+
+func (f form) isShort() bool { return f == withTicket || f == withLink }
 
 // mostHolders is more callers than ever hold a ticket of the mean node.
 const mostHolders = 1 << 15
@@ -31,9 +36,12 @@ const mostHolders = 1 << 15
 type handshakes struct {
 	tree   wire.Tree
 	opener *seal.Caller
+	chains *seal.Chains
 	// offers says that the daemon offers shares, and former that it does so as release 0.8 did. Its callers then do too.
 	offers, former bool
-	// holders are callers that have agreed a key with the daemon.
+	// chaining says that it starts chains.
+	chaining bool
+	// holders are callers that have agreed a key with the daemon, or started a chain.
 	holders []holder
 	// keys spares an ageing world from working out a node's keys at each meeting.
 	keys map[prefix.Host]*nodeKeys
@@ -44,6 +52,7 @@ type offer struct {
 	share   seal.Share
 	session seal.Session
 	secret  seal.Secret
+	chain   seal.Chain
 	// sent is the challenge, and echo what a Cookie would repeat of it.
 	sent []byte
 	echo wire.Nonce
@@ -53,6 +62,7 @@ type holder struct {
 	host    prefix.Host
 	session seal.Session
 	secret  seal.Secret
+	chain   seal.Chain
 }
 
 type nodeKeys struct {
@@ -110,8 +120,8 @@ func (w *world) isRekeyed(at prefix.Host) bool {
 func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([]byte, form) {
 	keys := w.meet(at)
 	answer := wire.Packet{Kind: wire.Answer, Flags: wire.Seals, Nonce: challenge.Nonce, Cookie: at.Lo, Host: w.daemon, Key: keys.Key()}
-	if w.saysOld(at) {
-		answer.Flags |= wire.Old
+	if w.saysOld(at) || challenge.Flags&wire.Chained != 0 || challenge.Short {
+		answer.Flags |= wire.Chains
 	}
 	if w.Service != nil {
 		answer.ServicePort, answer.ServiceKey = w.Service(at.AddrPort().Addr())
@@ -119,8 +129,9 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([
 	if challenge.Flags&wire.WantsFacts != 0 {
 		answer.Facts = wire.Facts{Clock: uint32((time.Duration(w.born.UnixNano()) + w.now) / (time.Second / wire.ClockTicks)), Size: uint16(w.Prefixes)}
 	}
-	old, given := former.Challenge(packet), withShare
+	old, given, chained := former.Challenge(packet), withShare, challenge.Flags&wire.Chained != 0
 	w.former = w.former || old.Kind() != 0
+	w.chaining = w.chaining || chained
 	w.offers = w.offers || old.IsFor(sign.Key{}) || challenge.Share != wire.Share{}
 	switch {
 	case old.IsFor(answer.Key):
@@ -128,15 +139,25 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([
 		if old.Kind() == wire.TicketQuery {
 			given = withTicket
 		}
+	case challenge.Short && chained:
+		link, _ := keys.Link(&answer, seal.Link(challenge.Ticket), at)
+		answer.Short, answer.Tag, given = true, wire.Tag(link), withLink
 	case challenge.Short:
 		answer.Short, given = true, withTicket
 		keys.Tag(&answer, challenge.Ticket, at)
 	case challenge.Share != wire.Share{} && w.agrees(at):
 		keys.Box(&answer, challenge.Share, at)
 	default:
-		w.tree.Build(slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey)))
+		nonces := slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey))
+		if given = signed; chained && len(nonces) > 1 && w.anchors(at) {
+			anchor, _ := keys.Link(&answer, seal.Link(challenge.Nonce), at)
+			w.tree.Build(nonces[1:], wire.Nonce(anchor))
+			given = withAnchor
+		} else {
+			w.tree.Build(nonces)
+		}
 		w.tree.Address(&answer, 0)
-		answer.Signature, given = keys.Sign(w.network.AppendTranscript(nil, &answer, at)), signed
+		answer.Signature = keys.Sign(w.network.AppendTranscript(nil, &answer, at))
 	}
 	return w.network.AppendMarshal(nil, &answer), given
 }
@@ -146,34 +167,54 @@ func (w *world) usualForm() form {
 	if w.offers && w.Seated != nil {
 		return withShare
 	}
+	if w.chaining {
+		return withAnchor
+	}
 	return signed
 }
 
-// challenger returns an honest caller and its offer. A ticket is one that this caller has had from the daemon.
+// challenger returns an honest caller and its offer. A ticket or a chain is one that this caller has had from the daemon.
 func (w *world) challenger(f form) (prefix.Host, offer) {
-	for f == withTicket && len(w.holders) > 0 {
+	for f.isShort() && len(w.holders) > 0 {
 		i, last := w.random.IntN(len(w.holders)), len(w.holders)-1
-		if h := w.holders[i]; w.answers(h.host) {
-			return h.host, offer{form: f, session: h.session, secret: h.secret}
+		if h := &w.holders[i]; w.answers(h.host) && (f == withLink) == (h.chain != seal.Chain{}) && (f == withTicket || h.chain.Advance()) {
+			return h.host, offer{form: f, session: h.session, secret: h.secret, chain: h.chain}
 		}
 		w.holders[i], w.holders = w.holders[last], w.holders[:last]
 	}
-	return w.honestHost(), freshOffer(f)
+	return w.honestHost(), w.freshOffer(f)
 }
 
-// freshOffer has a new share, unless a signature is wanted.
-func freshOffer(f form) offer {
-	if f == signed {
+// freshOffer has a new share or a new chain, unless a signature is wanted.
+func (w *world) freshOffer(f form) offer {
+	switch f {
+	case signed:
 		return offer{}
+	case withAnchor, withLink:
+		return offer{form: withAnchor, chain: seal.NewChain(w.random.Uint64())}
+	default:
+		return offer{form: withShare, share: seal.NewShare(keyed.Fresh())}
 	}
-	return offer{form: withShare, share: seal.NewShare(keyed.Fresh())}
+}
+
+// hostileOffer has both a share and a chain, so the daemon takes up whichever it would.
+func (w *world) hostileOffer() offer {
+	o := offer{form: withShare, chain: seal.NewChain(w.random.Uint64())}
+	binary.LittleEndian.PutUint64(o.share.Public[1:], w.random.Uint64())
+	return o
 }
 
 // challenge returns a request's packet and its nonce.
 func (w *world) challenge(cookie uint64, o *offer) ([]byte, wire.Nonce) {
 	p := wire.Packet{Kind: wire.Challenge, Flags: wire.Seat | wire.WantsFacts, Cookie: cookie, Nonce: w.nonce(), Host: w.daemon}
 	if !w.former {
-		p.Short, p.Ticket, p.Share = o.form == withTicket, o.session.Ticket, o.share.Public
+		p.Short, p.Ticket, p.Share = o.form.isShort(), o.session.Ticket, o.share.Public
+	}
+	if !w.former && o.chain != (seal.Chain{}) {
+		link := w.chains.Link(&o.chain, w.daemon)
+		if p.Flags, p.Ticket = p.Flags|wire.Chained, wire.Ticket(link); !p.Short {
+			p.Nonce = wire.Nonce(link)
+		}
 	}
 	if p.Short {
 		p.Nonce = p.Nonce.Short()
@@ -192,8 +233,7 @@ func (w *world) challenge(cookie uint64, o *offer) ([]byte, wire.Nonce) {
 func (w *world) hostileChallenge(from caller) []byte {
 	var o offer
 	if w.FloodKind == Shares {
-		o.form = withShare
-		binary.LittleEndian.PutUint64(o.share.Public[1:], w.random.Uint64())
+		o = w.hostileOffer()
 	}
 	packet, _ := w.challenge(from.cookie, &o)
 	return packet
@@ -204,6 +244,8 @@ func (w *world) verifies(at prefix.Host, answer *wire.Packet, o offer) bool {
 	w.polls.met.Delete(at)
 	transcript, proved := w.network.AppendTranscript(nil, answer, w.daemon), false
 	switch _, boxed := answer.Box(); {
+	case answer.Short && o.form == withLink:
+		return w.chains.HasLink(&o.chain, answer, w.daemon)
 	case answer.Short:
 		proved = w.opener.HasTag(answer, &o.secret, w.daemon)
 	case !boxed:
@@ -211,6 +253,9 @@ func (w *world) verifies(at prefix.Host, answer *wire.Packet, o offer) bool {
 		claim := []sign.Claim{{Key: answer.Key, Signature: answer.Signature, Message: transcript, Valid: w.ageing}}
 		if !w.ageing {
 			sign.Ed25519{}.Verify(claim)
+		}
+		if o.form == withAnchor && answer.Flags&wire.NotServing == 0 && w.chains.Anchor(&o.chain, answer, w.daemon) {
+			w.hold(holder{host: at, chain: o.chain})
 		}
 		return claim[0].Valid
 	case w.ageing && isHostile(prefixOf(at)):
@@ -228,7 +273,9 @@ func (w *world) verifies(at prefix.Host, answer *wire.Packet, o offer) bool {
 		w.polls.met.Store(at, o.session)
 	}
 	if proved && o.form == withShare && !isHostile(prefixOf(at)) {
-		w.holders = append(w.holders[max(0, len(w.holders)-mostHolders):], holder{at, o.session, o.secret})
+		w.hold(holder{host: at, session: o.session, secret: o.secret})
 	}
 	return proved
 }
+
+func (w *world) hold(h holder) { w.holders = append(w.holders[max(0, len(w.holders)-mostHolders):], h) }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -30,8 +29,16 @@ func (w *world) agrees(at prefix.Host) bool {
 	return w.random.Float64() < w.chanceToAgree(w.now-w.places[w.placeOf(at)].born, w.sizeOf(prefixOf(at)))
 }
 
+// anchors is agrees for a chain.
+func (w *world) anchors(at prefix.Host) bool {
+	if isHostile(prefixOf(at)) || w.Life == 0 {
+		return true
+	}
+	return w.random.Float64() < w.chance(allowance{64, 2048, 0}, 0, 1.0/16, w.now-w.places[w.placeOf(at)].born, w.sizeOf(prefixOf(at)))
+}
+
 func (w *world) oldAge() time.Duration {
-	return time.Duration(exchange.OldAfter(w.Prefixes)) * time.Second / UsualDraws
+	return time.Duration(max(500, 4*(w.Prefixes-1500))) * time.Second / UsualDraws
 }
 
 // saysOld reports whether a node's Answers do. Attackers' say whatever costs the daemon most: that agreements pay where they don't, and the reverse.
@@ -44,8 +51,6 @@ func (w *world) saysOld(at prefix.Host) bool {
 
 // chanceToAgree follows the number of a node's callers that lack its key, from when it is old enough to give any.
 func (w *world) chanceToAgree(age time.Duration, inPrefix int) float64 {
-	// By settled that number no longer changes.
-	const step, settled = 30, 6 * time.Hour
 	a, young := ofVoters, time.Duration(0)
 	if !w.Votes {
 		a, young = ofSamplers, w.oldAge()
@@ -54,6 +59,12 @@ func (w *world) chanceToAgree(age time.Duration, inPrefix int) float64 {
 	if age < young || hostileShare+(1-hostileShare)*math.Exp(-float64(young)/float64(w.Life)) < 2.0/3 {
 		return 0
 	}
+	return w.chance(a, young, 0, age, inPrefix)
+}
+
+func (w *world) chance(a allowance, young time.Duration, wear float64, age time.Duration, inPrefix int) float64 {
+	// By settled that number no longer changes.
+	const step, settled = 30, 6 * time.Hour
 	places := float64(min(inPrefix, memory.Places))
 	callers := float64(w.Nodes) * places / float64(inPrefix) * math.Exp(-float64(young)/float64(w.Life))
 	meetings, losses := UsualDraws/float64(w.Prefixes)/places, 1/w.Life.Seconds()+1/keyring.KeyTime.Seconds()
@@ -68,7 +79,7 @@ func (w *world) chanceToAgree(age time.Duration, inPrefix int) float64 {
 		saved = max(saved+step*a.rate-a.toll*offers, 0)
 		chance = min(saved/offers, 1)
 		saved = min(saved-chance*offers, a.burst)
-		lacking += step*losses*(callers-lacking) - min(step*meetings*chance, 1)*lacking
+		lacking += min(step*(losses+wear*meetings), 1)*(callers-lacking) - min(step*meetings*chance, 1)*lacking
 	}
 	return chance
 }

@@ -155,7 +155,7 @@ func newWorld(o *Options, seed uint64) (*world, error) {
 		network: wire.NewNetwork(NetworkName), random: rand.New(rand.NewPCG(o.Seed, seed)), born: time.Now(), open: map[wire.Nonce]request{},
 	}
 	w.daemon, w.opener, w.keys = w.ownAddress(), seal.NewCaller(w.network), map[prefix.Host]*nodeKeys{}
-	w.given = map[wholeList]time.Duration{}
+	w.chains, w.given = seal.NewChains(w.network, seal.Secret(w.nonce())), map[wholeList]time.Duration{}
 	w.populate()
 	return w, nil
 }
@@ -219,10 +219,12 @@ func (w *world) call(elapsed time.Duration) {
 	}
 }
 
-// challengeAs sends a challenge. An attacker always brings a fresh share.
+// challengeAs sends a challenge. An attacker always brings a fresh share and a fresh chain.
 func (w *world) challengeAs(f form, hostile bool) {
 	if hostile {
-		w.ask(caller{host: w.fake()}, request{kind: wire.Challenge, offer: freshOffer(withShare)})
+		offer := w.freshOffer(withShare)
+		offer.chain = seal.NewChain(w.random.Uint64())
+		w.ask(caller{host: w.fake()}, request{kind: wire.Challenge, offer: offer})
 		return
 	}
 	from, offer := w.challenger(f)

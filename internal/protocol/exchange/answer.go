@@ -17,10 +17,16 @@ type answerer struct {
 // batch holds challenges whose Answers say the same.
 type batch struct {
 	statement
-	count   int
-	callers [wire.MaxLeaves]prefix.Host
-	leaves  [wire.MaxLeaves]wire.Nonce
-	facts   [wire.MaxLeaves]wire.Facts
+	// The first anchored of them each start a chain, which takes a second leaf.
+	count, anchored int
+	callers         [wire.MaxLeaves]caller
+	nonces          [wire.MaxLeaves]wire.Nonce
+	anchors         [wire.MaxLeaves / 2]wire.Nonce
+}
+
+type caller struct {
+	host  prefix.Host
+	facts wire.Facts
 }
 
 type statement struct {
@@ -31,16 +37,25 @@ type statement struct {
 // Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
-	if x.keys.ring != nil && x.isOld() {
-		flags |= wire.Old
+	if x.keys.ring != nil {
+		flags |= wire.Chains
 	}
 	s := statement{p.Host, local, flags}
 	if x.answerUnsigned(from, &s, p) {
 		return
 	}
-	b := x.batchOf(s)
-	b.callers[b.count], b.leaves[b.count], b.facts[b.count] = from, p.Nonce, x.factsFor(p)
-	if b.count++; b.count == wire.Leaves(x.ServiceKey) {
+	b, leaves := x.batchOf(s), wire.Leaves(x.ServiceKey)
+	at := b.count
+	if anchor, ok := x.anchorFor(&s, p); ok {
+		if b.count+b.anchored+2 > leaves {
+			x.answerBatch(b)
+		}
+		at = b.anchored
+		b.callers[b.count], b.nonces[b.count], b.anchors[at] = b.callers[at], b.nonces[at], anchor
+		b.anchored++
+	}
+	b.callers[at], b.nonces[at] = caller{from, x.factsFor(p)}, p.Nonce
+	if b.count++; b.count+b.anchored == leaves {
 		x.answerBatch(b)
 	}
 }
@@ -69,15 +84,15 @@ func (x *Exchange) answerAll() {
 
 func (x *Exchange) answerBatch(b *batch) {
 	tree, answer := &x.answerer.tree, x.newAnswer(&b.statement)
-	tree.Build(b.leaves[:b.count])
+	tree.Build(b.nonces[:b.count], b.anchors[:b.anchored]...)
 	for i, caller := range b.callers[:b.count] {
 		if tree.Address(&answer, i); i == 0 {
 			x.sign(&answer, b.target)
 		}
-		answer.Host, answer.Facts = caller, b.facts[i]
-		x.Send(b.local, caller, &answer)
+		answer.Host, answer.Facts = caller.host, caller.facts
+		x.Send(b.local, caller.host, &answer)
 	}
-	b.count = 0
+	b.count, b.anchored = 0, 0
 }
 
 func (x *Exchange) newAnswer(s *statement) wire.Packet {

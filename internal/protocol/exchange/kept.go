@@ -5,67 +5,53 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/keyring"
+	"github.com/tessellate/peersample/internal/protocol/limit"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// A challenge may offer a share. A peer that takes it up proves its ID by a box, and hands over a secret to keep.
-// The later handshakes are short, and as fresh as signed ones: their tag covers the same transcript.
+// After one long handshake with a host, the later ones are short and need no public-key work. They are as fresh as signed ones.
 //
-// An agreement costs both ends what three signed handshakes do. A voter needs one for each seat anyway. For other
-// nodes it pays only if both will live to meet again. So each Answer says whether its sender has lived long enough for that,
-// and a sampler agrees keys only if it has, and most of its draws say so too. Attackers are too few to decide that.
+// A voter needs a secret for each seat, so its challenge offers a share. A peer that takes that up proves its ID by a box, and
+// hands over a secret to keep. An agreement costs both ends what three signed handshakes do, so other nodes never make one. They
+// start a hash chain (seal/chain.go), which costs so little that it need not be known whether the two will meet again.
 //
-// An attacker wants the dear agreements made in vain. So a responder makes few, and none in a flood, where most
-// would be the attackers'. And a sampler offers none where a host has changed its ID. Whatever fails, the peer signs.
+// An attacker wants either made in vain. So a responder makes only so many. Whatever fails, the peer signs.
 
 const (
-	// A sampler is old enough once it has sent oldChallenges for each prefix beyond fewPrefixes. Among 12,000 that takes half an
-	// hour. Among few it meets each peer again within minutes, so it only waits for the firstChallenges, which fill its view.
-	oldChallenges, fewPrefixes, firstChallenges = 4, 1500, 500
-	// Where over mostOld of the last oldDraws are old, a peer is met again three times on average.
-	mostOld, oldDraws = 2.0 / 3, 256
-	// floodTime is how long a flood of offers is held against later ones.
-	floodTime = 2 * time.Second
+	// A voter gains agreeRate tokens a second, and keeps as many. An offer costs one, and an agreement another.
+	// So it takes up 100 offers a second, and none of 200, where most would be the attackers'. Those are held against later ones for floodTime.
+	agreeRate, floodTime = 200, 2 * time.Second
+	// A node starts chainRate chains a second. Every node of a small network that has just started calls a lone host within seconds.
+	chainRate, chainBurst = 64, 2048
 )
 
-// allowance bounds a responder's agreements. It gains rate a second, up to burst. An agreement costs one, and any offer the toll.
-type allowance struct{ rate, burst, toll float64 }
-
-var (
-	// A voter takes up 100 offers a second, and none of 200.
-	ofVoters = allowance{rate: 200, burst: 200, toll: 1}
-	// A sampler takes up 8, and none of 256. But every node of a small network that has just started calls a lone host within seconds.
-	ofSamplers = allowance{rate: 8, burst: 2048, toll: 1.0 / 32}
-)
-
-// Use is what decides whether agreements pay.
+// Use is what decides between secrets and chains.
 type Use struct {
-	// Prefixes is among how many the node draws.
-	Prefixes int
-	// Votes says that its seats are for polls, and Serving that it deals them.
+	// Votes says that the node's seats are for polls, and Serving that it deals them.
 	Votes, Serving bool
 }
 
 type keys struct {
 	use Use
-	// These three are nil in a node that only signs.
+	// These four are nil in a node that only signs.
 	ring      *keyring.Ring
 	caller    *seal.Caller
+	chains    *seal.Chains
 	responder *seal.Responder
-	// old is the share of the latest Answers that say Old.
-	old float64
-	// spent is how much of the allowance was gone at spentAt.
-	spent   float64
-	spentAt time.Duration
+	// These are for the callers' shares and chains.
+	agreements, anchors limit.Bucket
 }
 
 // KeepKeys gives the node its keyring. Without a KeySeed it has no use for one.
 func (x *Exchange) KeepKeys(ring *keyring.Ring) {
 	if x.KeySeed != [32]byte{} {
-		x.keys.ring, x.keys.caller, x.keys.responder = ring, seal.NewCaller(x.network), x.NewSealer()
+		x.keys = keys{
+			ring: ring, caller: seal.NewCaller(x.network), chains: seal.NewChains(x.network, seal.Secret(x.newNonce())), responder: x.NewSealer(),
+			agreements: limit.NewBucket(x.now, agreeRate, agreeRate), anchors: limit.NewBucket(x.now, chainRate, chainBurst),
+		}
 	}
 }
 
@@ -82,37 +68,37 @@ func (x *Exchange) SetUse(use Use) { x.keys.use = use }
 // NewSealer returns what seals the node's Answers or votes.
 func (x *Exchange) NewSealer() *seal.Responder { return seal.NewResponder(x.network, x.KeySeed) }
 
-// OldAfter returns how many challenges a sampler among so many prefixes sends before it is old.
-func OldAfter(prefixes int) uint64 {
-	return uint64(max(firstChallenges, oldChallenges*(prefixes-fewPrefixes)))
-}
-
-func (x *Exchange) isOld() bool { return x.Counters.Challenges >= OldAfter(x.keys.use.Prefixes) }
-
-func (x *Exchange) expectsToMeetAgain() bool { return x.isOld() && x.keys.old > mostOld }
-
-func (k *keys) noteAge(flags wire.Flags) {
-	if k.old -= k.old / oldDraws; flags&wire.Old != 0 {
-		k.old += 1.0 / oldDraws
-	}
-}
-
-// chooseProof finds a challenge the host's key, and a share to offer in the long form.
+// chooseProof finds a challenge what is kept for its host, and decides what its long form offers.
 func (x *Exchange) chooseProof(r *request) {
 	if x.keys.ring == nil {
 		return
 	}
-	kept, keeps := x.keys.ring.Find(x.now, x.Rules.Of(r.To), r.To)
-	r.kept, r.short = kept, kept != nil
-	use := &x.keys.use
-	r.offers = !r.Unchecked && (use.Votes && use.Serving || keeps && x.expectsToMeetAgain())
+	kept, keeps := x.keys.ring.Take(x.now, x.Rules.Of(r.To), r.To)
+	if use := x.keys.use; use.Votes {
+		r.offers = use.Serving && !r.Unchecked
+	} else {
+		r.chains = keeps && !r.Unchecked
+	}
+	if kept != nil && !(kept.Chained && r.offers) {
+		r.kept, r.short, r.shortNonce = kept, true, r.nonce.Short()
+	}
 }
 
 // addProof completes a challenge. Only its first try is short, since the peer may have changed.
 func (x *Exchange) addProof(r *request, p *wire.Packet) {
 	if r.short = r.short && r.tries == 1; r.short {
 		p.Short, p.Ticket, p.Room = true, r.kept.Ticket, wire.ShortAnswerSize(r.To, r.kept.ServiceKey)
+		if r.kept.Chained {
+			p.Flags, p.Ticket = p.Flags|wire.Chained, wire.Ticket(x.keys.chains.Link(r.kept.Chain(), r.To))
+		}
 		return
+	}
+	if r.chains {
+		if r.chain == (seal.Chain{}) {
+			r.chain = seal.NewChain(x.Random.Uint64())
+			r.nonce = wire.Nonce(x.keys.chains.Link(&r.chain, r.To))
+		}
+		p.Flags, p.Nonce = p.Flags|wire.Chained, r.nonce
 	}
 	if r.echo = p.Echo(); r.offers && r.share == nil {
 		r.share = x.keys.ring.Share(x.now)
@@ -120,6 +106,12 @@ func (x *Exchange) addProof(r *request, p *wire.Packet) {
 	if r.share != nil {
 		p.Share = r.share.Public
 	}
+}
+
+// keepChain is for a signed Answer that has started one.
+func (x *Exchange) keepChain(r *request, peer *Peer) {
+	key := keyring.Key{ID: peer.Key, Secret: seal.Secret(r.chain), Chained: true, ServiceKey: len(peer.ServiceKey)}
+	x.keys.ring.Replace(x.now, peer.Prefix, r.To, key, x.keys.ring.Share(x.now))
 }
 
 // dropKey is for a host whose key has not served, as when it has gone back to an earlier release.
@@ -134,46 +126,58 @@ func (x *Exchange) answerUnsigned(from prefix.Host, s *statement, challenge *wir
 	if x.keys.ring == nil || !challenge.Short && (challenge.Share == wire.Share{} || !x.mayAgree()) {
 		return challenge.Short
 	}
-	answer := x.newAnswer(s)
+	answer, proved := x.newAnswer(s), true
 	answer.Short, answer.Host, answer.Nonce, answer.Facts = challenge.Short, from, challenge.Nonce, x.factsFor(challenge)
 	switch {
-	case !challenge.Short && !x.keys.responder.Box(&answer, challenge.Share, s.target):
-		return false
 	case !challenge.Short:
+		proved = x.keys.responder.Box(&answer, challenge.Share, s.target)
 	case wire.ShortAnswerSize(from, len(x.ServiceKey)) > challenge.Room:
-		return true // the challenger's next try has room
+		proved = false // the challenger's next try has room
+	case challenge.Flags&wire.Chained != 0:
+		var link seal.Link
+		link, proved = x.keys.responder.Link(&answer, seal.Link(challenge.Ticket), s.target)
+		answer.Tag = wire.Tag(link)
 	default:
 		x.keys.responder.Tag(&answer, challenge.Ticket, s.target)
 	}
-	x.Send(s.local, from, &answer)
-	return true
+	if proved {
+		x.Send(s.local, from, &answer)
+	}
+	return proved || challenge.Short
 }
 
 // mayAgree counts an offer, and reports whether to take it up.
 func (x *Exchange) mayAgree() bool {
-	k, a := &x.keys, &ofSamplers
-	if k.use.Votes {
-		a = &ofVoters
+	tokens := &x.keys.agreements
+	if tokens.Has(x.now + floodTime) {
+		tokens.Spend(x.now)
 	}
-	k.spent, k.spentAt = max(k.spent-a.rate*(x.now-k.spentAt).Seconds(), 0), x.now
-	k.spent = min(k.spent+a.toll, a.burst+a.rate*floodTime.Seconds())
-	if k.spent+1 > a.burst || !k.use.Votes && !x.expectsToMeetAgain() {
-		return false
-	}
-	k.spent++
-	return true
+	return x.keys.use.Votes && tokens.Take(x.now)
 }
 
-// checkTag reads a short Answer into the peer. A wrong tag means that the host has another key by now, so it is asked again at once.
-func (x *Exchange) checkTag(r *request, p *wire.Packet, peer *Peer) bool {
-	if !x.keys.caller.HasTag(p, &r.kept.Secret, r.To) {
-		if r.short {
-			r.short = false
-			x.transmit(r)
-		}
+// anchorFor returns the node's link 0, if a long challenge is to start a chain.
+func (x *Exchange) anchorFor(s *statement, challenge *wire.Packet) (_ wire.Nonce, ok bool) {
+	if x.keys.ring == nil || challenge.Flags&wire.Chained == 0 || challenge.Nonce[0] != 0 || wire.Leaves(x.ServiceKey) == 1 || !x.keys.anchors.Take(x.now) {
+		return wire.Nonce{}, false
+	}
+	link, ok := x.keys.responder.Link(new(x.newAnswer(s)), seal.Link(challenge.Nonce), s.target)
+	return wire.Nonce(link), ok
+}
+
+// checkShort reads a short Answer into the peer. A wrong one means that the host has changed, so it is asked again at once.
+func (x *Exchange) checkShort(r *request, p *wire.Packet, peer *Peer) bool {
+	switch kept := r.kept; {
+	case kept.Chained && x.keys.chains.HasLink(kept.Chain(), p, r.To):
+	case !kept.Chained && x.keys.caller.HasTag(p, &kept.Secret, r.To):
+		peer.Session = new(kept.Secret.Session(kept.Ticket))
+	case r.short:
+		r.short = false
+		x.transmit(r)
+		return false
+	default:
 		return false
 	}
-	peer.Key, peer.Session = r.kept.ID, new(r.kept.Secret.Session(r.kept.Ticket))
+	peer.Key = r.kept.ID
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/keyring"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/seal"
 	"github.com/tessellate/peersample/internal/protocol/sign"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -103,13 +104,14 @@ type requests struct {
 
 type request struct {
 	Request
-	// echo is that of a long challenge, which a Cookie repeats.
-	nonce, echo wire.Nonce
-	// kept is the host's key, and short is set while the challenge is sent with that. Otherwise it offers a share, if offers is set.
-	kept          *keyring.Key
-	share         *keyring.Share
-	short, offers bool
-	tries         uint8
+	// echo is that of a long challenge, which a Cookie repeats. ShortNonce is that of a short one.
+	nonce, echo, shortNonce wire.Nonce
+	// kept is the host's key, and short is set while the challenge is sent with that. Otherwise it offers a share, or starts a chain.
+	kept                  *keyring.Key
+	share                 *keyring.Share
+	chain                 seal.Chain
+	short, offers, chains bool
+	tries                 uint8
 	// redirected is set once the peer has asked for a retry with its cookie.
 	redirected bool
 	// putOff is set while it is owed a try that a starved node has sat out. That comes after the others, when few requests are left.
@@ -168,7 +170,7 @@ func (q *requests) find(nonce wire.Nonce, peer prefix.Host) int {
 		if mark != uint32(peer.Lo) {
 			continue
 		}
-		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce && nonce != wire.Nonce{} || r.kept != nil && r.nonce.Short() == nonce) {
+		if r := &q.open[i]; r.To == peer && (r.nonce == nonce || r.echo == nonce && nonce != wire.Nonce{} || r.kept != nil && r.shortNonce == nonce) {
 			return i
 		}
 	}
@@ -222,7 +224,7 @@ func (x *Exchange) OnReply(from, local prefix.Host, p *wire.Packet) Fate {
 // isRepeatedBy reports whether a reply has the form of the nonce that its kind needs. Only the peer knows the whole, or its short part.
 func (r *request) isRepeatedBy(p *wire.Packet) bool {
 	if p.Short {
-		return r.kept != nil && p.Nonce == r.nonce.Short()
+		return r.kept != nil && p.Nonce == r.shortNonce
 	}
 	return p.Nonce == r.nonce || p.Kind == wire.Cookie
 }

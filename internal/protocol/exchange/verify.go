@@ -68,11 +68,12 @@ type answer struct {
 	size       int
 	transcript [wire.MaxTranscript]byte
 	// claim is its place among the verifier's, if it is signed and to be checked.
-	claim  int
-	signed bool
+	claim int
+	// anchored is set if it also starts a chain.
+	signed, anchored bool
 }
 
-// onAnswer checks a tag or a box at once. Every Answer then waits for the next batch, so that its form has no say in when it counts.
+// onAnswer checks a tag, a link or a box at once. Every Answer then waits for the next batch, so that its form has no say in when it counts.
 func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) {
 	a := answer{Reply: *reply, nonce: r.nonce, signature: p.Signature}
 	a.Facts = p.Facts
@@ -84,11 +85,12 @@ func (x *Exchange) onAnswer(r *request, reply *Reply, p *wire.Packet) {
 		a.Peer.Key = r.kept.ID
 	case r.Unchecked:
 		x.dropKey(r, sign.Key{})
-	case p.Short && !x.checkTag(r, p, &a.Peer), boxed && !x.checkBox(r, p, &a.Peer):
+	case p.Short && !x.checkShort(r, p, &a.Peer), boxed && !x.checkBox(r, p, &a.Peer):
 		x.Counters.BadSignatures++
 		return
 	case !p.Short && !boxed:
 		a.signed, a.size = true, len(x.network.AppendTranscript(a.transcript[:0], p, r.To))
+		a.anchored = r.chain != seal.Chain{} && x.keys.chains.Anchor(&r.chain, p, r.To)
 	}
 	r.answered = true
 	if x.verifier.unchecked == nil {
@@ -154,10 +156,9 @@ func (x *Exchange) settleAnswer(a *answer, valid bool) {
 		a.Peer.Key = sign.Key{}
 	}
 	a.Peer.Prefix, a.Peer.AS = x.Rules.Of(a.Host), x.Rules.ASOf(a.Host)
-	if !r.Aside {
-		x.keys.noteAge(a.Flags)
-	}
-	if a.signed {
+	if a.anchored {
+		x.keepChain(r, &a.Peer)
+	} else if a.signed {
 		x.dropKey(r, a.Peer.Key)
 	}
 	x.settle(i, &a.Reply)

@@ -1,4 +1,4 @@
-// Package keyring keeps the secret that a node has agreed with each host of its memory, so that
+// Package keyring keeps a secret or a hash chain for each host of a node's memory, so that
 // later handshakes need no public-key work at either end. Nothing of it is ever written to a disk.
 //
 // An attacker with endless keys and addresses wants to fill the table, or to push honest hosts out of it. So a host
@@ -38,7 +38,12 @@ type Key struct {
 	Ticket wire.Ticket
 	// ServiceKey is the length of the host's, for which a short Challenge must leave room.
 	ServiceKey int
+	// Chained says that the Secret is a Chain.
+	Chained bool
 }
+
+// Chain is for a key that is Chained.
+func (k *Key) Chain() *seal.Chain { return (*seal.Chain)(&k.Secret) }
 
 // Share is one that the node offers.
 type Share struct {
@@ -84,10 +89,12 @@ type batch struct {
 type entry struct {
 	id     sign.Key
 	secret seal.Secret
-	// mark has the length of the service key in its low byte.
+	// mark has the length of the service key in its low byte, and there too the bit chained.
 	mark        uint32
 	batch, next uint16
 }
+
+const chained = 0x80
 
 // New returns an empty ring for the hosts of a memory. It draws nothing until the first share.
 func New(memory *memory.Memory, random *rand.Rand) *Ring {
@@ -135,21 +142,22 @@ func (r *Ring) entryOf(now time.Duration, cell memory.Cell, mark uint32) *entry 
 	return nil
 }
 
-// Find returns what is kept for a host, or nil, and whether a new secret would be kept for it.
-func (r *Ring) Find(now time.Duration, key prefix.Key, h prefix.Host) (_ *Key, keeps bool) {
+// Take returns what is kept for a host, or nil, and whether a new secret would be kept for it. It never returns a chain's link twice.
+func (r *Ring) Take(now time.Duration, key prefix.Key, h prefix.Host) (_ *Key, keeps bool) {
 	cell, remembered := r.memory.CellOf(key, h)
 	if !remembered || r.table == nil {
 		return nil, remembered
 	}
 	keeps = r.entryOf(now, cell, r.barOf(key)) == nil
-	if e := r.entryOf(now, cell, r.markOf(h)); e != nil && e.secret != (seal.Secret{}) {
-		return &Key{e.id, e.secret, r.batchOf(e.batch).ticket, int(uint8(e.mark))}, keeps
+	e := r.entryOf(now, cell, r.markOf(h))
+	if e == nil || e.secret == (seal.Secret{}) || e.mark&chained != 0 && !(*seal.Chain)(&e.secret).Advance() {
+		return nil, keeps
 	}
-	return nil, keeps
+	return &Key{e.id, e.secret, r.batchOf(e.batch).ticket, int(e.mark % chained), e.mark&chained != 0}, keeps
 }
 
-// Replace notes that a host has proved an ID by a long Answer. If that took up the offer of a share, the key has
-// the secret. Otherwise the share is nil, and whatever was kept is dropped.
+// Replace notes that a host has proved an ID by a long Answer. If that has left a secret or a chain, the key has it,
+// and the share dates it. Otherwise the share is nil, and whatever was kept is dropped.
 func (r *Ring) Replace(now time.Duration, key prefix.Key, h prefix.Host, proved Key, share *Share) {
 	cell, remembered := r.memory.CellOf(key, h)
 	if !remembered || r.table == nil {
@@ -170,7 +178,9 @@ func (r *Ring) Replace(now time.Duration, key prefix.Key, h prefix.Host, proved 
 	}
 	r.free = r.entries[i].next
 	r.entries[i] = entry{proved.ID, proved.Secret, r.markOf(h) | uint32(proved.ServiceKey), share.number, r.first[cell]}
-	r.first[cell] = i
+	if r.first[cell] = i; proved.Chained {
+		r.entries[i].mark |= chained
+	}
 }
 
 // prune wipes a cell's entries that have expired or whose hosts have left the memory, and that of one host.

@@ -164,6 +164,9 @@ func wellSized(kind Kind, b []byte) bool {
 	return false
 }
 
+// AppendHost appends a host's 18 bytes.
+func AppendHost(b []byte, h prefix.Host) []byte { return appendHost(b, h) }
+
 func appendHost(b []byte, h prefix.Host) []byte {
 	return order.AppendUint16(order.AppendUint64(order.AppendUint64(b, h.Hi), h.Lo), h.Port)
 }

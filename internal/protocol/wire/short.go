@@ -2,13 +2,13 @@ package wire
 
 import "github.com/tessellate/peersample/internal/protocol/prefix"
 
-// A challenger that has kept a key for its peer needs neither an ID nor a signature. Both packets are
+// A challenger that has kept a key or a chain for its peer needs neither an ID nor a signature. Both packets are
 // then short. They have the kinds and the header of the long ones, and are told from those by their size:
 //
 //	Challenge  nonce(8) ticket(16) terms(8) edition(8) target, zeros
 //	Answer     nonce(8) tag(16) service port(2) observed, service key(0..64)
 //
-// Here a host is its size(1), and then 6 bytes for IPv4 or else 18.
+// With a chain, the ticket and the tag are its links. Here a host is its size(1), and then 6 bytes for IPv4 or else 18.
 const (
 	shortEditionSize   = 8
 	shortChallengeHead = headerSize + ShortNonce + len(Ticket{}) + termsSize + shortEditionSize

@@ -47,18 +47,24 @@ func Leaves(serviceKey []byte) int { return 1 << ((MaxServiceKey - len(serviceKe
 
 // Tree has the shape of RFC 6962: a node without a sibling moves up as it is.
 type Tree struct {
-	leaves []Nonce
-	levels [maxPath + 1][MaxLeaves]Nonce
+	nonces []Nonce
+	// The first anchored nonces have two leaves each.
+	anchored int
+	levels   [maxPath + 1][MaxLeaves]Nonce
 	path   [maxPath * nonceSize]byte
 }
 
-// Build makes the tree of the nonces of up to Leaves challenges.
-func (t *Tree) Build(leaves []Nonce) {
-	t.leaves = leaves
-	for i := range leaves {
-		t.levels[0][i] = labelled(leafLabel, leaves[i])
+// Build makes the tree of some challenges' nonces. The first ones may each have an anchor, which
+// becomes its leaf's sibling, and so is signed with it. There can be Leaves of both together.
+func (t *Tree) Build(nonces []Nonce, anchors ...Nonce) {
+	t.nonces, t.anchored = nonces, len(anchors)
+	for i := range nonces {
+		t.levels[0][t.placeOf(i)] = labelled(leafLabel, nonces[i])
 	}
-	for level, width := 0, len(leaves); width > 1; level, width = level+1, (width+1)/2 {
+	for i, anchor := range anchors {
+		t.levels[0][t.placeOf(i)+1] = anchor
+	}
+	for level, width := 0, t.placeOf(len(nonces)); width > 1; level, width = level+1, (width+1)/2 {
 		nodes := &t.levels[level]
 		for i := 0; i < width; i += 2 {
 			parent := nodes[i]
@@ -70,14 +76,24 @@ func (t *Tree) Build(leaves []Nonce) {
 	}
 }
 
-// Address makes p the Answer to the nth leaf. Its path is good until the next call.
+func (t *Tree) placeOf(nth int) int { return nth + min(nth, t.anchored) }
+
+// Address makes p the Answer to the nth nonce. Its path is good until the next call.
 func (t *Tree) Address(p *Packet, nth int) {
-	p.Nonce, p.Path = t.leaves[nth], t.path[:0]
-	for level, width := 0, len(t.leaves); width > 1; level, width = level+1, (width+1)/2 {
-		if sibling := nth>>level ^ 1; sibling < width {
+	p.Nonce, p.Path = t.nonces[nth], t.path[:0]
+	for level, width := 0, t.placeOf(len(t.nonces)); width > 1; level, width = level+1, (width+1)/2 {
+		if sibling := t.placeOf(nth)>>level ^ 1; sibling < width {
 			p.Path = append(p.Path, t.levels[level][sibling][:]...)
 		}
 	}
+}
+
+// Anchor returns the link 0 of a long Answer's chain. One in 256 other hashes looks like one, and leads nowhere.
+func (p *Packet) Anchor() (_ Nonce, ok bool) {
+	if p.Flags&Chains == 0 || len(p.Path) == 0 || p.Path[0] != 0 {
+		return Nonce{}, false
+	}
+	return Nonce(p.Path), true
 }
 
 // root returns what an Answer's path leads to. A short one has only its nonce.

@@ -105,8 +105,11 @@ const (
 	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss. Only release 0.8 sets it.
 	Braced Flags = 0x80
 
-	// Old (Answer, signed): the sender has run for so long that a key which it had agreed would have paid.
-	Old Flags = 0x01
+	// Chained (Challenge): the nonce of a long one, or the ticket of a short one, is a link of a hash chain.
+	Chained Flags = 0x02
+	// Chains (Answer, signed): the sender answers such links, and its path may start with an anchor. No release before 0.9.1 sets it.
+	Chains Flags = 0x01
+
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10
 	// HasFile (Answer, signed): the sender's network file names publishers too.

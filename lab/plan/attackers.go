@@ -114,7 +114,7 @@ func (b *builder) attackerBlocks(live []int) ([]netip.Prefix, error) {
 	}
 	honest := len(live)
 	short := func() bool {
-		return float64(len(blocks)) < b.s.Attack.PrefixShare*float64(len(blocks)+honest)-1e-9
+		return float64(len(blocks)) < b.blockShare*float64(len(blocks)+honest)-1e-9
 	}
 	if b.s.Attack.Placement == scenario.Beside {
 		for _, k := range b.rng.Perm(len(live)) {

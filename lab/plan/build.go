@@ -26,20 +26,41 @@ func New(s *scenario.Scenario, hosts int) (*Plan, error) {
 	if hosts <= 0 {
 		hosts = (s.Nodes + nodesPerHost - 1) / nodesPerHost
 	}
-	b := &builder{
-		Plan: &Plan{Scenario: s, Duration: s.Duration.Duration, Hosts: hosts, hostile: map[prefix.Key]int32{}},
-		s:    s,
-		rng:  rand.New(rand.NewPCG(s.Seed, 0x706c616e)),
+	b, err := settle(s, hosts, s.Attack.PrefixShare)
+	// Under a map the honest prefixes are capped more than the attackers' few. So those get fewer, until their counted share is right.
+	for err == nil && s.ASMap != "" && s.Layout == nil && float64(b.AttackedPrefixes()-1) > s.Attack.PrefixShare*float64(b.Size) {
+		b, err = settle(s, hosts, b.blockShare*s.Attack.PrefixShare*float64(b.Size)/float64(b.AttackedPrefixes()))
 	}
-	b.space = newSpace(b.rng, s)
-	for _, step := range []func() error{b.settleHonest, b.settleAttackers, b.setFloors, b.addJoiners, b.pickVictims, b.runTimetable, b.settleSpares, b.markTakenPorts} {
-		if err := step(); err != nil {
-			return nil, err
-		}
+	if err == nil {
+		err = inOrder(b.addJoiners, b.pickVictims, b.runTimetable, b.settleSpares, b.markTakenPorts)
+	}
+	if err != nil {
+		return nil, err
 	}
 	fakes := slices.Concat(b.Fakes, b.Spares)
 	b.Directory, b.owned = newDirectory(b.Nodes, fakes), newSieve(b.Nodes, fakes)
 	return b.Plan, nil
+}
+
+// settle begins a plan with the addresses and floor of its start.
+func settle(s *scenario.Scenario, hosts int, blockShare float64) (*builder, error) {
+	b := &builder{
+		Plan:       &Plan{Scenario: s, Duration: s.Duration.Duration, Hosts: hosts, hostile: map[prefix.Key]int32{}},
+		s:          s,
+		rng:        rand.New(rand.NewPCG(s.Seed, 0x706c616e)),
+		blockShare: blockShare,
+	}
+	b.space = newSpace(b.rng, s)
+	return b, inOrder(b.settleHonest, b.settleAttackers, b.setFloors)
+}
+
+func inOrder(steps ...func() error) error {
+	for _, step := range steps {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // builder holds what is needed only while a plan is made.
@@ -51,6 +72,8 @@ type builder struct {
 	homes    []home
 	lineages []lineage // founders first, then the rest of the start, then joiners
 	victims  [][]int   // the lineages that each fault picked
+	// blockShare is the attackers' share of the prefixes, before any cap.
+	blockShare float64
 }
 
 // A home is an honest prefix. When its only node is replaced, the home moves to

@@ -21,6 +21,8 @@ const (
 	usualRounds = 4
 	// wideBytes comes on top for an IPv6 prefix.
 	wideBytes = 80
+	// mappedBytes comes on top for a prefix under an AS map.
+	mappedBytes = 35
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
 	// routerBytes is for the flows of a node behind a router, under the full flood.
@@ -52,6 +54,9 @@ func Footprint(p *plan.Plan) int64 {
 	}
 	prefixes := max(p.LivePrefixes(p.Duration), p.LivePrefixes(min(p.Scenario.StartWithin.Duration, p.Duration)))
 	each := int64(prefixBytes + wideBytes*wide/len(p.Nodes))
+	if p.Rules.AS != nil {
+		each += mappedBytes
+	}
 	node := nodeBytes + routerBytes*int64(routed)/int64(len(p.Nodes))
 	node += roundBytes * int64(max(p.Scenario.Clients.RoundsPerSecond-usualRounds, 0))
 	node += each * int64(prefixes)

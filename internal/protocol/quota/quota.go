@@ -32,45 +32,32 @@ func Cap(floor float64) float64 { return Effective(capShare * floor) }
 func Effective(limit float64) float64 { return max(leastCap, limit) }
 
 // system counts the prefixes in which one AS has a host, and those where that host is the proven one.
-type system struct {
-	number           uint32
-	prefixes, proven int32
-	// These are the chances that a draw stands, in a prefix of each kind.
-	ofProven, ofOthers float64
-}
-
-// weigh must follow every change of the counts or of the cap.
-func (s *system) weigh(limit float64) {
-	s.ofProven, s.ofOthers = 1, 1
-	if all, first := float64(s.prefixes), float64(s.proven); s.over(limit) {
-		s.ofProven = min(1, max(limit/all, provenShare*limit/first))
-		s.ofOthers = (limit - first*s.ofProven) / max(all-first, 1)
-	}
-}
+type system struct{ prefixes, proven uint16 }
 
 // over is never true of AS 0. It stands for all addresses that the map does not know, which have no common owner.
-func (s *system) over(limit float64) bool { return s.number != 0 && float64(s.prefixes) > limit }
+func (s system) over(as uint32, limit float64) bool { return as != 0 && float64(s.prefixes) > limit }
 
-// part is one AS's presence in one prefix.
-type part struct {
-	*system
-	isProven bool
+// weights are the chances that a draw of a capped AS stands, in a prefix of each kind.
+type weights struct{ ofProven, ofOthers float64 }
+
+// holders are the ASes of one prefix's hosts, of which a memory keeps four at most.
+type holders struct {
+	ases  [4]uint32
+	count uint8
+	// proven says that the first has the proven host.
+	proven bool
 }
 
-func (p part) weight() float64 {
-	if p.isProven {
-		return p.ofProven
-	}
-	return p.ofOthers
-}
+func (h *holders) all() []uint32 { return h.ases[:h.count] }
 
-// Quota follows a memory, whose size bounds its tables. It is not safe for concurrent use.
+// Quota follows a memory, whose size bounds its tables: under 65,536 cells. It is not safe for concurrent use.
 type Quota struct {
 	lookup  func(netip.Addr) uint32
 	limit   float64
-	systems map[uint32]*system
-	// cells has the parts of each of the memory's prefixes.
-	cells [][]part
+	systems map[uint32]system
+	// capped has the few systems that are over the cap.
+	capped map[uint32]weights
+	cells  []holders
 	// excess and lots are what Excess and Lots return, unless they are stale.
 	excess, lots float64
 	stale        bool
@@ -78,7 +65,7 @@ type Quota struct {
 
 // New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
 func New(lookup func(netip.Addr) uint32) *Quota {
-	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]*system{}}
+	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]system{}, capped: map[uint32]weights{}}
 }
 
 // SetCap sets how many prefixes an AS counts for at most.
@@ -87,8 +74,20 @@ func (q *Quota) SetCap(limit float64) {
 		return
 	}
 	q.limit, q.stale = limit, true
-	for _, s := range q.systems {
-		s.weigh(limit)
+	for as, s := range q.systems {
+		q.weigh(as, s)
+	}
+}
+
+// weigh must follow every change of a system's counts or of the cap.
+func (q *Quota) weigh(as uint32, s system) {
+	if s.over(as, q.limit) {
+		all, first := float64(s.prefixes), float64(s.proven)
+		ofProven := min(1, max(q.limit/all, provenShare*q.limit/first))
+		q.capped[as], q.stale = weights{ofProven, (q.limit - first*ofProven) / max(all-first, 1)}, true
+	} else if _, was := q.capped[as]; was {
+		delete(q.capped, as)
+		q.stale = true
 	}
 }
 
@@ -97,8 +96,9 @@ func (q *Quota) Cap() float64 { return q.limit }
 
 // CappedAS returns a host's AS if that is over the cap, or else zero.
 func (q *Quota) CappedAS(host prefix.Host) uint32 {
-	if s := q.systems[q.lookup(host.Addr())]; s != nil && s.over(q.limit) {
-		return s.number
+	as := q.lookup(host.Addr())
+	if _, is := q.capped[as]; is {
+		return as
 	}
 	return 0
 }
@@ -106,7 +106,7 @@ func (q *Quota) CappedAS(host prefix.Host) uint32 {
 // Systems yields each AS that a cap could limit, with the number of its prefixes.
 func (q *Quota) Systems(yield func(as uint32, prefixes int) bool) {
 	for as, s := range q.systems {
-		if s.over(leastCap) && !yield(as, int(s.prefixes)) {
+		if s.over(as, leastCap) && !yield(as, int(s.prefixes)) {
 			return
 		}
 	}
@@ -115,53 +115,53 @@ func (q *Quota) Systems(yield func(as uint32, prefixes int) bool) {
 // Set notes the hosts that a cell of the memory now has, and whether the first is proven.
 func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
 	for cell >= len(q.cells) {
-		q.cells = append(q.cells, nil)
+		q.cells = append(q.cells, holders{})
 	}
-	var parts []part
-	for i, host := range hosts {
-		s := q.system(q.lookup(host.Addr()))
-		if !slices.ContainsFunc(parts, func(p part) bool { return p.system == s }) {
-			parts = append(parts, part{s, proven && i == 0})
+	now := holders{proven: proven && len(hosts) > 0}
+	for _, host := range hosts {
+		if as := q.lookup(host.Addr()); !slices.Contains(now.all(), as) {
+			now.ases[now.count] = as
+			now.count++
 		}
 	}
 	// A flood swaps hosts inside one AS all the time, which must not make each call of Excess count anew.
-	if slices.Equal(parts, q.cells[cell]) {
-		return
+	if now != q.cells[cell] {
+		q.count(q.cells[cell], -1)
+		q.count(now, 1)
+		q.cells[cell] = now
 	}
-	// The new parts go first, since an AS is dropped with its last.
-	for _, p := range parts {
-		q.count(p, 1)
-	}
-	for _, p := range q.cells[cell] {
-		q.count(p, -1)
-	}
-	q.cells[cell] = parts
 }
 
-func (q *Quota) system(number uint32) *system {
-	if q.systems[number] == nil {
-		q.systems[number] = &system{number: number}
+func (q *Quota) count(h holders, change int) {
+	for i, as := range h.all() {
+		s := q.systems[as]
+		s.prefixes += uint16(change)
+		if h.proven && i == 0 {
+			s.proven += uint16(change)
+		}
+		if q.systems[as] = s; s.prefixes == 0 {
+			delete(q.systems, as)
+		}
+		q.weigh(as, s)
 	}
-	return q.systems[number]
 }
 
-func (q *Quota) count(p part, change int32) {
-	wasOver := p.over(q.limit)
-	p.prefixes += change
-	if p.isProven {
-		p.proven += change
-	}
-	p.weigh(q.limit)
-	q.stale = q.stale || wasOver || p.over(q.limit)
-	if p.prefixes == 0 {
-		delete(q.systems, p.number)
+// weight is that of a cell's i-th AS.
+func (q *Quota) weight(h *holders, i int) float64 {
+	switch w, capped := q.capped[h.ases[i]]; {
+	case !capped:
+		return 1
+	case h.proven && i == 0:
+		return w.ofProven
+	default:
+		return w.ofOthers
 	}
 }
 
 // Weight returns the chance that a draw of a cell stands for any of its hosts. It is 0 for an empty cell.
 func (q *Quota) Weight(cell int) (most float64) {
-	for _, p := range q.cells[cell] {
-		most = max(most, p.weight())
+	for i := range q.cells[cell].all() {
+		most = max(most, q.weight(&q.cells[cell], i))
 	}
 	return most
 }
@@ -174,18 +174,16 @@ func (q *Quota) Allows(cell int, host prefix.Host, lot float64) bool {
 
 // WeightOf returns the chance that a draw of a cell stands for one AS. It is 0 if that has no host there.
 func (q *Quota) WeightOf(cell int, as uint32) float64 {
-	for _, p := range q.cells[cell] {
-		if p.number == as {
-			return p.weight()
-		}
+	if i := slices.Index(q.cells[cell].all(), as); i >= 0 {
+		return q.weight(&q.cells[cell], i)
 	}
 	return 0
 }
 
 // UsualWeight returns that of an AS's proven prefixes.
 func (q *Quota) UsualWeight(as uint32) float64 {
-	if s := q.systems[as]; s != nil {
-		return s.ofProven
+	if w, capped := q.capped[as]; capped {
+		return w.ofProven
 	}
 	return 1
 }
@@ -194,8 +192,8 @@ func (q *Quota) UsualWeight(as uint32) float64 {
 func (q *Quota) Excess() float64 {
 	if q.stale {
 		q.excess, q.lots, q.stale = 0, 0, false
-		for cell, parts := range q.cells {
-			if len(parts) > 0 {
+		for cell := range q.cells {
+			if q.cells[cell].count > 0 {
 				weight := q.Weight(cell)
 				q.excess, q.lots = q.excess+1-weight, q.lots+weight*(1-weight)
 			}

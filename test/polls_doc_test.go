@@ -42,7 +42,7 @@ func TestPollVectorsAndSizes(t *testing.T) {
 	}
 
 	longest := make([]byte, wire.MaxPollData)
-	sizes := [][2]int{{len(sealed(later, 0, nil)), len(sealed(first, 0, longest))}}
+	sizes := [][2]int{{len(sealed(later, 0, nil)), len(sealed(first, 0, longest))}, {len(sealed(kept, 0, nil)), len(sealed(kept, 0, longest))}}
 	for _, kind := range []wire.Kind{wire.ShareQuery, wire.TicketQuery, wire.KeptQuery} {
 		sizes = append(sizes, [2]int{len(encode(wire.PollPacket{Kind: kind})), len(encode(wire.PollPacket{Kind: kind, Data: longest}))})
 	}

@@ -10,7 +10,7 @@ import (
 
 // Places in the packets of docs/protocol.md.
 const (
-	shareQueryKind, ticketQueryKind, sealedReplyKind, keptQueryKind = 14, 15, 16, 17
+	shareQueryKind, ticketQueryKind, sealedReplyKind, keptQueryKind, taggedReplyKind = 14, 15, 16, 17, 19
 
 	keyAt, signatureEnd                   = 51, 147
 	shortNonceEnd, shortTagEnd, mostShort = 25, 41, 126
@@ -44,7 +44,8 @@ func formOf(packet []byte) string {
 		return record.SignedAnswer
 	}
 	return map[byte]string{
-		keptQueryKind: record.KeptQuery, sealedReplyKind: record.SealedVote, shareQueryKind: record.ShareQuery, ticketQueryKind: record.TicketQuery,
+		keptQueryKind: record.KeptQuery, sealedReplyKind: record.SealedVote, taggedReplyKind: record.SealedVote,
+		shareQueryKind: record.ShareQuery, ticketQueryKind: record.TicketQuery,
 	}[packet[1]]
 }
 

@@ -29,7 +29,7 @@ from wire import Host, Kind, Packet
 MAX_KNOWN = 1000
 VERIFIED_FOR = 30
 COOKIE_PERIOD = 120
-RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.RETRY, Kind.SEALED_REPLY
+RESPONSES = Kind.COOKIE, Kind.ANSWER, Kind.PEERS, Kind.RETRY, *wire.VOTES
 QUERIES = Kind.SHARE_QUERY, Kind.TICKET_QUERY, Kind.KEPT_QUERY
 
 T = TypeVar("T")
@@ -201,8 +201,7 @@ class Node(asyncio.DatagramProtocol):
         await self.ask(peer, request, Kind.ANSWER, read, os.urandom(8) + bytes(8))
         report("kept", peer)
         if self.vote is not None:
-            session = seal.Session(seal.key_for_votes(kept.key), kept.ticket)
-            await self.ask_sealed(peer, Kind.KEPT_QUERY, session, kept.ticket)
+            await self.ask_sealed(peer, Kind.KEPT_QUERY, kept, kept.ticket)
 
     async def poll_sealed(self, peer: Host, key: bytes) -> None:
         """Ask with a share and no cookie, and again with the ticket."""
@@ -221,7 +220,8 @@ class Node(asyncio.DatagramProtocol):
                 session, replace(request, body=nonce + request.body), reply
             )
 
-        _, (vote, later) = await self.ask(peer, request, Kind.SEALED_REPLY, read, nonce)
+        awaited = Kind.TAGGED_REPLY if kind == Kind.KEPT_QUERY else Kind.SEALED_REPLY
+        _, (vote, later) = await self.ask(peer, request, awaited, read, nonce)
         report("vote", peer, vote=None if vote is None else vote.hex(), by=kind.name)
         return later
 

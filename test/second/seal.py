@@ -67,12 +67,12 @@ def secret_of(key: SigningKey, digest: bytes, ticket: bytes) -> bytes:
     return sum_of(own(key, digest, b"peersample secrets 1\0")[:16], ticket)
 
 
-def key_for_votes(secret: bytes) -> bytes:
-    return sum_of(secret, b"\1") + sum_of(secret, b"\2")
+def vote_of(plain: bytes, query: Packet) -> bytes:
+    return len(plain).to_bytes(2) + plain + bound_to(query)
 
 
 def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> Packet:
-    """Return the SealedReply to a query. None declines it."""
+    """Return the reply to a query. None declines it."""
 
     def key_of(ticket: bytes) -> bytes:
         known = (1).to_bytes(4) + own(key, digest, b"peersample tickets 1\0") + ticket
@@ -87,13 +87,14 @@ def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> 
         plain += kept if query.flags == OFFER else key_of(session.ticket)
         box_key = session.key
     elif query.kind == Kind.KEPT_QUERY:
-        box_key = key_for_votes(secret_of(key, digest, query.body[16:32]))
+        plain += reply or b""
+        tag = sum_of(secret_of(key, digest, query.body[16:32]), vote_of(plain, query))
+        return Packet(Kind.TAGGED_REPLY, 0, NO_COOKIE, query.nonce + plain + tag)
     else:
         box_key = key_of(query.body[16:32])
     plain += reply or b""
-    everything = len(plain).to_bytes(2) + plain + bound_to(query)
     salts = own(key, digest, b"peersample salts 1\0")[:16]
-    salt = bindings.crypto_shorthash_siphash24(everything, salts)
+    salt = bindings.crypto_shorthash_siphash24(vote_of(plain, query), salts)
     box = bindings.crypto_aead_xchacha20poly1305_ietf_encrypt(
         plain, bound_to(query), query.nonce + salt, box_key
     )
@@ -101,6 +102,11 @@ def seal(key: SigningKey, digest: bytes, query: Packet, reply: bytes | None) -> 
 
 
 def text_of(session: Session, query: Packet, reply: Packet) -> bytes:
+    if query.kind == Kind.KEPT_QUERY:
+        plain, tag = reply.body[16:-16], reply.body[-16:]
+        if not hmac.compare_digest(tag, sum_of(session.key, vote_of(plain, query))):
+            raise ValueError("a reply with a bad tag")
+        return plain
     salt, box = reply.body[16:24], reply.body[24:]
     try:
         return bindings.crypto_aead_xchacha20poly1305_ietf_decrypt(

@@ -36,7 +36,7 @@ class Vectors(unittest.TestCase):
         reply = Packet.decode(vector("KeptReply"), DIGEST)
         self.assertEqual(query.body[16:32], ticket)
         self.assertEqual(seal.seal(KEY, DIGEST, query, b"blue"), reply)
-        session = seal.Session(seal.key_for_votes(secret), ticket)
+        session = seal.Session(secret, ticket)
         self.assertEqual(seal.unseal(session, query, reply)[0], b"blue")
 
     def test_sealed_votes(self) -> None:

@@ -34,6 +34,10 @@ class Kind(IntEnum):
     TICKET_QUERY = 15
     SEALED_REPLY = 16
     KEPT_QUERY = 17
+    TAGGED_REPLY = 19
+
+
+VOTES = Kind.SEALED_REPLY, Kind.TAGGED_REPLY
 
 
 # The least and the greatest size of each kind.
@@ -50,6 +54,7 @@ SIZES = {
     Kind.TICKET_QUERY: (34, 1058),
     Kind.SEALED_REPLY: (35, 1091),
     Kind.KEPT_QUERY: (34, 1058),
+    Kind.TAGGED_REPLY: (27, 1051),
 }
 SHORT_SIZES = {Kind.CHALLENGE: range(64, 127), Kind.ANSWER: range(50, 127)}
 
@@ -98,7 +103,7 @@ class Packet:
 
     def encode(self, digest: bytes) -> bytes:
         if self.kind >= Kind.SHARE_QUERY:
-            cookie = b"" if self.kind == Kind.SEALED_REPLY else self.cookie
+            cookie = b"" if self.kind in VOTES else self.cookie
             return bytes([1, self.kind]) + cookie + self.body[:8] + self.body[16:]
         header = HEADER.pack(1, self.kind, digest[:6], self.flags, self.cookie)
         if self.short:
@@ -122,7 +127,7 @@ class Packet:
         if kind == Kind.PULL and len(raw) < 1200 and (len(raw) > 51 or flags & CRAWL):
             raise ValueError(f"a PULL of {len(raw)} bytes")
         if kind >= Kind.SHARE_QUERY:
-            has_cookie = kind != Kind.SEALED_REPLY
+            has_cookie = kind not in VOTES
             cookie, rest = cut(raw[2:], 8) if has_cookie else (NO_COOKIE, raw[2:])
             return Packet(kind, 0, cookie, rest[:8] + bytes(8) + rest[8:])
         return Packet(kind, flags, cookie, raw[HEADER.size :])

@@ -1,7 +1,7 @@
 package seal
 
 import (
-	"bytes"
+	"crypto/subtle"
 
 	convert "github.com/oasisprotocol/curve25519-voi/primitives/x25519"
 
@@ -38,8 +38,19 @@ type Vote struct {
 	Next Session
 }
 
-// Open returns the vote in a reply, if that was sealed in a session for this query. The vote's data is its own.
+// Open returns the vote in a reply, if that was sealed in a session for this query. The vote's data lasts as long as the reply's, and until the next call.
 func (c *Caller) Open(session Session, query, reply *wire.PollPacket) (_ Vote, ok bool) {
+	if (query.Kind == wire.KeptQuery) != (reply.Kind == wire.TaggedReply) {
+		return Vote{}, false
+	}
+	if query.Kind == wire.KeptQuery {
+		end := len(reply.Data) - len(wire.Tag{})
+		c.buffer = appendVote(c.buffer[:0], query, reply.Data[:end])
+		if want := (*Secret)(session.Key[:]).sum(c.buffer); subtle.ConstantTimeCompare(want[:], reply.Data[end:]) != 1 {
+			return Vote{}, false
+		}
+		return Vote{Flags: wire.Flags(reply.Data[0]), Data: reply.Data[1:end]}, true
+	}
 	plain, opened := c.open(&session.Key, query, reply)
 	head := 1
 	if query.Kind == wire.ShareQuery {
@@ -49,7 +60,7 @@ func (c *Caller) Open(session Session, query, reply *wire.PollPacket) (_ Vote, o
 		return Vote{}, false
 	}
 	copy(session.Key[:], plain[1:head])
-	return Vote{Flags: wire.Flags(plain[0]), Data: bytes.Clone(plain[head:]), Next: session}, true
+	return Vote{Flags: wire.Flags(plain[0]), Data: plain[head:], Next: session}, true
 }
 
 // open returns the text of a box, which is good until the next call.

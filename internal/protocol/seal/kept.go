@@ -12,10 +12,10 @@ import (
 )
 
 // A handshake can hand the challenger a secret to keep, in a box that only the owner of the Answer's ID can make.
-// Later Answers have a tag under that secret in place of a signature, and votes are sealed under a key that follows from it.
+// Later Answers have a tag under that secret in place of a signature, and votes have one in place of a box.
 //
 // An attacker wants another's secret. The responder works it out from the ticket, and the ticket is a hash of the share.
-// So whoever repeats a ticket gets only tags and boxes, and whoever repeats a share gets a box that it can't open.
+// So whoever repeats a ticket gets only tags, and whoever repeats a share gets a box that it can't open.
 
 // Secret is what a challenger keeps for a peer. It is a key of SipHash-2-4, with 128 bits of output.
 type Secret [16]byte
@@ -28,10 +28,10 @@ func (s *Secret) sum(message []byte) (sum [16]byte) {
 	return sum
 }
 
-// Session returns the one for votes. Its key is the sums of two messages that are too short for a transcript.
+// Session returns the one for votes.
 func (s *Secret) Session(ticket wire.Ticket) Session {
-	session, first, second := Session{Ticket: ticket, Kept: true}, s.sum([]byte{1}), s.sum([]byte{2})
-	copy(session.Key[copy(session.Key[:], first[:]):], second[:])
+	session := Session{Ticket: ticket, Kept: true}
+	copy(session.Key[:], s[:])
 	return session
 }
 

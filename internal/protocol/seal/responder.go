@@ -54,8 +54,15 @@ func derive(label []byte, network *wire.Network, id sign.Key, seed [32]byte) [32
 // Seal returns the reply to a query, which is good until the next call.
 // It refuses a share of low order, since anyone would know the key.
 func (r *Responder) Seal(query *wire.PollPacket, flags wire.Flags, data []byte) (reply wire.PollPacket, ok bool) {
-	var key Key
 	plain := append(r.box[:0], byte(flags))
+	if query.Kind == wire.KeptQuery {
+		plain = append(plain, data...)
+		r.buffer = appendVote(r.buffer[:0], query, plain)
+		tag := r.secretOf(query.Ticket).sum(r.buffer)
+		r.box = append(plain, tag[:]...)
+		return wire.PollPacket{Kind: wire.TaggedReply, Nonce: query.Nonce, Data: r.box}, true
+	}
+	var key Key
 	if query.Kind.HasShare() {
 		session, agreed := r.agreement.agree(r.secret, query.Share, query.Share, r.id, query.Target)
 		if key = session.Key; !agreed {
@@ -67,8 +74,6 @@ func (r *Responder) Seal(query *wire.PollPacket, flags wire.Flags, data []byte) 
 			next := r.keyOf(session.Ticket)
 			plain = append(plain, next[:]...)
 		}
-	} else if query.Kind == wire.KeptQuery {
-		key = r.secretOf(query.Ticket).Session(query.Ticket).Key
 	} else {
 		key = r.keyOf(query.Ticket)
 	}
@@ -94,8 +99,7 @@ func (r *Responder) keyOf(ticket wire.Ticket) Key {
 // saltOf hashes all that goes into a box, so a nonce comes again only with the same box. A counter or
 // a random number would not do: a machine that is restored from a snapshot repeats those.
 func (r *Responder) saltOf(query *wire.PollPacket, plain []byte) (salt wire.Salt) {
-	r.buffer = binary.BigEndian.AppendUint16(r.buffer[:0], uint16(len(plain)))
-	r.buffer = wire.AppendSealedQuery(append(r.buffer, plain...), query)
+	r.buffer = appendVote(r.buffer[:0], query, plain)
 	order := binary.LittleEndian
 	order.PutUint64(salt[:], siphash.Hash(order.Uint64(r.salts[:]), order.Uint64(r.salts[8:]), r.buffer))
 	return salt

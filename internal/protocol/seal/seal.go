@@ -10,6 +10,7 @@ package seal
 
 import (
 	"crypto/cipher"
+	"encoding/binary"
 	"fmt"
 
 	"golang.org/x/crypto/chacha20poly1305"
@@ -24,7 +25,7 @@ type Key [chacha20poly1305.KeySize]byte
 type Session struct {
 	Key    Key
 	Ticket wire.Ticket
-	// Kept says that a handshake has left it, and not a ShareQuery.
+	// Kept says that a handshake has left it, and not a ShareQuery. Key then begins with the Secret.
 	Kept bool
 }
 
@@ -56,6 +57,11 @@ func must[T any](value T, err error) T {
 }
 
 const nonceSize = chacha20poly1305.NonceSizeX
+
+// appendVote appends what a vote's tag or salt is a hash of. Its first byte is under 5, so it is never an Answer's transcript.
+func appendVote(b []byte, query *wire.PollPacket, text []byte) []byte {
+	return wire.AppendSealedQuery(append(binary.BigEndian.AppendUint16(b, uint16(len(text))), text...), query)
+}
 
 // appendNonce appends a box's nonce, to which each end gives a part.
 func appendNonce(b []byte, query *wire.PollPacket, salt wire.Salt) []byte {

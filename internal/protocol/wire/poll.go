@@ -16,8 +16,9 @@ const Retry Kind = 10
 //	TicketQuery  cookie(8) nonce(8) ticket(16) query(0..1,024)
 //	KeptQuery    as a TicketQuery, with the ticket of a key that a handshake has left
 //	SealedReply  nonce(8) salt(8) box(17..1,073)
+//	TaggedReply  nonce(8) flags(1) reply(0..1,024) tag(16), to a KeptQuery
 //
-// Package seal makes and opens the box.
+// Package seal makes and checks the box and the tag.
 const (
 	ShareQuery Kind = iota + 14
 	TicketQuery
@@ -25,6 +26,7 @@ const (
 	KeptQuery
 	// OfferQuery is never sent. It is what the box of an Answer replies to, so that no such box is a vote, nor the reverse.
 	OfferQuery
+	TaggedReply
 )
 
 // What a packet says of its sender's part in votes.
@@ -36,10 +38,10 @@ const (
 	Seals Flags = 0x08
 )
 
-// Declined (SealedReply, in the box): the sender's application has no reply to this query.
+// Declined (a vote): the sender's application has no reply to this query.
 const Declined Flags = 0x01
 
-// Overloaded (SealedReply, in the box): the sender is short of CPU, and asks for fewer polls.
+// Overloaded (a vote): the sender is short of CPU, and asks for fewer polls.
 const Overloaded Flags = 0x80
 
 const (
@@ -65,7 +67,7 @@ func (k Kind) IsQuery() bool { return k == ShareQuery || k == TicketQuery || k =
 func (k Kind) HasShare() bool { return k == ShareQuery || k == OfferQuery }
 
 // IsVote reports whether packets of this kind reply to a query.
-func (k Kind) IsVote() bool { return k == SealedReply }
+func (k Kind) IsVote() bool { return k == SealedReply || k == TaggedReply }
 
 // Share is a caller's public X25519 key.
 type Share [32]byte
@@ -87,7 +89,7 @@ type PollPacket struct {
 	Share  Share
 	Ticket Ticket
 	Salt   Salt
-	// Data is the application's query or reply, or a box. After ParsePoll it points into the parsed bytes.
+	// Data is the application's query, or all that follows the nonce and any salt of a vote. After ParsePoll it points into the parsed bytes.
 	Data []byte
 }
 
@@ -99,6 +101,8 @@ func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 	case SealedReply:
 		b = append(append(b, Version, byte(p.Kind)), p.Nonce[:ShortNonce]...)
 		return append(append(b, p.Salt[:]...), p.Data...)
+	case TaggedReply:
+		return append(append(append(b, Version, byte(p.Kind)), p.Nonce[:ShortNonce]...), p.Data...)
 	}
 	return n.AppendMarshal(b, &Packet{Kind: p.Kind, Cookie: p.Cookie, Nonce: p.Nonce})
 }
@@ -116,7 +120,7 @@ func appendQuestion(b []byte, query *PollPacket) []byte {
 
 // ParsePoll decodes b into p. It allocates nothing.
 func (n *Network) ParsePoll(b []byte, p *PollPacket) error {
-	if len(b) < retrySize {
+	if len(b) < 2+ShortNonce+leastBox {
 		return ErrMalformed
 	}
 	if KindOf(b) >= ShareQuery {
@@ -132,7 +136,7 @@ func (n *Network) ParsePoll(b []byte, p *PollPacket) error {
 	return nil
 }
 
-// parseSealed takes a packet that is as long as a Retry, or longer.
+// parseSealed takes a packet that is as long as the shortest vote, or longer.
 func parseSealed(b []byte, p *PollPacket) error {
 	if b[0] != Version {
 		return ErrVersion
@@ -150,6 +154,8 @@ func parseSealed(b []byte, p *PollPacket) error {
 		p.Ticket, p.Data = Ticket(b), b[len(p.Ticket):]
 	case p.Kind == SealedReply && len(b) >= len(p.Salt)+leastBox:
 		p.Salt, p.Data, most = Salt(b), b[len(p.Salt):], mostBox
+	case p.Kind == TaggedReply:
+		p.Data, most = b, leastBox+MaxPollData
 	default:
 		return ErrMalformed
 	}

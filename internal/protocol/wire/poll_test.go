@@ -18,6 +18,8 @@ func pollExamples() []*PollPacket {
 		{Kind: KeptQuery, Data: longest},
 		{Kind: SealedReply, Nonce: Nonce{1}, Salt: Salt{3}, Data: make([]byte, leastBox)},
 		{Kind: SealedReply, Data: make([]byte, mostBox)},
+		{Kind: TaggedReply, Nonce: Nonce{1}, Data: make([]byte, leastBox)},
+		{Kind: TaggedReply, Data: make([]byte, leastBox+MaxPollData)},
 	}
 }
 
@@ -31,6 +33,8 @@ func TestAPollPacketOfAWrongSizeOrNetworkIsRefused(t *testing.T) {
 		least, most := 0, MaxPollData
 		if example.Kind == SealedReply {
 			least, most = leastBox, mostBox
+		} else if example.Kind == TaggedReply {
+			least, most = leastBox, leastBox+MaxPollData
 		}
 		short := packet[:len(packet)-len(example.Data)+least-1]
 		long := append(bytes.Clone(packet), make([]byte, most-len(example.Data)+1)...)

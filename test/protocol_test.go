@@ -84,6 +84,7 @@ func examples(t *testing.T) map[string][]byte {
 	secret, ticket := keep(t, &boxed)
 	short.Short, short.Nonce = true, short.Nonce.Short()
 	seal.NewResponder(example, [32]byte{}).Tag(&short, ticket, responder)
+	anchored, askLink, linked := chain(signer, answer)
 	var tree wire.Tree
 	tree.Build([]wire.Nonce{answer.Nonce, nonceOf(0xcc), nonceOf(0xdd)})
 	tree.Address(&answer, 0)
@@ -98,6 +99,7 @@ func examples(t *testing.T) map[string][]byte {
 		"AskShort":  {Kind: wire.Challenge, Short: true, Nonce: answer.Nonce, Host: responder, Ticket: ticket},
 		"BriefPull": {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce, Brief: true},
 		"Answer":    answer, "Boxed": boxed, "Short": short, "Plain": plain, "Facts": facts, "Cofactored": cofactored, "WeakKey": weak,
+		"Anchored": anchored, "AskLink": askLink, "Link": linked,
 		"Pull":  {Kind: wire.Pull, Flags: wire.Announce, Cookie: cookie, Nonce: nonce},
 		"Peers": {Kind: wire.Peers, Cookie: cookie, Nonce: nonce, Tips: wire.AppendTips(nil, []prefix.Host{wide, caller})},
 		"Push":  {Kind: wire.Push, Flags: wire.Introduce, Cookie: cookie, Host: wide},
@@ -105,6 +107,26 @@ func examples(t *testing.T) map[string][]byte {
 		vectors[name] = example.AppendMarshal(nil, &p)
 	}
 	return vectors
+}
+
+// chain works out the challenger's links as the document says.
+func chain(signer sign.Signer, answer wire.Packet) (anchored, ask, linked wire.Packet) {
+	links := [3]seal.Link{2: seal.Link(nonceOf(0xdd))}
+	links[2][0] = 2
+	for n := 1; n >= 0; n-- {
+		sum := sha256.Sum256(append(wire.AppendHost([]byte("peersample link 1\x00"), responder), links[n+1][:]...))
+		links[n] = seal.Link(sum[:])
+		links[n][0] = byte(n)
+	}
+	answer.Flags |= wire.Chains
+	sealer := seal.NewResponder(example, [32]byte{})
+	anchor, _ := sealer.Link(&answer, links[0], responder)
+	link, _ := sealer.Link(&answer, links[1], responder)
+	anchored, linked = answer, answer
+	anchored.Nonce, anchored.Path = wire.Nonce(links[0]), anchor[:]
+	anchored.Signature = signer.Sign(transcript(&anchored))
+	linked.Short, linked.Nonce, linked.Tag = true, answer.Nonce.Short(), wire.Tag(link)
+	return anchored, wire.Packet{Kind: wire.Challenge, Flags: wire.Chained, Short: true, Nonce: answer.Nonce, Host: responder, Ticket: wire.Ticket(links[1])}, linked
 }
 
 func nonceOf(b byte) wire.Nonce { return wire.Nonce(bytes.Repeat([]byte{b}, 16)) }
@@ -264,6 +286,7 @@ func TestProtocolSizes(t *testing.T) {
 			wire.ShortNonce, len(p.Ticket), binary.Size(p.Terms), acceptedSizes(wire.Packet{Kind: wire.Challenge, Short: true, Host: caller})),
 		fmt.Sprintf("| nonce (%d), tag (%d), %s, observed host, service key | %s |",
 			wire.ShortNonce, len(p.Tag), service, acceptedSizes(wire.Packet{Kind: wire.Answer, Short: true, Host: caller}, wire.Packet{Kind: wire.Answer, Short: true})),
+		fmt.Sprintf("its number (1), which is at most %d, and a hash (%d)", seal.Links, len(seal.Link{})-1),
 		fmt.Sprintf("hashes of %d bytes", len(p.Nonce)),
 		fmt.Sprintf("the first %d bytes of", len(p.Nonce)),
 		fmt.Sprintf("a zero (1), digest (%d), root (%d), target host (%d), the Answer's flags (%d), %s, service key", digest, len(p.Nonce), host, flags, service),
@@ -277,7 +300,7 @@ func TestProtocolSizes(t *testing.T) {
 	for name, bit := range map[string]wire.Flags{
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
-		"Sector": wire.Sector, "Old": wire.Old, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
+		"Sector": wire.Sector, "Chains": wire.Chains, "Chained": wire.Chained, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
 		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))

@@ -63,7 +63,7 @@ func TestSecondNodeVotesAmongDaemons(t *testing.T) {
 		readEvents(t, log.Name()) // it fails on a fault
 		events, err := os.ReadFile(log.Name())
 		rig.Must(t, err)
-		if !strings.Contains(string(events), `"asked": "KEPT_QUERY"`) {
+		if !strings.Contains(string(events), `"asked": "KEPT_QUERY"`) || !strings.Contains(string(events), `"by": "tag"`) {
 			return errors.New("the second node has not been asked under a kept key")
 		}
 		name := l.nodes[0].Name

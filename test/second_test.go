@@ -87,8 +87,8 @@ func TestSecondNodeAmongDaemons(t *testing.T) {
 		wanted[d.Name+" in a packed part"] = func(e event) bool { return slices.Contains(e.Packed, d.Name) }
 	}
 	wanted["the list for a brief pull"] = func(e event) bool { return e.Brief && e.Event == "list" }
-	wanted["a box and then a tag"] = func(e event) bool { return e.Event == "kept" }
-	wanted["a short challenge"] = func(e event) bool { return e.Event == "proved" && e.By == "tag" }
+	wanted["an anchor and then a link"] = func(e event) bool { return e.Event == "linked" }
+	wanted["a short challenge"] = func(e event) bool { return e.Event == "proved" && e.By == "link" }
 	rig.Await(t, started.Add(rig.Exposure), func() (missing error) {
 		events := readEvents(t, log.Name())
 		for what, is := range wanted {

@@ -192,11 +192,14 @@ func (g *Agent) challenge(count int, forge bool, out Outbox) {
 		if forge && g.random.oneIn(2) {
 			from, p.Cookie = g.forgedSource(cannon), 0
 		}
-		// Half have a fresh share. Once the victim has shown a ticket, a quarter have that.
+		// Half have a fresh share. Once the victim has shown a ticket, a quarter have that. If that was a link, a quarter also start a chain.
 		p.Nonce, p.Share, p.Ticket = g.nonce(purposeNoise), wire.Share{}, g.replay.ticket
 		form := p.Nonce[len(p.Nonce)-1] % 4
 		if p.Short = form == 1 && p.Ticket != (wire.Ticket{}); form%2 == 0 {
 			copy(p.Share[:], p.Nonce[:])
+		}
+		if p.Flags = wire.Seat | g.replay.chained; form == 2 && g.replay.chained != 0 {
+			p.Nonce[0] = 0
 		}
 		out.Send(from, p.Host, g.encode(&p), 0)
 	}

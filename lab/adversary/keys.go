@@ -9,7 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// Witness is a signature scheme that is also told of each box or tag that a fake has rightly made.
+// Witness is a signature scheme that is also told of each box, tag or link that a fake has rightly made.
 type Witness interface {
 	Saw(answer *wire.Packet, from prefix.Host)
 }
@@ -26,11 +26,17 @@ func (g *Agent) sealer(now time.Duration, fake prefix.Host) *seal.Responder {
 	return seal.NewResponder(g.army.network, g.keySeed(now, fake))
 }
 
-// prove completes an Answer. Fakes take up every offer, which costs their victim most, and answer short challenges
+// prove completes an Answer. Fakes take up every offer and chain, which costs their victim most, and answer short challenges
 // under their present key, whichever that was at the agreement. They keep the victim's ticket, which its other peers have too.
 func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, challenge, answer *wire.Packet) {
 	network := g.army.network
+	if g.replay.chained = challenge.Flags & wire.Chained; g.replay.chained != 0 {
+		answer.Flags |= wire.Chains
+	}
 	switch {
+	case challenge.Short && g.replay.chained != 0:
+		link, _ := g.sealer(now, fake).Link(answer, seal.Link(challenge.Ticket), fake) // an honest link is good
+		answer.Short, answer.Tag, g.replay.ticket = true, wire.Tag(link), challenge.Ticket
 	case challenge.Short:
 		answer.Short, g.replay.ticket = true, challenge.Ticket
 		g.sealer(now, fake).Tag(answer, challenge.Ticket, fake)
@@ -38,6 +44,10 @@ func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, c
 		g.replay.share = challenge.Share
 		g.sealer(now, fake).Box(answer, challenge.Share, fake) // an honest share is good
 	default:
+		if g.replay.chained != 0 {
+			anchor, _ := g.sealer(now, fake).Link(answer, seal.Link(challenge.Nonce), fake)
+			answer.Path = anchor[:]
+		}
 		answer.Signature = signer.Sign(network.AppendTranscript(g.buf[:0], answer, fake))
 		return
 	}

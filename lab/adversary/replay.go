@@ -29,9 +29,10 @@ const (
 
 // replayer is what the replay tactic remembers.
 type replayer struct {
-	// ticket and share are the last that the victim has sent.
-	ticket wire.Ticket
-	share  wire.Share
+	// ticket and share are the last that the victim has sent, and chained says whether it sent a link.
+	ticket  wire.Ticket
+	share   wire.Share
+	chained wire.Flags
 	// key, signature and tag come from the last answer given to the victim.
 	tag       wire.Tag
 	key       sign.Key
@@ -44,7 +45,7 @@ type replayer struct {
 // that answer should wait.
 func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
 	old := wire.Packet{
-		Kind: wire.Answer, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
+		Kind: wire.Answer, Flags: answer.Flags & wire.Chains, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
 		Key: g.replay.key, Signature: g.replay.signature, Short: answer.Short, Tag: g.replay.tag,
 	}
 	g.replay.key, g.replay.signature, g.replay.tag = answer.Key, answer.Signature, answer.Tag
@@ -64,7 +65,7 @@ func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox)
 	case cheatRelay, cheatRelayRenamed:
 		// The honest signer that is always at hand is the victim itself. Ask it
 		// to prove its own nonce, under its own ticket or share, for its own address or for the fake's.
-		challenge := wire.Packet{Kind: wire.Challenge, Nonce: answer.Nonce, Host: victim, Short: answer.Short, Ticket: g.replay.ticket, Share: g.replay.share}
+		challenge := wire.Packet{Kind: wire.Challenge, Flags: g.replay.chained, Nonce: answer.Nonce, Host: victim, Short: answer.Short, Ticket: g.replay.ticket, Share: g.replay.share}
 		if cheat == cheatRelayRenamed {
 			challenge.Host = fake
 		}

@@ -33,7 +33,7 @@ type Edge struct {
 	traffic      measure.Traffic
 	honestGossip uint64
 	claim        [1]sign.Claim
-	// kept has the key of each host whose answer has had a box. A short one does not repeat it.
+	// kept has the key of each host whose answer has had a box or an anchor. A short one does not repeat it.
 	kept map[prefix.Host]sign.Key
 
 	flows     *[flowBits / 64]uint64
@@ -115,7 +115,7 @@ func (e *Edge) InHostile(packet []byte) bool {
 	return true
 }
 
-// requestTag is the same for a challenge's short try and its long ones.
+// requestTag is the same for a challenge's short try and its long ones, unless those start a chain.
 func requestTag(kind wire.Kind, peer prefix.Host, nonce *wire.Nonce) uint64 {
 	short := nonce.Short()
 	return mix.Fold(hashHost(peer), hash16(short[:])+uint64(kind)) | 1
@@ -139,7 +139,8 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 		return Handshake{}, false
 	}
 	// A host that keeps changing its key answers the tries of one challenge under several. The node takes the first.
-	if _, boxed := p.Box(); boxed && challenge.value == 0 {
+	_, anchored := p.Anchor()
+	if _, boxed := p.Box(); (boxed || anchored) && challenge.value == 0 {
 		e.kept[from], challenge.value = p.Key, 1
 	} else if p.Short {
 		p.Key = e.kept[from]

@@ -35,6 +35,12 @@ def leaf_of(nonce: bytes) -> bytes:
     return short_hash(b"peersample leaf 1\0" + nonce)
 
 
+def climb(root: bytes, path: list[bytes]) -> bytes:
+    for sibling in path:
+        root = short_hash(min(root, sibling) + max(root, sibling))
+    return root
+
+
 def transcript(
     digest: bytes, root: bytes, target: Host, flags: int, port: int, service_key: bytes
 ) -> bytes:
@@ -51,12 +57,14 @@ def sign(
     flags: int,
     port: int = 0,
     service_key: bytes = b"",
+    anchor: bytes = b"",
 ) -> bytes:
     """Return the body of an Answer that is signed alone."""
-    message = transcript(digest, leaf_of(nonce), target, flags, port, service_key)
+    root = climb(leaf_of(nonce), split(anchor, 16))
+    message = transcript(digest, root, target, flags, port, service_key)
     signature = key.sign(message).signature
     rest = port.to_bytes(2) + bytes([len(service_key) | LENGTH_MARK]) + service_key
-    return nonce + caller.encode() + bytes(key.verify_key) + signature + rest
+    return nonce + caller.encode() + bytes(key.verify_key) + signature + rest + anchor
 
 
 def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
@@ -65,9 +73,8 @@ def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
     observed, key = Host.decode(body[16:34]), body[34:66]
     port = int.from_bytes(body[130:132])
     service_key, rest = cut(body[133:], body[132] ^ LENGTH_MARK)
-    root, path = leaf_of(packet.nonce), split(rest, 16)
-    for sibling in path:
-        root = short_hash(min(root, sibling) + max(root, sibling))
+    path = split(rest, 16)
+    root = climb(leaf_of(packet.nonce), path)
     message = transcript(digest, root, target, packet.flags, port, service_key)
     return Answer(observed, key, port, service_key, path), message
 

@@ -20,6 +20,7 @@ from typing import Any, TypeVar
 
 import answer
 import boxes
+import chains
 import seal
 import wire
 from nacl import bindings
@@ -105,15 +106,20 @@ class Node(asyncio.DatagramProtocol):
         target = boxes.cut_host(body[48:])[0] if short else Host.decode(body[16:34])
         if target != self.own:
             raise ValueError("a challenge for another host")
-        said = wire.SEALS, *self.service
+        flags, link = wire.SEALS | wire.CHAINS, b""
+        said, theirs = (flags, *self.service), body[16:32] if short else body[34:50]
+        if challenge.flags & wire.CHAINED and (short or theirs[0] == 0):
+            link = chains.link_for(self.key, self.digest, theirs, target, *said)
         if short:
             tagged = boxes.answer_short(self.key, self.digest, challenge, caller, *said)
+            tagged = tagged[:16] + link + tagged[16 + len(link) :]
             if len(tagged) <= len(body):
-                self.send(caller, Packet(Kind.ANSWER, wire.SEALS, cookie, tagged, True))
-                report("proved", caller, by="tag")
+                self.send(caller, Packet(Kind.ANSWER, flags, cookie, tagged, True))
+                report("proved", caller, by="link" if link else "tag")
             return
-        body = answer.sign(self.key, self.digest, body[34:50], caller, target, *said)
-        signed = Packet(Kind.ANSWER, wire.SEALS, cookie, body)
+        anchor = link if len(self.service[1]) <= 48 else b""
+        body = answer.sign(self.key, self.digest, theirs, caller, target, *said, anchor)
+        signed = Packet(Kind.ANSWER, flags, cookie, body)
         sent = boxes.take_up(self.key, self.digest, challenge, signed)
         self.send(caller, sent)
         report("proved", caller, by="signature" if sent == signed else "box")
@@ -177,9 +183,32 @@ class Node(asyncio.DatagramProtocol):
         if reply.flags & wire.WANTED and found.observed == self.own:
             self.send(peer, Packet(Kind.PUSH, wire.ANNOUNCE, reply.cookie, b""))
         await self.pull(peer, reply.cookie, wire.LONG, brief=True)
+        await self.follow_chain(peer)
         await self.meet_again(peer, found.service_key)
         if self.vote is not None:
             await self.poll_sealed(peer, found.key)
+
+    async def follow_chain(self, peer: Host) -> None:
+        """Start a chain, and show its first link. The peer may only sign instead."""
+        link = b"\1" + os.urandom(15)
+        nonce = chains.down(link, 0, peer)
+        body = peer.encode() + nonce
+        request = Packet(Kind.CHALLENGE, wire.CHAINED, wire.NO_COOKIE, body)
+
+        def read(reply: Packet) -> answer.Answer:
+            return answer.verify(self.digest, reply, peer)
+
+        first, signed = await self.ask(peer, request, Kind.ANSWER, read, nonce)
+        if not (first.flags & wire.CHAINS and signed.path and signed.path[0][0] == 0):
+            return
+
+        def check(reply: Packet) -> None:
+            chains.verify(signed, first.flags, 1, reply, peer)
+
+        body = boxes.ask_short(link, peer, signed.service_key)
+        request = replace(request, body=body, short=True)
+        await self.ask(peer, request, Kind.ANSWER, check, os.urandom(8) + bytes(8))
+        report("linked", peer)
 
     async def meet_again(self, peer: Host, service_key: bytes) -> None:
         """Offer a share, and use the secret that it brings. The peer may sign instead."""

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import answer
 import boxes
+import chains
 import wire
 from nacl.signing import SigningKey
 from wire import Host, Kind, Packet
@@ -86,6 +87,22 @@ class Vectors(unittest.TestCase):
         )
         with self.assertRaises(ValueError):
             boxes.verify_short(kept.key, DIGEST, short, CALLER)
+
+    def test_chains(self) -> None:
+        key, said = SigningKey(bytes(32)), (wire.SEALS | wire.CHAINS, 9651, b"\xca\xfe")
+        theirs = [chains.down(b"\2" + b"\xdd" * 15, n, RESPONDER) for n in (0, 1)]
+        anchor, link = (
+            chains.link_for(key, DIGEST, t, RESPONDER, *said) for t in theirs
+        )
+        body = answer.sign(key, DIGEST, theirs[0], CALLER, RESPONDER, *said, anchor)
+        self.assertEqual(body, packet("Anchored").body)
+        self.assertEqual(theirs[1], packet("AskLink").body[16:32])
+        self.assertEqual(link, packet("Link").body[16:32])
+        signed = answer.verify(DIGEST, packet("Anchored"), RESPONDER)
+        chains.verify(signed, said[0], 1, packet("Link"), RESPONDER)
+        for flags, number in (said[0], 2), (said[0] | wire.NOT_SERVING, 1):
+            with self.assertRaises(ValueError):
+                chains.verify(signed, flags, number, packet("Link"), RESPONDER)
 
     def test_lists(self) -> None:
         plain, packed = packet("Peers").body[16:], packet("Packed").body[16:]

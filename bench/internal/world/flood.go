@@ -25,7 +25,7 @@ const (
 	Mix        FloodKind = "mix"
 	Pings      FloodKind = "ping"
 	Challenges FloodKind = "challenge"
-	// Shares are challenges that each offer a fresh share. In a Mirror, all nodes have always had that flood.
+	// Shares are challenges that each offer a fresh share and a fresh chain. In a Mirror, all nodes have always had that flood.
 	Shares FloodKind = "share"
 )
 

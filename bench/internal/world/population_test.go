@@ -36,13 +36,14 @@ func TestNodesLeaveAtTheirRateAndNobodyAnswersForThem(t *testing.T) {
 	}
 }
 
-func TestASamplerAloneInItsPrefixTakesHoursToGiveOutItsKey(t *testing.T) {
+func TestANodeAloneInItsPrefixAtFirstStartsOnlySomeOfItsCallersChains(t *testing.T) {
 	w := populated(24 * time.Hour)
-	young, lone, crowded, settled := w.chanceToAgree(time.Minute, 1), w.chanceToAgree(time.Hour, 1), w.chanceToAgree(time.Hour, 100), w.chanceToAgree(5*time.Hour, 1)
-	if young != 0 || lone > 0.15 || crowded != 1 || settled != 1 {
-		t.Errorf("chances of %v, %v, %v and %v", young, lone, crowded, settled)
+	lone, crowded, settled := w.chanceToTakeUp(ofChains, 2*time.Minute, 1), w.chanceToTakeUp(ofChains, 2*time.Minute, 100), w.chanceToTakeUp(ofChains, time.Hour, 1)
+	if lone >= 1 || crowded != 1 || settled != 1 {
+		t.Errorf("chances of %v, %v and %v", lone, crowded, settled)
 	}
-	if w.Mirror, w.FloodKind, w.FloodRatio, w.Pulls = true, Shares, 100, 1; w.chanceToAgree(5*time.Hour, 1) != 0 {
-		t.Error("it agrees under a flood of shares")
+	w.Mirror, w.FloodKind, w.FloodRatio, w.Pulls = true, Shares, 100, 1
+	if chains, shares := w.chanceToTakeUp(ofChains, time.Hour, 1), w.chanceToTakeUp(ofShares, time.Hour, 1); chains > 0.25 || shares != 0 {
+		t.Errorf("chances of %v and %v under a flood", chains, shares)
 	}
 }

@@ -109,7 +109,7 @@ func New(cfg Config, now Instant) *Core {
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
-	c.x.SetUse(exchange.Use{Votes: c.polls != nil || c.NetworkVotes(), Serving: c.serving})
+	c.x.SetVotes(c.polls != nil || c.NetworkVotes())
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())

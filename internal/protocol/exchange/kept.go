@@ -26,16 +26,13 @@ const (
 	agreeRate, floodTime = 200, 2 * time.Second
 	// A node starts chainRate chains a second. Every node of a small network that has just started calls a lone host within seconds.
 	chainRate, chainBurst = 64, 2048
+	// A node that has stood still for chainPause may have been restored from a snapshot, and have shown its next links since that was taken.
+	chainPause = 10 * time.Second
 )
 
-// Use is what decides between secrets and chains.
-type Use struct {
-	// Votes says that the node's seats are for polls, and Serving that it deals them.
-	Votes, Serving bool
-}
-
 type keys struct {
-	use Use
+	// votes says that the node's seats are for polls.
+	votes bool
 	// These four are nil in a node that only signs.
 	ring      *keyring.Ring
 	caller    *seal.Caller
@@ -62,8 +59,8 @@ func (x *Exchange) ForgetKeys() {
 	}
 }
 
-// SetUse says how the node is used.
-func (x *Exchange) SetUse(use Use) { x.keys.use = use }
+// SetVotes says whether the node's seats are for polls.
+func (x *Exchange) SetVotes(votes bool) { x.keys.votes = votes }
 
 // NewSealer returns what seals the node's Answers or votes.
 func (x *Exchange) NewSealer() *seal.Responder { return seal.NewResponder(x.network, x.KeySeed) }
@@ -74,11 +71,7 @@ func (x *Exchange) chooseProof(r *request) {
 		return
 	}
 	kept, keeps := x.keys.ring.Take(x.now, x.Rules.Of(r.To), r.To)
-	if use := x.keys.use; use.Votes {
-		r.offers = use.Serving && !r.Unchecked
-	} else {
-		r.chains = keeps && !r.Unchecked
-	}
+	r.offers, r.chains = x.keys.votes && !r.Unchecked, !x.keys.votes && keeps && !r.Unchecked
 	if kept != nil && !(kept.Chained && r.offers) {
 		r.kept, r.short, r.shortNonce = kept, true, r.nonce.Short()
 	}
@@ -152,7 +145,7 @@ func (x *Exchange) mayAgree() bool {
 	if tokens.Has(x.now + floodTime) {
 		tokens.Spend(x.now)
 	}
-	return x.keys.use.Votes && tokens.Take(x.now)
+	return x.keys.votes && tokens.Take(x.now)
 }
 
 // anchorFor returns the node's link 0, if a long challenge is to start a chain.

@@ -13,28 +13,22 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// keeper returns an old sampler among old peers, at the nth address, with the key of a seed. It remembers the first three addresses.
+// keeper returns a voter at the nth address, with the key of a seed. It remembers the first three addresses.
 func keeper(n uint32, seed byte) *end {
 	cfg := configNumber(uint32(seed))
 	cfg.KeySeed, cfg.ServicePort, cfg.ServiceKey = [32]byte{seed}, 9651, make([]byte, 32)
 	e := newEndWith(n, cfg)
-	e.flags, e.memory, e.Counters.Challenges = wire.Seals, memory.New(100, e.Random), firstChallenges
+	e.flags, e.memory = wire.Seals, memory.New(100, e.Random)
 	for i := range uint32(3) {
 		e.memory.Hear(e.Rules.Of(hostNumber(1+i)), hostNumber(1+i))
 	}
-	e.keys.old = 1
 	e.KeepKeys(keyring.New(e.memory, e.Random))
+	e.SetVotes(true)
 	return e
 }
 
-// young puts an end among so many prefixes that it has not lived long enough.
-func young(e *end) *end {
-	e.SetUse(Use{Prefixes: 12000})
-	return e
-}
-
-func voter(e *end) *end {
-	e.SetUse(Use{Prefixes: 12000, Votes: true, Serving: true})
+func sampler(e *end) *end {
+	e.SetVotes(false)
 	return e
 }
 
@@ -51,13 +45,15 @@ func haveMet(t *testing.T) (asker, peer *end) {
 	return asker, peer
 }
 
-// formOf returns s for a signature, b for a box and t for a tag.
+// formOf returns s for a signature, a for one with an anchor, b for a box and t for a tag or a link.
 func formOf(t *testing.T, answer letter) string {
 	p := parse(t, answer)
 	if _, boxed := p.Box(); boxed {
 		return "b"
 	} else if p.Short {
 		return "t"
+	} else if _, anchored := p.Anchor(); anchored {
+		return "a"
 	}
 	return "s"
 }
@@ -104,9 +100,9 @@ func TestAKeptKeyServesUntilEitherEndChanges(t *testing.T) {
 		want   string
 	}{
 		"nothing":               {func(_, peer *end) *end { return peer }, "ttt"},
-		"a restart":             {func(_, _ *end) *end { return young(keeper(2, 2)) }, "ttt"},
-		"growth":                {func(asker, peer *end) *end { young(asker); return peer }, "ttt"},
-		"a new ID":              {func(_, _ *end) *end { return keeper(2, 3) }, "tbss"},
+		"a restart":             {func(_, _ *end) *end { return sampler(keeper(2, 2)) }, "ttt"},
+		"an end of voting":      {func(asker, peer *end) *end { sampler(asker); return peer }, "ttt"},
+		"a new ID":              {func(_, _ *end) *end { return keeper(2, 3) }, "tbbb"},
 		"an earlier release":    {func(_, _ *end) *end { return former(2, 2) }, ".sss"},
 		"a longer service key":  {func(_, peer *end) *end { peer.ServiceKey = make([]byte, 33); return peer }, ".btt"},
 		"a shorter service key": {func(_, peer *end) *end { peer.ServiceKey = []byte("new"); return peer }, "ttt"},
@@ -116,7 +112,7 @@ func TestAKeptKeyServesUntilEitherEndChanges(t *testing.T) {
 		"leaving the memory": {func(asker, peer *end) *end {
 			asker.memory.Forget(asker.Rules.Of(peer.host), peer.host, false)
 			return peer
-		}, "sss"},
+		}, "bbb"},
 	} {
 		asker, peer := keeper(1, 1), keeper(2, 2)
 		if first, then := meet(t, asker, peer, 3), meet(t, asker, c.change(asker, peer), 3); first != "btt" || then != c.want {
@@ -125,21 +121,17 @@ func TestAKeptKeyServesUntilEitherEndChanges(t *testing.T) {
 	}
 }
 
-func TestSamplersAgreeOnlyIfBothAreOldAndVotersAtOnce(t *testing.T) {
-	idle, aged := keeper(1, 1), young(keeper(1, 1))
-	idle.SetUse(Use{Prefixes: 12000, Votes: true})
-	aged.Counters.Challenges = oldChallenges * 12000
+func TestOnlyVotersAgreeKeysAndOthersStartChains(t *testing.T) {
 	for name, c := range map[string]struct {
 		asker, peer *end
 		want        string
 	}{
-		"a young challenger":             {young(keeper(1, 1)), keeper(2, 2), "ss"},
-		"a young responder":              {keeper(1, 1), young(keeper(2, 2)), "ss"},
-		"an old one among many":          {aged, keeper(2, 2), "bt"},
-		"voters":                         {voter(keeper(1, 1)), voter(keeper(2, 2)), "bt"},
-		"a voter that does not serve":    {idle, voter(keeper(2, 2)), "ss"},
-		"a sampler, and an unknown host": {keeper(1, 1), keeper(9, 2), "ss"},
-		"a voter, and an unknown host":   {voter(keeper(1, 1)), keeper(9, 2), "bb"},
+		"samplers":                       {sampler(keeper(1, 1)), sampler(keeper(2, 2)), "at"},
+		"a sampler, and a voter":         {sampler(keeper(1, 1)), keeper(2, 2), "at"},
+		"a voter, and a sampler":         {keeper(1, 1), sampler(keeper(2, 2)), "ss"},
+		"voters":                         {keeper(1, 1), keeper(2, 2), "bt"},
+		"a sampler, and an unknown host": {sampler(keeper(1, 1)), keeper(9, 2), "ss"},
+		"a voter, and an unknown host":   {keeper(1, 1), keeper(9, 2), "bb"},
 	} {
 		if forms := meet(t, c.asker, c.peer, 2); forms != c.want {
 			t.Errorf("%s: %s", name, forms)
@@ -147,28 +139,8 @@ func TestSamplersAgreeOnlyIfBothAreOldAndVotersAtOnce(t *testing.T) {
 	}
 }
 
-// A tenth of the draws are attackers, who say whatever would mislead.
-func TestASamplerAgreesOnlyWhereMostPeersAreOld(t *testing.T) {
-	for _, c := range []struct {
-		oldOfTen int
-		aside    bool
-		want     string
-	}{{5, false, "ss"}, {8, false, "bt"}, {10, true, "ss"}} {
-		e, old, fresh := keeper(1, 1), keeper(8, 8), young(keeper(9, 9))
-		e.keys.old = 0
-		for i := range 2 * oldDraws {
-			peer := map[bool]*end{true: old, false: fresh}[i%10 < c.oldOfTen]
-			e.ask(Request{Kind: wire.Challenge, To: peer.host, Aside: c.aside})
-			e.receive(peer.receive(e.take()...)...)
-		}
-		if asking, asked := meet(t, e, keeper(2, 2), 2), meet(t, keeper(3, 3), e, 2); asking != c.want || asked != c.want {
-			t.Errorf("%+v: %s as the challenger, and %s as the responder", c, asking, asked)
-		}
-	}
-}
-
 func TestAHostThatChangesItsIDCostsNoMoreThanWithoutKeysForADay(t *testing.T) {
-	for want, asker := range map[string]*end{"btbsss" + "bt": keeper(1, 1), "btbbbb" + "bt": voter(keeper(1, 1))} {
+	for want, asker := range map[string]*end{"atasss" + "at": sampler(keeper(1, 1)), "btbbbb" + "bt": keeper(1, 1)} {
 		forms := ""
 		for seed := range byte(5) {
 			forms += meet(t, asker, keeper(2, 10+seed), 1)
@@ -227,7 +199,7 @@ func TestNobodyElseAnswersUnderAKeptKey(t *testing.T) {
 		"a secret of its own from the peer": func(challenge letter, _ wire.Share) letter {
 			thief, peer := keeper(3, 3), keeper(2, 2)
 			meet(t, thief, peer, 1)
-			own, _ := thief.keys.ring.Find(0, thief.Rules.Of(peer.host), peer.host)
+			own, _ := thief.keys.ring.Take(0, thief.Rules.Of(peer.host), peer.host)
 			return peer.receive(altered(t, challenge, func(p *wire.Packet) { p.Ticket = own.Ticket }))[0]
 		},
 		"the box for the same share": func(challenge letter, share wire.Share) letter {
@@ -314,20 +286,14 @@ func TestAFloodOfSharesGetsFewAgreementsAndSpoilsNoKey(t *testing.T) {
 		votes             bool
 		offers, low, high int
 	}{
-		{false, 4, 4, 4}, {false, 80, 5, 8}, {false, 300, 0, 0},
+		{false, 4, 0, 0}, {false, 32, 0, 0}, {false, 300, 0, 0},
 		{true, 100, 100, 100}, {true, 120, 70, 100}, {true, 300, 0, 0},
 	} {
 		asker, peer := haveMet(t)
-		if c.votes {
-			voter(peer)
-		}
+		peer.SetVotes(c.votes)
 		stranger := keeper(3, 3)
 		stranger.challenge(peer)
 		share, agreed := stranger.take()[0], 0
-		peer.keys.spent = 2048 // the burst has been used
-		if c.votes {
-			peer.keys.spent = 0
-		}
 		const warmUp, seconds = 8, 4
 		for i := range (warmUp + seconds) * 4 {
 			peer.pass(step)
@@ -374,7 +340,7 @@ func TestALateShortAnswerCountsAndKeepsItsKey(t *testing.T) {
 	asker, peer := haveMet(t)
 	got := asker.ask(Request{Kind: wire.Challenge, To: peer.host, Tries: Insist})
 	asker.pass(3 * time.Second)
-	if asker.receive(young(peer).receive(asker.take()...)...); got.reply == nil || meet(t, asker, peer, 1) != "t" {
+	if asker.receive(sampler(peer).receive(asker.take()...)...); got.reply == nil || meet(t, asker, peer, 1) != "t" {
 		t.Errorf("got %+v", got.reply)
 	}
 }
@@ -398,15 +364,14 @@ func TestAnUncheckedChallengeTakesAnyAnswerAndTrustsNothingInIt(t *testing.T) {
 }
 
 func BenchmarkHandshake(b *testing.B) {
-	for name, asker := range map[string]*end{"signed": young(keeper(1, 1)), "boxed": voter(keeper(1, 1)), "short": keeper(1, 1)} {
+	for name, asker := range map[string]*end{"signed": former(1, 1), "boxed": keeper(1, 1), "short": keeper(1, 1), "chained": sampler(keeper(1, 1))} {
 		b.Run(name, func(b *testing.B) {
-			peer := voter(keeper(2, 2))
+			peer := keeper(2, 2)
 			if name == "boxed" {
-				peer = voter(keeper(9, 2))
+				peer = keeper(9, 2)
 			}
 			b.ReportAllocs()
 			for b.Loop() {
-				asker.Counters.Challenges = firstChallenges
 				peer.Begin(peer.Now()+step, outbox{peer})
 				got := asker.challenge(peer)
 				if asker.receive(peer.receive(asker.take()...)...); got.reply == nil {

@@ -12,9 +12,11 @@ import (
 
 // proofs has two ends for each way in which their next handshake can be proved.
 var proofs = []func(t *testing.T) (asker, peer *end){
-	func(*testing.T) (_, _ *end) { return young(keeper(1, 1)), keeper(2, 2) }, // a signature
-	func(*testing.T) (_, _ *end) { return keeper(1, 1), keeper(2, 2) },        // a box
+	func(*testing.T) (_, _ *end) { return former(1, 1), keeper(2, 2) }, // a signature
+	func(*testing.T) (_, _ *end) { return keeper(1, 1), keeper(2, 2) }, // a box
 	haveMet, // a tag
+	func(*testing.T) (_, _ *end) { return sampler(keeper(1, 1)), keeper(2, 2) }, // an anchor
+	haveChain, // a link
 }
 
 // masked returns a letter with the bits of a mask flipped. A longer mask makes it longer.
@@ -27,7 +29,9 @@ func masked(l letter, mask []byte) letter {
 // tamper changes a Challenge and its Answer on their way, and then lets all packets pass. That may cost time, and nothing else.
 func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 	asker, peer := proofs[proof](t)
-	peer.ServiceKey = peer.ServiceKey[:22] // leaves room for a path
+	if proof < len(proofs)-1 {
+		peer.ServiceKey = peer.ServiceKey[:22] // leaves room for a path
+	}
 	got := asker.ask(Request{Kind: wire.Challenge, To: peer.host, Tries: Insist})
 	challenge := masked(asker.take()[0], ofChallenge)
 	// A stranger's challenge gives a signed Answer a path.
@@ -47,8 +51,12 @@ func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 	}
 
 	r := got.reply
-	// The peer says Wanted to any challenge that does.
-	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^wire.Wanted != peer.flags|wire.Old ||
+	// The peer says Wanted to any challenge that does. A link leaves out the flags that say nothing of the peer itself.
+	unproved := wire.Wanted
+	if proof == len(proofs)-1 {
+		unproved |= wire.HasFile | wire.SameFile | wire.Warning
+	}
+	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^unproved != peer.flags|wire.Chains ||
 		r.Peer.ServicePort != peer.ServicePort || r.Peer.ServiceKey != string(peer.ServiceKey) {
 		t.Fatalf("proof %d with the masks %x and %x: %+v", proof, ofChallenge, ofAnswer, r)
 	}

@@ -52,7 +52,7 @@ func TestEndlessHostsAndIDsTakeOnlyTheirPrefixesPlaces(t *testing.T) {
 		t.Errorf("%d entries are used", r.used)
 	}
 	for h, want := range kept {
-		if got, _ := r.Find(0, rules.Of(h), h); got == nil || *got != want {
+		if got, _ := r.Take(0, rules.Of(h), h); got == nil || *got != want {
 			t.Fatalf("%v has %+v, want %+v", h, got, want)
 		}
 	}
@@ -64,8 +64,8 @@ func TestAPrefixWhoseHostsChangeTheirIDsTakesOneEntry(t *testing.T) {
 		r.meet(0, host(0, int(id)%memory.Places), id)
 	}
 	r.meet(0, host(1, 0), 1)
-	_, keeps := r.Find(KeyTime-time.Second, rules.Of(host(0, 0)), host(0, 0))
-	if _, later := r.Find(KeyTime, rules.Of(host(0, 0)), host(0, 0)); r.secrets() != 1 || r.used > memory.Places || keeps || !later {
+	_, keeps := r.Take(KeyTime-time.Second, rules.Of(host(0, 0)), host(0, 0))
+	if _, later := r.Take(KeyTime, rules.Of(host(0, 0)), host(0, 0)); r.secrets() != 1 || r.used > memory.Places || keeps || !later {
 		t.Errorf("%d secrets in %d entries. New ones are kept: %v, and a day later: %v", r.secrets(), r.used, keeps, later)
 	}
 }
@@ -89,7 +89,7 @@ func TestAHostNeverGetsAnothersSecretNorOneOfOverADay(t *testing.T) {
 			case dice < 2500:
 				r.Advance(now)
 			}
-			got, keeps := r.Find(now, rules.Of(h), h)
+			got, keeps := r.Take(now, rules.Of(h), h)
 			if got == nil {
 				last[h] = agreed{r.meet(now, h, byte(h.Lo)), now}
 			} else if hits++; *got != last[h].Key || now-last[h].at > KeyTime || !keeps {
@@ -125,7 +125,7 @@ func TestAFullTableKeepsWhatItHas(t *testing.T) {
 	for i := range maxEntries + 100 {
 		r.meet(0, host(1+i/memory.Places, i%memory.Places), 1)
 	}
-	if got, _ := r.Find(0, rules.Of(host(0, 0)), host(0, 0)); *got != first || r.secrets() != maxEntries || unsafe.Sizeof(entry{}) != 56 {
+	if got, _ := r.Take(0, rules.Of(host(0, 0)), host(0, 0)); *got != first || r.secrets() != maxEntries || unsafe.Sizeof(entry{}) != 56 {
 		t.Errorf("%d secrets, and the first is %+v", r.secrets(), got)
 	}
 }

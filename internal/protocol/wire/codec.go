@@ -45,7 +45,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 	}
 	switch {
 	case p.Kind == Push:
-		return appendHost(b, p.Host)
+		return AppendHost(b, p.Host)
 	case p.Short && (p.Kind == Challenge || p.Kind == Answer):
 		return appendShort(b, start, p)
 	}
@@ -58,15 +58,15 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		}
 		return append(b, zeros[:start+PullSize-len(b)]...)
 	case Ping, Cookie:
-		return appendHost(b, p.Host)
+		return AppendHost(b, p.Host)
 	case Challenge:
-		b = appendOffer(append(appendHost(b, p.Host), p.Nonce[:]...), p.Share)
+		b = appendOffer(append(AppendHost(b, p.Host), p.Nonce[:]...), p.Share)
 		b = append(b, zeros[:start+ChallengeSize-termsSize-editionSize-len(b)]...)
 		return appendEdition(appendTerms(b, p.Terms), p.Edition)
 	case Fetch, Piece:
 		return append(b, p.Body...)
 	case Answer:
-		b = appendHost(b, p.Host)
+		b = AppendHost(b, p.Host)
 		b = append(b, p.Key[:]...)
 		b = append(b, p.Signature[:]...)
 		b = order.AppendUint16(b, p.ServicePort)
@@ -165,9 +165,7 @@ func wellSized(kind Kind, b []byte) bool {
 }
 
 // AppendHost appends a host's 18 bytes.
-func AppendHost(b []byte, h prefix.Host) []byte { return appendHost(b, h) }
-
-func appendHost(b []byte, h prefix.Host) []byte {
+func AppendHost(b []byte, h prefix.Host) []byte {
 	return order.AppendUint16(order.AppendUint64(order.AppendUint64(b, h.Hi), h.Lo), h.Port)
 }
 

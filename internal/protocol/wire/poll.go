@@ -111,7 +111,7 @@ func (n *Network) AppendPoll(b []byte, p *PollPacket) []byte {
 func appendQuestion(b []byte, query *PollPacket) []byte {
 	b = append(b, query.Nonce[:ShortNonce]...)
 	if query.Kind.HasShare() {
-		b = append(appendHost(b, query.Target), query.Share[:]...)
+		b = append(AppendHost(b, query.Target), query.Share[:]...)
 	} else {
 		b = append(b, query.Ticket[:]...)
 	}
@@ -173,5 +173,5 @@ func AppendSealedQuery(b []byte, query *PollPacket) []byte {
 
 // AppendParties appends whom a key is agreed with: a node of this network, by its whole ID, at an address.
 func (n *Network) AppendParties(b []byte, id sign.Key, target prefix.Host) []byte {
-	return appendHost(append(append(b, n.digest[:]...), id[:]...), target)
+	return AppendHost(append(append(b, n.digest[:]...), id[:]...), target)
 }

@@ -76,7 +76,7 @@ func appendShortHost(b []byte, h prefix.Host) []byte {
 	if b = append(b, byte(TipSize(h))); h.Is4() {
 		return order.AppendUint16(order.AppendUint32(b, uint32(h.Lo)), h.Port)
 	}
-	return appendHost(b, h)
+	return AppendHost(b, h)
 }
 
 func readShortHost(b []byte) (h prefix.Host, rest []byte, ok bool) {

@@ -42,7 +42,7 @@ func AppendTips(b []byte, hosts []prefix.Host) Tips {
 	}
 	for _, h := range hosts {
 		if !h.Is4() {
-			b = appendHost(b, h)
+			b = AppendHost(b, h)
 		}
 	}
 	return b

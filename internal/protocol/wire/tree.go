@@ -51,7 +51,7 @@ type Tree struct {
 	// The first anchored nonces have two leaves each.
 	anchored int
 	levels   [maxPath + 1][MaxLeaves]Nonce
-	path   [maxPath * nonceSize]byte
+	path     [maxPath * nonceSize]byte
 }
 
 // Build makes the tree of some challenges' nonces. The first ones may each have an anchor, which

@@ -205,7 +205,7 @@ func (n *Network) AppendTranscript(b []byte, answer *Packet, responder prefix.Ho
 	b = append(b, n.digest[:]...)
 	root := answer.root()
 	b = append(b, root[:]...)
-	b = appendHost(b, responder)
+	b = AppendHost(b, responder)
 	b = append(b, byte(answer.Flags))
 	b = order.AppendUint16(b, answer.ServicePort)
 	return append(b, answer.ServiceKey...)

@@ -6,7 +6,7 @@ import seal
 from nacl.signing import SigningKey
 from wire import Host, Packet
 
-LINKS = 16
+LINKS = 8
 
 
 def down(link: bytes, number: int, target: Host) -> bytes:

@@ -16,7 +16,7 @@ func haveChain(t *testing.T) (asker, peer *end) {
 	return asker, peer
 }
 
-func TestAChainServesSixteenMeetingsAndIsThenRenewed(t *testing.T) {
+func TestAChainServesItsMeetingsAndIsThenRenewed(t *testing.T) {
 	asker, peer := haveChain(t)
 	links := strings.Repeat("t", seal.Links)
 	if forms := meet(t, asker, peer, 2*seal.Links+2); forms != links+"a"+links+"a" {

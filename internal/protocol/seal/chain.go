@@ -17,8 +17,8 @@ import (
 // gives. The peer shows that only for the challenger's next, which is secret until the challenge is sent. And the peer's
 // chain follows from its address and from what it says of itself, so it shows another chain once either has changed.
 
-// Links is how many meetings a chain serves. Each costs both ends about as many hashes.
-const Links = 16
+// Links is how many meetings a chain serves. Each costs both ends as many hashes, so a longer one saves less than it costs.
+const Links = 8
 
 // passingFlags differ from one Answer to the next, so no link proves them. Whoever could change them could also answer with a key of its own.
 const passingFlags = wire.Wanted | wire.HasFile | wire.SameFile | wire.Warning

@@ -36,11 +36,10 @@ func TestNodesLeaveAtTheirRateAndNobodyAnswersForThem(t *testing.T) {
 	}
 }
 
-func TestANodeAloneInItsPrefixAtFirstStartsOnlySomeOfItsCallersChains(t *testing.T) {
+func TestANodeAloneInItsPrefixTakesUpFewOffersInAFlood(t *testing.T) {
 	w := populated(24 * time.Hour)
-	lone, crowded, settled := w.chanceToTakeUp(ofChains, 2*time.Minute, 1), w.chanceToTakeUp(ofChains, 2*time.Minute, 100), w.chanceToTakeUp(ofChains, time.Hour, 1)
-	if lone >= 1 || crowded != 1 || settled != 1 {
-		t.Errorf("chances of %v, %v and %v", lone, crowded, settled)
+	if chains, shares := w.chanceToTakeUp(ofChains, time.Hour, 1), w.chanceToTakeUp(ofShares, time.Hour, 1); chains != 1 || shares != 1 {
+		t.Errorf("chances of %v and %v", chains, shares)
 	}
 	w.Mirror, w.FloodKind, w.FloodRatio, w.Pulls = true, Shares, 100, 1
 	if chains, shares := w.chanceToTakeUp(ofChains, time.Hour, 1), w.chanceToTakeUp(ofShares, time.Hour, 1); chains > 0.25 || shares != 0 {

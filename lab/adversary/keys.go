@@ -30,9 +30,7 @@ func (g *Agent) sealer(now time.Duration, fake prefix.Host) *seal.Responder {
 // under their present key, whichever that was at the agreement. They keep the victim's ticket, which its other peers have too.
 func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, challenge, answer *wire.Packet) {
 	network := g.army.network
-	if g.replay.chained = challenge.Flags & wire.Chained; g.replay.chained != 0 {
-		answer.Flags |= wire.Chains
-	}
+	g.replay.chained = challenge.Flags & wire.Chained
 	switch {
 	case challenge.Short && g.replay.chained != 0:
 		link, _ := g.sealer(now, fake).Link(answer, seal.Link(challenge.Ticket), fake) // an honest link is good
@@ -46,7 +44,7 @@ func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, c
 	default:
 		if g.replay.chained != 0 {
 			anchor, _ := g.sealer(now, fake).Link(answer, seal.Link(challenge.Nonce), fake)
-			answer.Path = anchor[:]
+			answer.Flags, answer.Path = answer.Flags|wire.Anchored, anchor[:]
 		}
 		answer.Signature = signer.Sign(network.AppendTranscript(g.buf[:0], answer, fake))
 		return

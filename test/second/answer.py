@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from nacl import bindings
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
-from wire import Host, Packet, cut, split
+from wire import ANCHORED, Host, Packet, cut, split
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
 LENGTH_MARK = 0x80
@@ -21,6 +21,7 @@ class Answer:
     service_port: int
     service_key: bytes
     path: list[bytes]
+    anchor: bytes
 
 
 def short_hash(data: bytes) -> bytes:
@@ -31,14 +32,10 @@ def echo_of(nonce: bytes) -> bytes:
     return short_hash(b"peersample nonce 1\0" + nonce)
 
 
-def leaf_of(nonce: bytes) -> bytes:
+def leaf_of(nonce: bytes, anchor: bytes) -> bytes:
+    if anchor:
+        return short_hash(b"peersample anchor 1\0" + nonce + anchor)
     return short_hash(b"peersample leaf 1\0" + nonce)
-
-
-def climb(root: bytes, path: list[bytes]) -> bytes:
-    for sibling in path:
-        root = short_hash(min(root, sibling) + max(root, sibling))
-    return root
 
 
 def transcript(
@@ -60,8 +57,9 @@ def sign(
     anchor: bytes = b"",
 ) -> bytes:
     """Return the body of an Answer that is signed alone."""
-    root = climb(leaf_of(nonce), split(anchor, 16))
-    message = transcript(digest, root, target, flags, port, service_key)
+    message = transcript(
+        digest, leaf_of(nonce, anchor), target, flags, port, service_key
+    )
     signature = key.sign(message).signature
     rest = port.to_bytes(2) + bytes([len(service_key) | LENGTH_MARK]) + service_key
     return nonce + caller.encode() + bytes(key.verify_key) + signature + rest + anchor
@@ -73,10 +71,12 @@ def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
     observed, key = Host.decode(body[16:34]), body[34:66]
     port = int.from_bytes(body[130:132])
     service_key, rest = cut(body[133:], body[132] ^ LENGTH_MARK)
-    path = split(rest, 16)
-    root = climb(leaf_of(packet.nonce), path)
+    anchor = rest[:16] if packet.flags & ANCHORED else b""
+    root, path = leaf_of(packet.nonce, anchor), split(rest[len(anchor) :], 16)
+    for sibling in path:
+        root = short_hash(min(root, sibling) + max(root, sibling))
     message = transcript(digest, root, target, packet.flags, port, service_key)
-    return Answer(observed, key, port, service_key, path), message
+    return Answer(observed, key, port, service_key, path, anchor), message
 
 
 def verify(digest: bytes, packet: Packet, target: Host) -> Answer:

@@ -106,7 +106,7 @@ class Node(asyncio.DatagramProtocol):
         target = boxes.cut_host(body[48:])[0] if short else Host.decode(body[16:34])
         if target != self.own:
             raise ValueError("a challenge for another host")
-        flags, link = wire.SEALS | wire.CHAINS, b""
+        flags, link = wire.SEALS, b""
         said, theirs = (flags, *self.service), body[16:32] if short else body[34:50]
         if challenge.flags & wire.CHAINED and (short or theirs[0] == 0):
             link = chains.link_for(self.key, self.digest, theirs, target, *said)
@@ -118,6 +118,9 @@ class Node(asyncio.DatagramProtocol):
                 report("proved", caller, by="link" if link else "tag")
             return
         anchor = link if len(self.service[1]) <= 48 else b""
+        if anchor:
+            flags |= wire.ANCHORED
+            said = flags, *self.service
         body = answer.sign(self.key, self.digest, theirs, caller, target, *said, anchor)
         signed = Packet(Kind.ANSWER, flags, cookie, body)
         sent = boxes.take_up(self.key, self.digest, challenge, signed)
@@ -199,7 +202,7 @@ class Node(asyncio.DatagramProtocol):
             return answer.verify(self.digest, reply, peer)
 
         first, signed = await self.ask(peer, request, Kind.ANSWER, read, nonce)
-        if not (first.flags & wire.CHAINS and signed.path and signed.path[0][0] == 0):
+        if not signed.anchor:
             return
 
         def check(reply: Packet) -> None:

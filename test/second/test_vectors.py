@@ -89,7 +89,10 @@ class Vectors(unittest.TestCase):
             boxes.verify_short(kept.key, DIGEST, short, CALLER)
 
     def test_chains(self) -> None:
-        key, said = SigningKey(bytes(32)), (wire.SEALS | wire.CHAINS, 9651, b"\xca\xfe")
+        key, said = (
+            SigningKey(bytes(32)),
+            (wire.SEALS | wire.ANCHORED, 9651, b"\xca\xfe"),
+        )
         theirs = [chains.down(b"\2" + b"\xdd" * 15, n, RESPONDER) for n in (0, 1)]
         anchor, link = (
             chains.link_for(key, DIGEST, t, RESPONDER, *said) for t in theirs

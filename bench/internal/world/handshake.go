@@ -119,7 +119,7 @@ func (w *world) isRekeyed(at prefix.Host) bool {
 // answer returns a node's Answer, and how that proves its key. A signed one gets the longest path, since most draws go to the busiest nodes.
 func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([]byte, form) {
 	keys := w.meet(at)
-	answer := wire.Packet{Kind: wire.Answer, Flags: wire.Seals | wire.Chains, Nonce: challenge.Nonce, Cookie: at.Lo, Host: w.daemon, Key: keys.Key()}
+	answer := wire.Packet{Kind: wire.Answer, Flags: wire.Seals, Nonce: challenge.Nonce, Cookie: at.Lo, Host: w.daemon, Key: keys.Key()}
 	if w.Service != nil {
 		answer.ServicePort, answer.ServiceKey = w.Service(at.AddrPort().Addr())
 	}
@@ -148,8 +148,8 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([
 		nonces := slices.Repeat([]wire.Nonce{challenge.Nonce}, wire.Leaves(answer.ServiceKey))
 		if given = signed; chained && len(nonces) > 1 && w.takesUp(at, ofChains) {
 			anchor, _ := keys.Link(&answer, seal.Link(challenge.Nonce), at)
-			w.tree.Build(nonces[1:], wire.Nonce(anchor))
-			given = withAnchor
+			w.tree.Build(nonces[:len(nonces)/2], slices.Repeat([]wire.Nonce{wire.Nonce(anchor)}, len(nonces)/2)...)
+			answer.Flags, given = answer.Flags|wire.Anchored, withAnchor
 		} else {
 			w.tree.Build(nonces)
 		}

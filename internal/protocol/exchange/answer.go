@@ -5,8 +5,8 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// maxBatches are open at once. Callers can bring about a dozen kinds of Answer at one address.
-const maxBatches = 16
+// maxBatches are open at once. Callers can bring about two dozen kinds of Answer at one address.
+const maxBatches = 32
 
 // answerer holds the challenges of a step, so that they share signatures.
 type answerer struct {
@@ -17,16 +17,11 @@ type answerer struct {
 // batch holds challenges whose Answers say the same.
 type batch struct {
 	statement
-	// The first anchored of them each start a chain, which takes a second leaf.
-	count, anchored int
-	callers         [wire.MaxLeaves]caller
-	nonces          [wire.MaxLeaves]wire.Nonce
-	anchors         [wire.MaxLeaves / 2]wire.Nonce
-}
-
-type caller struct {
-	host  prefix.Host
-	facts wire.Facts
+	count   int
+	callers [wire.MaxLeaves]prefix.Host
+	leaves  [wire.MaxLeaves]wire.Nonce
+	facts   [wire.MaxLeaves]wire.Facts
+	anchors [wire.MaxLeaves]wire.Nonce
 }
 
 type statement struct {
@@ -37,25 +32,18 @@ type statement struct {
 // Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
-	if x.keys.ring != nil {
-		flags |= wire.Chains
-	}
 	s := statement{p.Host, local, flags}
 	if x.answerUnsigned(from, &s, p) {
 		return
 	}
-	b, leaves := x.batchOf(s), wire.Leaves(x.ServiceKey)
-	at := b.count
-	if anchor, ok := x.anchorFor(&s, p); ok {
-		if b.count+b.anchored+2 > leaves {
-			x.answerBatch(b)
-		}
-		at = b.anchored
-		b.callers[b.count], b.nonces[b.count], b.anchors[at] = b.callers[at], b.nonces[at], anchor
-		b.anchored++
+	room := wire.Leaves(x.ServiceKey)
+	anchor, anchored := x.anchorFor(&s, p)
+	if anchored {
+		s.flags, room = s.flags|wire.Anchored, room/2
 	}
-	b.callers[at], b.nonces[at] = caller{from, x.factsFor(p)}, p.Nonce
-	if b.count++; b.count+b.anchored == leaves {
+	b := x.batchOf(s)
+	b.callers[b.count], b.leaves[b.count], b.facts[b.count], b.anchors[b.count] = from, p.Nonce, x.factsFor(p), anchor
+	if b.count++; b.count == room {
 		x.answerBatch(b)
 	}
 }
@@ -84,15 +72,19 @@ func (x *Exchange) answerAll() {
 
 func (x *Exchange) answerBatch(b *batch) {
 	tree, answer := &x.answerer.tree, x.newAnswer(&b.statement)
-	tree.Build(b.nonces[:b.count], b.anchors[:b.anchored]...)
+	if b.flags&wire.Anchored != 0 {
+		tree.Build(b.leaves[:b.count], b.anchors[:b.count]...)
+	} else {
+		tree.Build(b.leaves[:b.count])
+	}
 	for i, caller := range b.callers[:b.count] {
 		if tree.Address(&answer, i); i == 0 {
 			x.sign(&answer, b.target)
 		}
-		answer.Host, answer.Facts = caller.host, caller.facts
-		x.Send(b.local, caller.host, &answer)
+		answer.Host, answer.Facts = caller, b.facts[i]
+		x.Send(b.local, caller, &answer)
 	}
-	b.count, b.anchored = 0, 0
+	b.count = 0
 }
 
 func (x *Exchange) newAnswer(s *statement) wire.Packet {

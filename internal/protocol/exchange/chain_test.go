@@ -136,7 +136,10 @@ func TestAnAnchorCountsOnlyUnderThePeersSignature(t *testing.T) {
 	answer, own := peer.receive(challenge)[0], parse(t, impostor.receive(challenge)[0])
 	forged := altered(t, answer, func(p *wire.Packet) { p.Path = own.Path })
 	asker.receive(forged)
-	if asker.receive(answer, forged); got.reply == nil || asker.Counters.BadSignatures != 1 {
+	// A neighbour's leaf is signed too, and that neighbour has chosen it.
+	plain := altered(t, challenge, func(p *wire.Packet) { p.Flags &^= wire.Chained })
+	asker.receive(altered(t, peer.receive(plain, altered(t, plain, func(p *wire.Packet) { p.Nonce[1]++ }))[0], func(p *wire.Packet) { p.Flags |= wire.Anchored }))
+	if asker.receive(answer, forged); got.reply == nil || asker.Counters.BadSignatures != 2 {
 		t.Fatalf("got %+v", got.reply)
 	}
 	later := asker.challenge(peer)
@@ -145,7 +148,7 @@ func TestAnAnchorCountsOnlyUnderThePeersSignature(t *testing.T) {
 	}
 }
 
-func TestChallengesWithAndWithoutChainsShareASignatureInAnyOrder(t *testing.T) {
+func TestChallengesWithAndWithoutChainsAreAnsweredInAnyOrder(t *testing.T) {
 	const callers = 7
 	for _, serviceKey := range []int{0, 16, 32, 48, 64} {
 		for chained := range 1 << callers {

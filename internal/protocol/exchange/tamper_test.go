@@ -52,11 +52,11 @@ func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 
 	r := got.reply
 	// The peer says Wanted to any challenge that does. A link leaves out the flags that say nothing of the peer itself.
-	unproved := wire.Wanted
+	unproved := wire.Wanted | wire.Anchored
 	if proof == len(proofs)-1 {
 		unproved |= wire.HasFile | wire.SameFile | wire.Warning
 	}
-	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^unproved != peer.flags|wire.Chains ||
+	if r == nil || r.Peer.Key != peer.Signer.Key() || r.Flags&^unproved != peer.flags ||
 		r.Peer.ServicePort != peer.ServicePort || r.Peer.ServiceKey != string(peer.ServiceKey) {
 		t.Fatalf("proof %d with the masks %x and %x: %+v", proof, ofChallenge, ofAnswer, r)
 	}

@@ -17,6 +17,8 @@ const (
 	// With a nonce, neither label makes the 32 bytes that an inner node hashes.
 	echoLabel = "peersample nonce 1\x00"
 	leafLabel = "peersample leaf 1\x00"
+	// An anchor is hashed into its leaf. As a node of its own it could be taken for another's leaf, which that one can choose.
+	anchorLabel = "peersample anchor 1\x00"
 )
 
 // Echo returns what follows the header, and so what a Cookie repeats: the nonce, or for a long Challenge its hash.
@@ -35,9 +37,9 @@ func Receipt(cookie uint64) uint64 {
 	return order.Uint64(sum[:])
 }
 
-func labelled(label string, nonce Nonce) Nonce {
+func labelled(label string, nonce Nonce, anchor ...byte) Nonce {
 	var text [sha256.BlockSize]byte
-	sum := sha256.Sum256(append(append(text[:0], label...), nonce[:]...))
+	sum := sha256.Sum256(append(append(append(text[:0], label...), nonce[:]...), anchor...))
 	return Nonce(sum[:])
 }
 
@@ -47,24 +49,22 @@ func Leaves(serviceKey []byte) int { return 1 << ((MaxServiceKey - len(serviceKe
 
 // Tree has the shape of RFC 6962: a node without a sibling moves up as it is.
 type Tree struct {
-	nonces []Nonce
-	// The first anchored nonces have two leaves each.
-	anchored int
-	levels   [maxPath + 1][MaxLeaves]Nonce
-	path     [maxPath * nonceSize]byte
+	leaves, anchors []Nonce
+	levels          [maxPath + 1][MaxLeaves]Nonce
+	path            [maxPath * nonceSize]byte
 }
 
-// Build makes the tree of some challenges' nonces. The first ones may each have an anchor, which
-// becomes its leaf's sibling, and so is signed with it. There can be Leaves of both together.
-func (t *Tree) Build(nonces []Nonce, anchors ...Nonce) {
-	t.nonces, t.anchored = nonces, len(anchors)
-	for i := range nonces {
-		t.levels[0][t.placeOf(i)] = labelled(leafLabel, nonces[i])
+// Build makes the tree of the nonces of up to Leaves challenges, or of half as many that each have an anchor.
+func (t *Tree) Build(leaves []Nonce, anchors ...Nonce) {
+	t.leaves, t.anchors = leaves, anchors
+	for i := range leaves {
+		if len(anchors) > 0 {
+			t.levels[0][i] = labelled(anchorLabel, leaves[i], anchors[i][:]...)
+		} else {
+			t.levels[0][i] = labelled(leafLabel, leaves[i])
+		}
 	}
-	for i, anchor := range anchors {
-		t.levels[0][t.placeOf(i)+1] = anchor
-	}
-	for level, width := 0, t.placeOf(len(nonces)); width > 1; level, width = level+1, (width+1)/2 {
+	for level, width := 0, len(leaves); width > 1; level, width = level+1, (width+1)/2 {
 		nodes := &t.levels[level]
 		for i := 0; i < width; i += 2 {
 			parent := nodes[i]
@@ -76,21 +76,22 @@ func (t *Tree) Build(nonces []Nonce, anchors ...Nonce) {
 	}
 }
 
-func (t *Tree) placeOf(nth int) int { return nth + min(nth, t.anchored) }
-
-// Address makes p the Answer to the nth nonce. Its path is good until the next call.
+// Address makes p the Answer to the nth leaf. Its path is good until the next call.
 func (t *Tree) Address(p *Packet, nth int) {
-	p.Nonce, p.Path = t.nonces[nth], t.path[:0]
-	for level, width := 0, t.placeOf(len(t.nonces)); width > 1; level, width = level+1, (width+1)/2 {
-		if sibling := t.placeOf(nth)>>level ^ 1; sibling < width {
+	p.Nonce, p.Path = t.leaves[nth], t.path[:0]
+	if len(t.anchors) > 0 {
+		p.Path = append(p.Path, t.anchors[nth][:]...)
+	}
+	for level, width := 0, len(t.leaves); width > 1; level, width = level+1, (width+1)/2 {
+		if sibling := nth>>level ^ 1; sibling < width {
 			p.Path = append(p.Path, t.levels[level][sibling][:]...)
 		}
 	}
 }
 
-// Anchor returns the link 0 of a long Answer's chain. One in 256 other hashes looks like one, and leads nowhere.
+// Anchor returns that of a long Answer, if it has one.
 func (p *Packet) Anchor() (_ Nonce, ok bool) {
-	if p.Flags&Chains == 0 || len(p.Path) == 0 || p.Path[0] != 0 {
+	if p.Flags&Anchored == 0 || len(p.Path) == 0 {
 		return Nonce{}, false
 	}
 	return Nonce(p.Path), true
@@ -100,6 +101,9 @@ func (p *Packet) Anchor() (_ Nonce, ok bool) {
 func (p *Packet) root() Nonce {
 	if p.Short {
 		return p.Nonce
+	}
+	if anchor, ok := p.Anchor(); ok {
+		return climb(labelled(anchorLabel, p.Nonce, anchor[:]...), p.Path[len(anchor):])
 	}
 	return climb(labelled(leafLabel, p.Nonce), p.Path)
 }

@@ -107,8 +107,8 @@ const (
 
 	// Chained (Challenge): the nonce of a long one, or the ticket of a short one, is a link of a hash chain.
 	Chained Flags = 0x02
-	// Chains (Answer, signed): the sender answers such links, and its path may start with an anchor. No release before 0.9.1 sets it.
-	Chains Flags = 0x01
+	// Anchored (long Answer, signed): its path starts with the link 0 of the sender's own chain.
+	Anchored Flags = 0x01
 
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10

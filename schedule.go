@@ -66,7 +66,7 @@ const longestSkip = 3 * time.Second
 // the schedule that it replaces. Refusals are events. An error ends the sequence, and is ctx's error if ctx has ended.
 //
 // No poll starts while the reader is busy or single votes wait for it, and a result that has waited
-// until a second after its timeout is dropped. So the reader never acts on old votes.
+// until a second after its timeout is dropped, with the polls that are open behind it. So the reader never acts on old votes.
 // The polls that are open when the date is set forward are dropped too, and made again.
 //
 // An overloaded node skips intervals, which breaks no streak. Its Refusal is [ErrOverloaded] only if it has made no poll in 3 s,
@@ -263,7 +263,7 @@ func (s *scheduler) staleAt(p *scheduledPoll) core.Instant {
 	return fresh.PollEnd(p.began, s.schedule.Timeout)
 }
 
-// dropStale drops the polls that are too old, or may be, for a sign of a pause. One that is owed is left, as a refusal.
+// dropStale drops the polls that are too old, or may be, for a sign of a pause, and those that have counted on a dropped one. One that is owed is left, as a refusal.
 // Those after it that the sign has caught are made again.
 func (s *scheduler) dropStale() {
 	sign, now, rewound := s.node.driver.LastSign(), s.node.driver.Now(), s.started
@@ -274,7 +274,7 @@ func (s *scheduler) dropStale() {
 		} else {
 			rewound = s.started
 		}
-		if !paused && now <= s.staleAt(p) {
+		if !paused && now <= s.staleAt(p) && (p.refusal != nil || !p.running.Missed()) {
 			return false
 		}
 		if p.refusal == nil {

@@ -69,17 +69,8 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 }
 
 func (l *loop) run(context.Context) {
-	var lines []uintptr
-	var listed time.Duration
 	for pause := core.Step; ; {
-		prefetch(lines)
-		prefetch(fetchCode)
 		began := l.Now()
-		if fetchData && l.voting.active && began > listed+20*time.Second {
-			l.mu.Lock()
-			lines, listed = l.dataLines(), began
-			l.mu.Unlock()
-		}
 		l.checkSent(began)
 		packets := l.step(began)
 		pause = l.nextPause(pause, packets)

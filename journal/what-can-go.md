@@ -92,3 +92,21 @@ That shows only that the usual scenarios don't need them. These runs are small, 
 ## Verdict
 
 The first two lists come to about 2,700 lines, and about 3,280 are wanted. **So the target can't be met without reversing one large decision,** even if every new rule works and nothing is added meanwhile. The uplink's trials are the one to reverse: no other cut is as large, its replacement is already shipped, and an operator knows the fact that it guesses. Its price is a default that fails on links too thin for their votes.
+
+## What was then done
+
+Each verdict is under the number of its row.
+
+### 2. Detours: gone
+
+In a network of under 4,096 prefixes a router's old flows can send every peer to the machine that a node has left, or to a neighbour that sent from its port first. The node then announced the port that its packets left by. **Now `status` says to restart the router,** and the manual's steps for a move end with that.
+
+| Moved among 20 daemons, by the earlier testers | Sampled after |
+|---|---|
+| With a detour | 44 s, and only by peers that it had called |
+| With the router's flows flushed | 14 s |
+| With neither, which is what an operator who ignores the advice now gets | Never, in 8 minutes |
+
+The detour never covered a home that starts among a third of newcomers, or a router that gives each peer another port. Those two open bugs needed the same restart, and are now this one limit. Three fixes for them had failed, since each let a few liars choose a port: 375dee42, 918921db and 3042136d.
+
+The cut showed a gap in the advice. One newcomer that got in at an advertised or mapped port kept the trial `pending` for good, in 24 of the model's 56 cases, so `status` would have said that all is well. A port to which most peers don't come is now unconfirmed, and all 56 are told within 5 minutes (`TestANodeThatMovesWithinItsHomeSaysSoAndIsSampledOnceTheRouterHasRestarted`).

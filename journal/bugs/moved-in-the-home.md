@@ -1,6 +1,6 @@
 # A node that is moved to another machine of its home goes unsampled
 
-Fixed, except [among many newcomers](moved-home-among-newcomers.md) and [behind random ports](moved-behind-random-ports.md). Found by a tester of homes.
+A limit: the router must be restarted, as `status` says. The fix below [has been taken out](../what-can-go.md#2-detours-gone). Found by a tester of homes.
 
 ## How it showed
 

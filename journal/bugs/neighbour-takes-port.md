@@ -10,7 +10,7 @@ Two nodes behind one router listen on 7946, which is forwarded to the second. Th
 
 [A ping names its target](../named-targets.md).
 
-Nobody in a small network can sample it at the forwarded port, since the router sends each peer's packets to the neighbour that has called that peer. So it is [sampled at its closed port](moved-in-the-home.md), by the peers that it has called, and does not call that reachable.
+Nobody in a small network can sample it at the forwarded port, since the router sends each peer's packets to the neighbour that has called that peer. So `status` tells it to take another port.
 
 That holds with `advertise` too. Nothing that the node sends can free the forwarded port, since the neighbour renews each flow itself. [The tester's script](../changed-tests.md#proofs-of-an-address) for that case was wrong to ask for it.
 

@@ -12,7 +12,7 @@ The router has no old flow for a newcomer, whose challenges therefore get in at 
 
 ## Fix
 
-A guessed port was already judged by how many peers of the node's own choice come to it. In a small network that one test now decides on the detour for advertised and mapped ports too. With daemons, both cases were then sampled within 50 s, and stayed so. [Many newcomers](moved-home-among-newcomers.md) can still outweigh the older peers.
+A guessed port was already judged by how many peers of the node's own choice come to it. In a small network that one test now decides on the detour for advertised and mapped ports too. With daemons, both cases were then sampled within 50 s, and stayed so. Many newcomers can still outweigh the older peers.
 
 ## Cost
 

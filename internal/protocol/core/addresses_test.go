@@ -48,20 +48,12 @@ func TestStrangersAtTheForwardedPortDoNotOpenAnother(t *testing.T) {
 	h.add(50, false, Config{})
 	h.await("the neighbour serves", time.Minute, func() bool { return allServe(h.nodes) })
 	n := h.add(51, false, Config{})
-	detour, started, sampled := public(50), h.now, false
-	detour.Port = 41_000
 	h.run(5*time.Minute, func() {
 		if s := n.status(); s.Trial == presence.Confirmed && s.Address != public(50) {
 			t.Fatalf("it has %v confirmed", s.Address)
 		}
-		for _, p := range h.nodes[3].sample() {
-			sampled = sampled || p.Host == detour
-		}
-		if !sampled && h.now-started > 2*time.Minute {
-			t.Fatal("it is not sampled")
-		}
 	})
-	if s := n.status(); s.Trial != presence.Pending || s.Observed.Port != 41_000 {
+	if s := n.status(); s.Trial != presence.Unconfirmed || s.Observed.Port != 41_000 {
 		t.Errorf("it is %v, and seen at %v", s.Trial, s.Observed)
 	}
 }

@@ -146,7 +146,7 @@ func (p *Presence) SetMapped(h prefix.Host) {
 
 // Owns reports whether h is the node's own address, given a packet's local address.
 func (p *Presence) Owns(h, local prefix.Host) bool {
-	return !h.IsZero() && (h == local || p.isCandidate(h) || p.isDetour(h) || h == p.voted && p.x.Now() < p.leaving)
+	return !h.IsZero() && (h == local || p.isCandidate(h) || h == p.voted && p.x.Now() < p.leaving)
 }
 
 // VotesAt is Owns for a query. A peer may still hold a seat at the port that the node has left for its guess,
@@ -196,9 +196,6 @@ func (p *Presence) seenAtOwn(peer exchange.Contact) bool {
 func (p *Presence) noteReply(peer exchange.Contact) {
 	if peer.Host.Is4() {
 		p.visits.latest = peer
-	}
-	if absent := &p.detour.absent; peer.Host == absent.Host {
-		absent.Contact, absent.heard = peer, p.x.Now()
 	}
 	// Anyone can guess a home's inside address, but no peer of the network can have seen it.
 	if peer.Direct && p.x.Rules.Admits(peer.Observed) {

@@ -59,7 +59,7 @@ func (p *Presence) outcomeIn(family int) (prefix.Host, Outcome) {
 	switch {
 	case !p.leavesElsewhere(family):
 		return candidate, p.outcomeAt(candidate)
-	case !p.stands(p.visited[family].of(candidate)):
+	case !p.stands(p.visited[family].of(candidate)), candidate == p.tested() && !p.visits.passed:
 	case p.isInDoubt(candidate):
 		return p.advertised[family], Pending
 	default:
@@ -72,7 +72,7 @@ func (p *Presence) outcomeIn(family int) (prefix.Host, Outcome) {
 // outcomeAt is for an address that the node's packets leave by, which is zero until the vote has found it.
 func (p *Presence) outcomeAt(h prefix.Host) Outcome {
 	switch {
-	case h.IsZero() && p.stands(p.enteredRouter()), p.isDetour(h):
+	case h.IsZero() && p.stands(p.enteredRouter()):
 		return Pending
 	case h.IsZero():
 	case p.stands(p.door(h).entered):

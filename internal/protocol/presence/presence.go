@@ -73,7 +73,6 @@ type Presence struct {
 	doors
 	pool
 	canvass    canvass
-	detour     detour
 	contacts   contacts
 	introducer introducer
 	knocker    knocker
@@ -116,7 +115,6 @@ func (p *Presence) Advance(remembered int, fair bool) {
 	}
 	p.vote(fair)
 	p.askForVisit()
-	p.followDetour()
 	p.testKnocks()
 }
 
@@ -149,7 +147,7 @@ func (p *Presence) ChallengeFlags() wire.Flags {
 
 // PullFlags returns the flags that ask a peer to remember the node, if it should.
 func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
-	if p.Offered() && (p.seenAtOwn(peer) && p.isOpen(peer.Observed) || p.isDetour(peer.Observed)) {
+	if p.Offered() && p.seenAtOwn(peer) && p.isOpen(peer.Observed) {
 		return wire.Announce | p.standbyFlag()
 	}
 	return 0

@@ -44,6 +44,22 @@ func (p *Presence) tested() prefix.Host {
 	return prefix.Host{}
 }
 
+// ownPortAside returns the guess, or in a small network a port of the same router that is advertised or mapped.
+func (p *Presence) ownPortAside() prefix.Host {
+	if own := p.candidate(); !p.voted.IsZero() && own != p.voted && sameIP(own, p.voted) && p.remembered < smallNetwork {
+		return own
+	}
+	return p.guess()
+}
+
+// visitFlags returns those that ask a peer to visit an address of the node.
+func (p *Presence) visitFlags(h prefix.Host) wire.Flags {
+	if p.visits.passed && p.needsKnocks(h) && p.x.Now() >= p.door(h).knocked+restTime/2 {
+		return wire.Introduce | wire.Knocks
+	}
+	return wire.Introduce
+}
+
 // needsKnocks reports whether visits alone can't show that a port of the node's router is still forwarded.
 // In a small network every peer has a flow through it, which outlasts the router's rule.
 func (p *Presence) needsKnocks(h prefix.Host) bool {
@@ -64,7 +80,6 @@ func (p *Presence) askForVisit() {
 		return
 	}
 	if !v.awaited.Host.IsZero() && now-v.askedAt >= comeTime {
-		p.noteAbsence(v.awaited)
 		p.scoreVisit(-1)
 	}
 	decided := v.lead == 0 || v.lead == sureLead
@@ -101,8 +116,8 @@ func (p *Presence) askForVisit() {
 }
 
 // drawVisitor returns a holder to ask. One that has called first sees the node at the target, and so sends no ping there.
-// It is replaced only once, or attackers could be most of those that are left. Where a detour
-// may be needed it is not, since such peers are newcomers, and it is the others that must be heard.
+// It is replaced only once, or attackers could be most of those that are left. Beside a forwarded
+// port it is not, since such peers are newcomers, and the router may shut out the others.
 func (p *Presence) drawVisitor(target prefix.Host) exchange.Contact {
 	peer, _ := p.view.RandomHolder()
 	if peer.Observed == target && (!p.scattered.IsZero() || p.ownPortAside().IsZero()) {
@@ -115,21 +130,13 @@ func (p *Presence) invite(peer exchange.Contact, target prefix.Host) {
 	p.x.Call(peer.Host, &wire.Packet{Kind: wire.Push, Flags: p.visitFlags(target), Cookie: peer.Cookie, Host: target})
 }
 
-// noteVisit notes a ping or a challenge.
+// noteVisit notes a ping or a challenge, which may be the ping that a peer was asked for.
 func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
-	if p.isVisitOf(p.visits.awaited, from, packet) {
+	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
+	peer, asked := p.visits.awaited, packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
+	if asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(peer.Cookie)) {
 		p.scoreVisit(1)
 	}
-	if packet.Host != p.voted && p.isVisitOf(p.detour.absent.Contact, from, packet) {
-		p.detour.absent = absentee{}
-	}
-}
-
-// isVisitOf reports whether a packet is the ping that a peer was asked for.
-func (p *Presence) isVisitOf(peer exchange.Contact, from prefix.Host, packet *wire.Packet) bool {
-	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
-	asked := packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
-	return asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(peer.Cookie))
 }
 
 func (p *Presence) scoreVisit(points int) {
@@ -137,9 +144,6 @@ func (p *Presence) scoreVisit(points int) {
 	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
 	was := v.passed
 	v.passed = v.lead == sureLead || was && v.lead > 0
-	if was && !v.passed && p.needsKnocks(p.tested()) {
-		p.door(p.tested()).knocked = longAgo // only one that comes from now on speaks for a detour
-	}
 	if v.passed != was && !p.guess().IsZero() {
 		// Claims so far may have been for the other port.
 		p.claimed = p.x.Now()

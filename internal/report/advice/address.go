@@ -78,7 +78,7 @@ func (s *Facts) neighbour() string {
 	if s.Observed.IsZero() || s.Observed.Port == s.Port {
 		return ""
 	}
-	return fmt.Sprintf(" If another node behind the same router listens on port %d too, it takes this one's callers: give it another port, and then restart the router.", s.Port)
+	return fmt.Sprintf(" If the node has moved to this machine, restart the router. If another node behind it listens on port %d too, give that another port, and then restart the router.", s.Port)
 }
 
 func forwardTo(port uint16) string {

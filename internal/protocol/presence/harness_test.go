@@ -292,9 +292,6 @@ func (l *line) run(duration time.Duration) {
 		l.Advance(l.peers, l.fair)
 		l.draw()
 		var flags wire.Flags
-		if l.attests(l.holders[len(l.holders)-1].Host) {
-			flags = wire.Attests
-		}
 		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {
 			flags |= wire.Knocks
 		} else if l.onePort {

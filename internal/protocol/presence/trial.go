@@ -57,8 +57,8 @@ type trial struct {
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
-	// knocking, onePort and attesting are the shares of the latest lists that have each of those flags.
-	knocking, onePort, attesting, lists float64
+	// knocking and onePort are the shares of the latest lists that have each of those flags.
+	knocking, onePort, lists float64
 	// asking paces the node's requests for help, and noting its notes of strangers.
 	asking, noting limit.Bucket
 }
@@ -114,10 +114,6 @@ func (p *Presence) NoteList(flags wire.Flags) {
 	p.lists = min(p.lists+1, knockLists)
 	p.knocking -= p.knocking / p.lists
 	p.onePort -= p.onePort / p.lists
-	p.attesting -= p.attesting / p.lists
-	if flags&wire.Attests != 0 {
-		p.attesting += 1 / p.lists
-	}
 	if flags&wire.Knocks != 0 {
 		p.knocking += 1 / p.lists
 	} else if flags&wire.OnePort != 0 {
@@ -130,9 +126,6 @@ func (p *Presence) NoteList(flags wire.Flags) {
 }
 
 func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
-
-// peersAttest reports whether the node can do without the word of those that don't.
-func (p *Presence) peersAttest() bool { return p.attesting > 2.0/3 }
 
 // nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
 func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }

@@ -134,7 +134,7 @@ func (p *Presence) invite(peer exchange.Contact, target prefix.Host) {
 func (p *Presence) noteVisit(from prefix.Host, packet *wire.Packet) {
 	// A ping with Seat was not asked for, and a knock takes another way. A peer's own router may change its port.
 	peer, asked := p.visits.awaited, packet.Kind == wire.Ping && packet.Flags&wire.Seat == 0 && packet.Nonce != wire.Nonce{}
-	if asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && (!p.peersAttest() || packet.Cookie == wire.Receipt(peer.Cookie)) {
+	if asked && !peer.Host.IsZero() && sameIP(from, peer.Host) && packet.Cookie == wire.Receipt(peer.Cookie) {
 		p.scoreVisit(1)
 	}
 }

@@ -114,3 +114,16 @@ The cut showed a gap in the advice. One newcomer that got in at an advertised or
 ### 13. The share of peers that attest: gone
 
 A visit now always needs its receipt, which 0.8.2 and all later releases give. Nodes still set the flag, since 0.8.2 and 0.9.0 read it.
+
+### 4. The roll call of a router: gone
+
+A voter at home that fell short called 64 earlier winners, and went on standby for an hour to a day if they answered while its draws did not. That guessed the size of its router's table. **Now `status` names the router's rule, and standby for whoever can't set it.**
+
+| Behind 4,096 entries, by [the earlier runs on daemons](bugs/k55-small-router.md) | Rounds served | Its votes |
+|---|---|---|
+| Without the roll call, if the operator does nothing | 68% | Given while the table has room |
+| With it, or on `standby` | All, after a halt of 27 to 45 s | Hardly asked for |
+| A voter that is alone in its prefix, either way | Under a fifth | |
+| With the router's rule | All | All |
+
+So an operator who ignores `status` loses a third of the rounds. But the roll call never cured the first halt or a lone voter, it took the node's votes from the network unasked, and it filled the table again each time that it lapsed. Such a home needed the rule either way.

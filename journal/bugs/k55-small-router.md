@@ -1,6 +1,6 @@
 # Behind a small router a voter halts
 
-Open, but mended in part. A tester of homes showed it again.
+Open. A tester of homes showed it again. The fix below [has been taken out](../what-can-go.md#4-the-roll-call-of-a-router-gone), and `status` advises the same standby.
 
 ## How it showed
 
@@ -34,4 +34,4 @@ It was taken out. A withdrawn node counts for nobody's floor, and a lone one tak
 
 ## Tests
 
-`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt` shows what is left. Those of `core/small_router_test.go` are for the fix.
+`TestAFullRouterTableIsNamedAndTheManualsRuleCuresIt` shows what is left.

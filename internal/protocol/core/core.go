@@ -90,7 +90,6 @@ func New(cfg Config, now Instant) *Core {
 
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
-		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 		Witnessed:     func() Instant { return c.freeze.Covered() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
@@ -140,7 +139,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
-	c.self.SetSmallRouter(c.view.RouterTooSmall())
 	c.self.Advance(c.memory.Len(), fair)
 	if met {
 		c.self.ForgetWithdrawn()

@@ -29,8 +29,6 @@ type Standing struct {
 	Answering, NetworkVotes bool
 	// Standby says that the node is on standby: as it was set, or since it can't vote in a network that does.
 	Standby bool
-	// SmallRouter says that it is on standby because the polls of its peers would fill its router.
-	SmallRouter bool
 	// StandbyShare is that of the latest draws which were on standby.
 	StandbyShare float64
 	// Withdrawn counts the prefixes whose last reply was that they are not serving.
@@ -60,8 +58,8 @@ type standing struct {
 	// stoodBy is when the node was last on standby.
 	stoodBy time.Duration
 	// standbyShare is of the latest draws.
-	standbyShare              float64
-	networkVotes, smallRouter bool
+	standbyShare float64
+	networkVotes bool
 	// withdrawn has when each prefix last said that it is not serving.
 	withdrawn map[prefix.Key]time.Duration
 }
@@ -91,15 +89,6 @@ func (p *Presence) SetAnswering(until time.Duration) { p.answering = until }
 // SetNetworkVotes sets whether the node is on standby while no application answers polls.
 func (p *Presence) SetNetworkVotes(votes bool) { p.networkVotes = votes }
 
-// SetSmallRouter says whether the router has lately been full. A peer that polls holds an entry there
-// four times as long as one that only challenges, so a voter goes on standby to leave room for its own draws.
-func (p *Presence) SetSmallRouter(small bool) { p.smallRouter = small }
-
-// VotesAtHome reports whether peers poll the node through a NAT.
-func (p *Presence) VotesAtHome() bool {
-	return p.x.Now() < p.answering && p.BehindNAT() && !p.Standing().Standby
-}
-
 // Offered reports whether the node may be returned as a sample.
 func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 
@@ -107,8 +96,7 @@ func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 func (p *Presence) Standing() Standing {
 	now := p.x.Now()
 	s := Standing{Answering: now < p.answering, NetworkVotes: p.networkVotes, StandbyShare: p.standbyShare, Withdrawn: len(p.withdrawn)}
-	s.SmallRouter = p.smallRouter && s.Answering && p.BehindNAT()
-	s.Standby = p.standby.at(now) || s.SmallRouter || s.NetworkVotes && !s.Answering
+	s.Standby = p.standby.at(now) || s.NetworkVotes && !s.Answering
 	return s
 }
 

@@ -22,8 +22,6 @@ func (s *Facts) whyOnStandby() string {
 	switch standing := s.Standing; {
 	case !standing.Standby:
 		return ""
-	case standing.SmallRouter:
-		return fmt.Sprintf("Your router's connection table was full, so the node is on standby for an hour or more and seldom sampled: have the router forget flows of UDP port %d after 2 seconds, as docs/volunteer.md shows, and restart the node.", s.Port)
 	case standing.NetworkVotes && !standing.Answering:
 		return "The network votes and no application answers polls here, so the node is on standby and seldom sampled: start the application, if this node is meant to vote."
 	}

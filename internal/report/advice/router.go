@@ -19,5 +19,5 @@ func (s *Facts) fullRouter() string {
 	if !s.BehindNAT && !onlyIPv6 || s.Floor < fewFlows || starting {
 		return ""
 	}
-	return fmt.Sprintf(" If other volunteers' nodes serve, the likely cause is that your router's connection table is full: have the router forget flows of UDP port %d after 2 seconds, as docs/volunteer.md shows.", s.Port)
+	return fmt.Sprintf(" If other volunteers' nodes serve, the likely cause is that your router's connection table is full: have the router forget flows of UDP port %d after 2 seconds, as docs/volunteer.md shows. If you can't and the node votes, put it on standby.", s.Port)
 }

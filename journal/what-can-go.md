@@ -127,3 +127,17 @@ A voter at home that fell short called 64 earlier winners, and went on standby f
 | With the router's rule | All | All |
 
 So an operator who ignores `status` loses a third of the rounds. But the roll call never cured the first halt or a lone voter, it took the node's votes from the network unasked, and it filled the table again each time that it lapsed. Such a home needed the rule either way.
+
+### 6. Undoing a change on the disk: gone
+
+`publish` and `reset-reach` wrote the old contents beside the new, so that one rename could undo a change whose last sync was late. **Now they check, save and apply, and after an error an ordinary save puts the old state back.** The error says that a restart may yet bring the change, as it did before whenever the undoing failed.
+
+| | Before | Now |
+|---|---|---|
+| A change that was confirmed | On the disk | The same |
+| A file that the node refuses | Never written | The same |
+| One that a peer's file outruns while it is saved | Renamed back before the error | Written over before the error |
+| The disk takes over 4 s | Not in force. Undone at once, unless a rename stalls | Not in force. Undone when the disk has finished, and has made one more save |
+| A rename stalls for a minute | The verdict waits for it | The verdict comes after 4 s |
+
+What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).

@@ -61,7 +61,7 @@ func callDaemon(ctx context.Context, address string, use func(context.Context, *
 	return use(ctx, c)
 }
 
-// verdictTimeout is for a daemon whose disk hangs in a step that can't be called off.
+// verdictTimeout is for a daemon that is slow to give one.
 const verdictTimeout = time.Minute
 
 // awaitVerdict makes a change that needs the daemon's disk. It waits far longer than other

@@ -25,3 +25,5 @@ A disk that takes over 2 s for an fsync can't publish. Two windows remain. A pow
 ## Not taken
 
 Undoing by an ordinary save. That needs two more fsyncs of a disk that has just proved slow, and a restart meanwhile would publish the refused file.
+
+The undoing on the disk has since [been taken out](../what-can-go.md#6-undoing-a-change-on-the-disk-gone).

@@ -25,3 +25,5 @@ One more rename and one more call. A disk that hangs in the last rename holds up
 ## What no fix can cover
 
 A daemon that dies between the change and its reply leaves any caller without a verdict. The command then says so, and repeating it is safe. The same holds for an API client that sets a deadline of its own. The power cut in [publish-slow-disk](publish-slow-disk.md) also remains.
+
+The undoing on the disk has since [been taken out](../what-can-go.md#6-undoing-a-change-on-the-disk-gone).

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -50,7 +49,7 @@ func saverOn(t *testing.T, d disk, inForce *atomic.Value) *Saver {
 	return sv
 }
 
-func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
+func TestAChangeIsInForceAndStaysOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 	for name, c := range map[string]struct {
 		disk     sluggishDisk
 		patience time.Duration
@@ -69,6 +68,8 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var inForce atomic.Value
 				sv := saverOn(t, c.disk, &inForce)
+				running, stop := context.WithCancel(t.Context())
+				go sv.Run(running)
 				ctx, cancel := context.WithTimeout(t.Context(), c.patience)
 				defer cancel()
 				began := time.Now()
@@ -82,11 +83,16 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 					t.Errorf("after %v: %v", time.Since(began), err)
 				}
 				for _, when := range []string{"at once", "once the disk is done"} {
+					if when == "at once" && errors.Is(err, ErrNotSaved) { // which says that the disk may have either
+						time.Sleep(time.Hour)
+					}
 					if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); saved != c.want || inForce.Load() != c.want {
 						t.Errorf("%s the disk has the %s file, and the node the %s", when, saved, inForce.Load())
 					}
 					time.Sleep(time.Hour)
 				}
+				stop()
+				time.Sleep(time.Hour)
 				if err := sv.Close(); err != nil {
 					t.Error(err)
 				}
@@ -95,26 +101,13 @@ func TestAChangeIsOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 	}
 }
 
-// stallingDisk is quick until it is to replace a file of the state.
-type stallingDisk struct{ systemDisk }
-
-func (d stallingDisk) rename(from, to string) error {
-	if filepath.Ext(to) == "" {
-		time.Sleep(time.Minute)
-	}
-	return d.systemDisk.rename(from, to)
-}
-
-func TestTheVerdictWaitsForARenameThatCannotBeCalledOff(t *testing.T) {
+func TestAFileThatThePlanRefusesIsNeverWritten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var inForce atomic.Value
-		sv := saverOn(t, stallingDisk{}, &inForce)
-		err := sv.ConfirmFiles(t.Context(), func() (NetworkFiles, error) { return filesOf("new"), nil }, func() error { return nil })
-		for range 10 {
-			if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); !errors.Is(err, ErrNotSaved) || saved != "old" {
-				t.Errorf("the disk has the %s file, after the verdict %v", saved, err)
-			}
-			time.Sleep(20 * time.Second)
+		sv, refusal, began := saverOn(t, sluggishDisk{writes: time.Second}, &inForce), errors.New("forged"), time.Now()
+		err := sv.ConfirmFiles(t.Context(), func() (NetworkFiles, error) { return filesOf("new"), refusal }, func() error { return nil })
+		if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); !errors.Is(err, refusal) || saved != "old" || time.Since(began) > 0 {
+			t.Errorf("after %v the disk has the %s file, and the verdict is %v", time.Since(began), saved, err)
 		}
 		check(t, sv.Close())
 	})

@@ -27,7 +27,7 @@ These are from the study of a vote's cost, which first proposed tickets.
 
 ## What is left to an attacker
 
-- **A trickle of shares.** About 30 a second never make a sampler stop, and buy seven agreements a second. We guessed 5 µs a sample, and [measured 9](bugs/trickle-of-shares.md). The node is still far cheaper than under a flood.
+- **A trickle of shares.** About 30 a second never make a sampler stop, and buy seven agreements a second. We guessed 5 µs a sample, and measured 9, until [chains](hash-chains.md) ended it. The node is still far cheaper than under a flood.
 - **Keeping keys from a network.** A lasting flood of shares at every node leaves it signing, as 0.8.2 does.
 - **One host's key,** for whoever is on the path. One Answer under another ID has that host sign for the rest of the day.
 

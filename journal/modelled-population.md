@@ -90,7 +90,7 @@ is more than several of the gains. Two builds side by side in one run of `steady
 | `challenges-day` | 57.1, 62.2, 62.6 | 59.2, 64.0, 57.9 | 0.95 |
 | `challenges-churn` | 66.2, 76.2, 69.8 | 68.7, 76.0, 73.6 | 1.05 |
 | `shares-day` | 57.5, 62.7, 63.3 | 62.4, 72.0, 59.7 | 1.00 |
-| `trickle-day` | 27.5, 30.3, 29.4 | 38.5, 42.8, 37.7 | [1.31](bugs/trickle-of-shares.md) |
+| `trickle-day` | 27.5, 30.3, 29.4 | 38.5, 42.8, 37.7 | [1.31](hash-chains.md) |
 | `vote-library` | 90.0, 106.7, 93.7 | 68.9, 78.6, 64.8 | 0.74 |
 | `vote-json` | 108.8, 130.4, 117.0 | 90.9, 102.4, 84.9 | 0.78 |
 | `vote-grpc` | 113.1, 124.1, 117.0 | 94.9, 109.0, 82.2 | 0.81 |

@@ -72,7 +72,7 @@ func (x *Exchange) chooseProof(r *request) {
 	}
 	kept, keeps := x.keys.ring.Take(x.now, x.Rules.Of(r.To), r.To)
 	r.offers, r.chains = x.keys.votes && !r.Unchecked, !x.keys.votes && keeps && !r.Unchecked
-	if kept != nil && !(kept.Chained && r.offers) {
+	if kept != nil && (!kept.Chained || !r.offers) {
 		r.kept, r.short, r.shortNonce = kept, true, r.nonce.Short()
 	}
 }

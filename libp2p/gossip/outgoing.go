@@ -29,9 +29,6 @@ type outgoing struct {
 
 // Write sends one RPC, which gossipsub writes in one call.
 func (o *outgoing) Write(frame []byte) (int, error) {
-	if variant("whole") {
-		return len(frame), o.send(frame)
-	}
 	for _, part := range apart(frame) {
 		if err := o.send(part); err != nil {
 			return 0, err

@@ -49,7 +49,7 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 	for _, m := range rpc.GetPublish() { // a tracer is not told of the host's own in any other way
 		t.delivered.note(t.delivered.ofMessage(m))
 	}
-	if requests := rpc.GetControl().GetIwant(); !variant("nofetch") && len(requests) > 0 && t.sessions.isNeighbour(to) {
+	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
 		t.fetches.begin(to, requests)
 	}
 }

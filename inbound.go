@@ -1,10 +1,12 @@
 package peersample
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"sync"
 
+	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -18,7 +20,7 @@ import (
 // That does not make callers fair: trust only neighbours. It is safe for concurrent use.
 type InboundGate struct {
 	places int
-	node   *Node
+	node   Grouper
 
 	mu sync.Mutex
 	// callers has the earliest first.
@@ -30,18 +32,40 @@ type inbound struct {
 	hangUp func()
 }
 
-// NewInboundGate admits nobody if there are no places. It goes by the node's prefixes and AS map, as those change. Beside a daemon
-// pass nil, and it goes by the prefixes of a public network that has no map.
-func NewInboundGate(places int, node *Node) *InboundGate {
-	return &InboundGate{places: places, node: node}
+// Grouping is how a node groups addresses. The zero value is that of a public network without an AS map.
+type Grouping struct {
+	// These are as in Config.
+	IPv4PrefixBits, IPv6PrefixBits int
+	// ASMap is the one in force, or nil. Its Lookup gives an address's provider, or zero.
+	ASMap *asmap.Map
+}
+
+// Grouper is a *Node, or the client of a daemon.
+type Grouper interface{ Grouping() Grouping }
+
+// Grouping returns the node's at present. A nil node has the zero value.
+func (n *Node) Grouping() (g Grouping) {
+	if n != nil {
+		n.driver.Do(func(*core.Core, core.Instant) {
+			unit := n.policy.Counting.Rules
+			g = Grouping{cmp.Or(unit.Bits4, prefix.DefaultBits4), cmp.Or(unit.Bits6, prefix.DefaultBits6), n.policy.Counting.ASMap}
+		})
+	}
+	return g
+}
+
+// NewInboundGate admits nobody if there are no places. It goes by the node's Grouping, as that changes, or without a node by the zero value.
+func NewInboundGate(places int, node Grouper) *InboundGate {
+	return &InboundGate{places: places, node: cmp.Or[Grouper](node, (*Node)(nil))}
 }
 
 // Admit reports whether a new connection may stay. Ask once its handshake has proved the address.
 // If so, call leave when it has ended. A later Admit that gives its place away calls hangUp, which should not wait.
 func (g *InboundGate) Admit(from netip.Addr, hangUp func()) (leave func(), ok bool) {
-	var rules prefix.Rules
-	if g.node != nil {
-		g.node.driver.Do(func(c *core.Core, _ core.Instant) { rules = c.Rules() })
+	grouping := g.node.Grouping()
+	rules := prefix.Rules{Bits4: grouping.IPv4PrefixBits, Bits6: grouping.IPv6PrefixBits}
+	if grouping.ASMap != nil {
+		rules.AS = grouping.ASMap.Lookup
 	}
 	newcomer := &inbound{prefix.From(netip.AddrPortFrom(from, 0)), hangUp}
 	leave = func() {

@@ -110,7 +110,7 @@ func (n *Node) SetNetworkFile(text []byte, floors Floors) error {
 		return invalid(err)
 	}
 	given.Floor, err = completeFloor(config.MinPrefixes, n.rules.Private)
-	if err = cmp.Or(err, enforce.LoadNextMap(&given, config.NextASMap)); err != nil {
+	if err = cmp.Or(err, enforce.ReadNextMap(&given, config.NextASMap)()); err != nil {
 		return invalid(err)
 	}
 	return invalid(n.policy.Install(func(l *policy.Local) error {

@@ -16,6 +16,7 @@ package peersample
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -70,6 +71,7 @@ type Node struct {
 	census     *census.Recorder
 	seeds      *seeds.Follower
 	address    address.Proposer
+	serviceKey ServiceKey
 	history    advice.History
 	nextReview core.Instant
 	wasServing bool
@@ -114,7 +116,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 
 // openFiles reads the AS maps, opens the state directory, and returns what that holds.
 func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
-	if err = n.config.maps().Load(local, n.config.WallClock()); err == nil {
+	if err = n.config.maps().Read(local)(n.config.WallClock()); err == nil {
 		n.disk, err = store.NewSaver(n.config.StateDir, n.log, n.state)
 	}
 	if err != nil {
@@ -139,6 +141,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	if d.Secrets != nil {
 		n.disk.Key, censusSecret = d.Secrets(), d.Secrets()
 	}
+	d.Loud.Secret.Seed(sha256.Sum256(censusSecret[:]))
 	signer := d.Scheme.Signer(n.disk.Key)
 	n.id, n.started, n.close = ID(signer.Key()), d.Now(), sync.OnceValue(n.shutDown)
 	n.nextReview = n.started + reviewEvery
@@ -152,7 +155,8 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	n.census = census.New(p.Rules, p.Lookup(), keyed.New(rand.NewChaCha8(censusSecret)))
 	n.seeds = seeds.New(d, c.Resolver, n.log, p.Seeds)
 	p.Host = enforce.Host{Driver: d, Disk: n.disk, Seeder: n.seeds, Log: n.log, Count: n.count, Regrouped: func() { n.census.Regroup(p.Rules, p.Lookup()) }}
-	n.address = address.Proposer{Driver: d, Log: n.log, Proposals: address.Proposals{Advertised: advertise.Host}}
+	n.serviceKey = ServiceKey{string(c.ServiceKey)}
+	n.address = address.Proposer{Driver: d, Log: n.log, ServicePort: c.ServicePort, Remap: clock.NewSignal(), Proposals: address.Proposals{Advertised: advertise.Host}}
 	families, followsRoutes := address.Families(d.LocalAddr().Addr(), c.Transport != nil, c.Private)
 	d.NewCore(core.Config{
 		Network: c.Network, Scheme: d.Scheme, Signer: signer, KeySeed: n.disk.Key,
@@ -190,7 +194,7 @@ func (n *Node) run(local policy.Local, advertise names.Target, saved store.Memor
 	}
 	if c.PortMapping {
 		// A few bytes of the key are enough to tell the nodes of one home apart.
-		d.Go(func(ctx context.Context) { n.address.MapPorts(ctx, hex.EncodeToString(n.id[:4]), c.ServicePort) })
+		d.Go(func(ctx context.Context) { n.address.MapPorts(ctx, hex.EncodeToString(n.id[:4])) })
 	}
 }
 

@@ -55,6 +55,25 @@ func (n *Node) SetSeeds(seeds []string) error {
 	}))
 }
 
+// SetService replaces Config.ServicePort and ServiceKey together, as at a fork. Every peer has the new pair within
+// 30 seconds, and until then may have the old, so serve both that long. After an error nothing has changed.
+func (n *Node) SetService(port uint16, key []byte) error {
+	published, err := NewServiceKey(key)
+	if err != nil {
+		return invalid(err)
+	}
+	n.driver.Do(func(c *core.Core, _ core.Instant) {
+		if n.driver.Closed() {
+			err = ErrClosed
+			return
+		}
+		c.SetService(port, published.Bytes())
+		n.serviceKey = published
+		n.address.SetServicePort(port)
+	})
+	return err
+}
+
 // SetUplink replaces Config.Uplink. After an error nothing has changed.
 func (n *Node) SetUplink(rate string) error {
 	bytesPerSecond, err := parseUplink(rate)
@@ -68,7 +87,7 @@ func (n *Node) SetUplink(rate string) error {
 // Config.ASMapSHA256 does not allow. The usual size stays, so if the map lowers the count by a fifth, call ResetReach too.
 // After an error nothing has changed.
 func (n *Node) SetASMap(path string) error {
-	m, err := asmap.LoadIfSet(path)
+	m, err := asmap.ReadIfSet(path)()
 	return n.policy.Change(func(l *policy.Local, inForce *policy.InForce) error {
 		named := inForce.Counting.Named
 		if named == l.Named { // or else it has the map that its file announces
@@ -81,14 +100,14 @@ func (n *Node) SetASMap(path string) error {
 // SetCensusASMap reads a map as Config.CensusASMap does. An empty path removes the
 // map. After an error nothing has changed.
 func (n *Node) SetCensusASMap(path string) error {
-	m, err := asmap.LoadIfSet(path)
+	m, err := asmap.ReadIfSet(path)()
 	return n.policy.Change(func(l *policy.Local, _ *policy.InForce) error {
 		l.CensusMap = m
 		return err
 	})
 }
 
-// PrepareReload reads the AS maps that config names, and changes nothing. Apply then puts them in force as a restart would,
+// PrepareReload reads the AS maps that config names, and changes nothing. Apply then checks them, and puts them in force as a restart would,
 // together with config's NetworkFile, MinPrefixes, Family, ASCap, Seeds, Uplink and Votes. It reads no file, and after an error nothing has changed.
 func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 	c := n.given
@@ -99,13 +118,14 @@ func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 	}
 	c.Family, c.ASMapSHA256, c.ASCap = cmp.Or(config.Family, c.Family), cmp.Or(config.ASMapSHA256, c.ASMapSHA256), cmp.Or(config.ASCap, c.ASCap)
 	next, err := c.local()
-	if err == nil {
-		err = c.maps().Load(&next, n.config.WallClock())
-	}
 	if err != nil {
 		return nil, err
 	}
+	loadMaps := c.maps().Read(&next)
 	return func() error {
+		if err := loadMaps(n.config.WallClock()); err != nil {
+			return err
+		}
 		err := n.policy.Install(func(l *policy.Local) error {
 			if was, is := l.Unit(), next.Unit(); is.Private != was.Private || is.Bits4 != was.Bits4 || is.Bits6 != was.Bits6 {
 				return errors.New("private or a prefix length has changed, which needs a restart")

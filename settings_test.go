@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -188,3 +190,19 @@ func TestAdvertisedNameIsFollowed(t *testing.T) {
 
 // upperLoopback is an AS map with one entry: 127.128.0.0/9 is AS64500.
 const upperLoopback = "testdata/upper-loopback.asmap"
+
+// A daemon gives the disk 4 s, and under a small CPU limit the check of a map takes longer.
+func TestAReloadReadsItsMapFirstAndChecksItAsItApplies(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		n, path := m.Start(harness.Address(0), harness.Member()), filepath.Join(t.TempDir(), "map")
+		for text, good := range map[string]bool{"\x03\x00\x00": true, "no map": false} {
+			harness.WantNoError(t, os.WriteFile(path, []byte(text), 0o600))
+			apply, err := n.PrepareReload(peersample.Config{ASMap: path})
+			harness.WantNoError(t, errors.Join(err, os.Remove(path)))
+			before := n.Grouping().ASMap
+			if err := apply(); (err == nil) != good || n.Grouping().ASMap.Equal(before) == good {
+				t.Errorf("%q: %v", text, err)
+			}
+		}
+	})
+}

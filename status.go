@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/tessellate/peersample/internal/host/loud"
 	"github.com/tessellate/peersample/internal/host/seeds"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
@@ -88,12 +89,19 @@ type Status struct {
 	LastStep time.Duration `json:"-"`
 	// Overflowing says that the socket has been found full in the last 30 seconds.
 	Overflowing bool `json:"overflowing"`
+	// Loudest has up to 8 senders of over 50 packets a second in the last 10 to 20 seconds, the loudest first. Only packets that prove their
+	// address count, so a forger can put nobody there. UnprovenPerSecond counts the others but replies: junk, first calls and forgeries.
+	Loudest           []Sender `json:"loudest,omitzero"`
+	UnprovenPerSecond int      `json:"unprovenPerSecond"`
 	// DiskError is why the memory was last not saved, or empty.
 	DiskError string   `json:"diskError"`
 	Counters  Counters `json:"counters"`
 	// PollDurations says how long the node's polls have taken.
 	PollDurations PollDurations `json:"-"`
 }
+
+// Sender is a Source of packets, which is an address or a range of them, and how many it sends PerSecond.
+type Sender = loud.Sender
 
 // Families is a set of address families.
 type Families struct{ IPv4, IPv6 bool }
@@ -183,10 +191,15 @@ func (n *Node) Status() Status {
 	var polling PollCounters
 	var durations PollDurations
 	var unnamed uint64
+	var service Peer
+	var loudest []Sender
+	var unproven int
 	n.driver.Do(func(machine *core.Core, now core.Instant) {
 		c, file, lastStep = n.facts(machine, now, holderEvery), n.fileStatus(), n.driver.LastStep()
 		polling, _ = n.driver.PollStatus()
 		durations, unnamed = n.driver.PollDurations(), n.driver.UnnamedSamples()
+		loudest, unproven = n.driver.Loud.Loudest(now)
+		service.ServicePort, service.ServiceKey = n.address.ServicePort, n.serviceKey
 	})
 	verdict, standing := c.JudgeFloor(), c.Standing
 	s := Status{
@@ -213,8 +226,8 @@ func (n *Node) Status() Status {
 		Signals:            c.Signals,
 		Offered:            c.Offered,
 		Polling:            PollStatus{standing.Answering, standing.NetworkVotes, standing.Standby, standing.StandbyShare, standing.Withdrawn, c.Bottleneck},
-		ServicePort:        n.config.ServicePort,
-		ServiceKey:         ServiceKey{string(n.config.ServiceKey)},
+		ServicePort:        service.ServicePort,
+		ServiceKey:         service.ServiceKey,
 		Address:            c.Address.AddrPort(),
 		Observed:           c.Observed.AddrPort(),
 		Unconfirmed:        c.Trial == presence.Unconfirmed,
@@ -224,6 +237,8 @@ func (n *Node) Status() Status {
 		HadStranger:        c.HadStranger,
 		LastStep:           c.Now - lastStep,
 		Overflowing:        c.Strained,
+		Loudest:            loudest,
+		UnprovenPerSecond:  unproven,
 		DiskError:          c.DiskError,
 		Counters:           Counters{c.Counters, n.driver.Wakeups.Load(), n.driver.TransportErrors.Load(), n.disk.Failures.Load(), unnamed, polling},
 		PollDurations:      durations,

@@ -54,9 +54,9 @@ func Follow(ctx context.Context, server *p2p.Server, source peersample.Neighbour
 	})
 }
 
-// Gate shares out a started server's inbound connections by a peersample.InboundGate, for which node may be nil.
+// Gate shares out a started server's inbound connections by a peersample.InboundGate, under the map of a node or a daemon's client.
 // Trusted peers are exempt. It returns once ctx ends.
-func Gate(ctx context.Context, server *p2p.Server, node *peersample.Node) error {
+func Gate(ctx context.Context, server *p2p.Server, node peersample.Grouper) error {
 	// A full server turns callers away before anyone is told of them, so some of its places stay free.
 	limit := server.MaxInboundConns()
 	places := limit - max(1, limit/8)

@@ -1,6 +1,6 @@
 #!/bin/sh
-# Checks what the Go tests cannot: the alert rules, the Compose file, the package, its units and its manual.
-# Needs promtool, docker-compose (no engine), lintian, dpkg-deb and systemd-analyze.
+# Checks what the Go tests cannot: the alert rules, the dashboard's queries, the Compose file, the package, its units and its manual.
+# Needs promtool, jq, docker-compose (no engine), lintian, dpkg-deb and systemd-analyze.
 set -eu
 cd "$(dirname "$0")"
 scratch=$(mktemp -d)
@@ -8,6 +8,8 @@ trap 'rm -rf "$scratch"' EXIT
 
 promtool check rules alerts.yml
 promtool test rules alerts_test.yml
+jq '{groups: [{name: "dashboard", rules: [.panels[].targets[] | {alert: "Query", expr: .expr | gsub("\\$__rate_interval"; "1m")}]}]}' dashboard.json >"$scratch/queries.yml"
+promtool check rules --lint none "$scratch/queries.yml"
 docker-compose --file container/compose.yaml config --quiet
 
 ARCHES=$(go env GOARCH) ./build.sh "$scratch"

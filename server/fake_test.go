@@ -58,6 +58,7 @@ type controls struct {
 	expiry  time.Duration
 	resets  int
 	floors  peersample.Floors
+	service string
 }
 
 func (f *fakeNode) told() controls {
@@ -120,6 +121,15 @@ func (f *fakeNode) Census() peersample.Census {
 	}
 	return report
 }
+
+func (f *fakeNode) SetService(port uint16, key []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.service = fmt.Sprintf("%d %x", port, key)
+	return nil
+}
+
+func (*fakeNode) Grouping() peersample.Grouping { return peersample.Grouping{} }
 
 func (f *fakeNode) SetMinPrefixes(floors peersample.Floors) error {
 	f.mu.Lock()

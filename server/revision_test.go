@@ -104,6 +104,7 @@ func TestACallThatOutlivesItsHangUpUndoesNoLaterOne(t *testing.T) {
 		"SetReply":   func(ctx context.Context, c *client.Client, n int) error { return c.SetReply(ctx, []byte{byte(n)}, 0) },
 		"SetServing": func(ctx context.Context, c *client.Client, n int) error { return c.SetServing(ctx, n == 2, 0) },
 		"SetStandby": func(ctx context.Context, c *client.Client, n int) error { return c.SetStandby(ctx, n == 2, 0) },
+		"SetService": func(ctx context.Context, c *client.Client, n int) error { return c.SetService(ctx, uint16(n), nil) },
 		"ResetReach": func(ctx context.Context, c *client.Client, _ int) error { return c.ResetReach(ctx) },
 		"SetMinPrefixes": func(ctx context.Context, c *client.Client, n int) error {
 			return c.SetMinPrefixes(ctx, peersample.Floors{All: n})
@@ -226,7 +227,7 @@ func TestEachStreamsQueryHasARevisionOfItsOwn(t *testing.T) {
 func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 	for method, fields := range map[string]string{
 		"SetReply": `"reply":"cmVk"`, "SetServing": `"serving":true`, "SetStandby": `"standby":true`, "SetQuery": `"name":"blocks"`,
-		"SetMinPrefixes": `"minPrefixes":9`, "Publish": `"force":true`, "ResetReach": "", "Reload": "",
+		"SetMinPrefixes": `"minPrefixes":9`, "Publish": `"force":true`, "ResetReach": "", "Reload": "", "SetService": `"servicePort":1,"serviceKey":""`,
 	} {
 		for _, http2 := range []bool{false, true} {
 			r := newRig(t, func(s *service) { s.reloader.calls = make(chan func(verdict)) })

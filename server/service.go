@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +29,8 @@ type node interface {
 	Census() peersample.Census
 	SetServing(serving bool, expiry time.Duration)
 	SetStandby(standby bool, expiry time.Duration)
+	SetService(port uint16, key []byte) error
+	peersample.Grouper
 	SetMinPrefixes(peersample.Floors) error
 	PublishContext(context.Context, []byte, peersample.PublishOptions) error
 	ResetReachContext(context.Context) error
@@ -126,6 +130,36 @@ func (s *service) SetMinPrefixes(ctx context.Context, request *pb.SetMinPrefixes
 		return failure(ctx, s.node.SetMinPrefixes(apiconv.DecodeFloors(request)))
 	})
 	return &pb.SetMinPrefixesResponse{Revision: revision}, err
+}
+
+func (s *service) SetService(ctx context.Context, request *pb.SetServiceRequest) (*pb.SetServiceResponse, error) {
+	// One that was left out by mistake would otherwise be withdrawn.
+	key, err := hex.DecodeString(request.GetServiceKey())
+	if err != nil || request.ServiceKey == nil || request.ServicePort == nil || request.GetServicePort() > math.MaxUint16 {
+		return nil, invalid(`both servicePort, from 0 to 65535, and serviceKey, in hexadecimal, are required: 0 and "" mean none`)
+	}
+	revision, err := s.subjects.settings.change(ctx, request.IfRevision, func() error {
+		return failure(ctx, s.node.SetService(uint16(request.GetServicePort()), key))
+	})
+	return &pb.SetServiceResponse{Revision: revision}, err
+}
+
+// mapPiece takes the room of the least large reply.
+const mapPiece = 512 << 10
+
+func (s *service) Grouping(ctx context.Context, request *pb.GroupingRequest) (*pb.GroupingResponse, error) {
+	g := s.node.Grouping()
+	reply := &pb.GroupingResponse{Ipv4Bits: int32(g.IPv4PrefixBits), Ipv6Bits: int32(g.IPv6PrefixBits)}
+	if g.ASMap == nil {
+		return reply, nil
+	}
+	if reply.AsmapSha256 = g.ASMap.SHA256(); request.AsmapOffset != nil {
+		if err := callOf(ctx).prepare(ctx, leastLarge); err != nil {
+			return nil, err
+		}
+		reply.AsmapPiece = g.ASMap.Piece(int(request.GetAsmapOffset()), mapPiece)
+	}
+	return reply, nil
 }
 
 func (s *service) Publish(ctx context.Context, request *pb.PublishRequest) (*pb.PublishResponse, error) {

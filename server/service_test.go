@@ -84,6 +84,10 @@ func TestBadRequestsNameTheCause(t *testing.T) {
 		{"Sample", `{"count":2` + strings.Repeat(" ", maxRequestBytes) + `}`, "larger than"},
 		{"SetServing", `{}`, "serving is required"},
 		{"SetServing", `{"serving":true,"expiresIn":"0s"}`, "must be positive"},
+		{"SetService", `{"servicePort":9651}`, "are required"},
+		{"SetService", `{"serviceKey":"cafe"}`, "are required"},
+		{"SetService", `{"servicePort":65536,"serviceKey":"cafe"}`, "65535"},
+		{"SetService", `{"servicePort":1,"serviceKey":"yv4="}`, "hexadecimal"},
 		{"SetMinPrefixes", `{"minPrefixesIpv4":9}`, "minPrefixes is required"},
 		{"SetServing", `{"serving":false,"expiresIn":"-5s"}`, "must be positive"},
 	} {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/api/statustext"
 	"github.com/tessellate/peersample/internal/policy/asmap"
 	"github.com/tessellate/peersample/internal/report/census"
 	"github.com/tessellate/peersample/internal/report/census/display"
@@ -44,11 +45,15 @@ func newCensus() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return f.present(cmd.OutOrStdout(), &report)
+		status, err := c.Status(ctx)
+		if err != nil {
+			return err
+		}
+		return f.present(cmd.OutOrStdout(), &report, statustext.Senders(status)...)
 	})
 }
 
-func (f *censusFlags) present(out io.Writer, report *census.Report) error {
+func (f *censusFlags) present(out io.Writer, report *census.Report, senders ...string) error {
 	if f.asmap != "" {
 		m, err := asmap.Load(f.asmap)
 		if err != nil {
@@ -58,7 +63,7 @@ func (f *censusFlags) present(out io.Writer, report *census.Report) error {
 	}
 	if f.html != "" {
 		var page bytes.Buffer
-		if err := display.Page(&page, report, time.Now()); err != nil {
+		if err := display.Page(&page, report, time.Now(), senders...); err != nil {
 			return err
 		}
 		if err := os.WriteFile(f.html, page.Bytes(), 0o644); err != nil { //nolint:gosec // the page is for publishing

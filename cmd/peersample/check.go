@@ -64,7 +64,7 @@ func newCheck() *cobra.Command {
 func checkMaps(node *peersample.Config) error {
 	f, _ := netfile.Parse(node.NetworkFile) // as Config.Validate has done
 	local := policy.Local{File: f, Counting: policy.Counting{Named: node.ASMapSHA256}}
-	return enforce.Maps{Current: node.ASMap, Next: node.NextASMap, Census: node.CensusASMap}.Load(&local, time.Now())
+	return enforce.Maps{Current: node.ASMap, Next: node.NextASMap, Census: node.CensusASMap}.Read(&local)(time.Now())
 }
 
 // noteKept says if the node would go by a newer file than its local one.

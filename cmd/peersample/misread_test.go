@@ -1,8 +1,10 @@
 package main
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -88,6 +90,24 @@ func TestADeadSocketDoesNotHideThePackagedService(t *testing.T) {
 	for _, c := range [][3]string{{"live", "service", "live"}, {"dead", "service", "service"}, {"missing", "service", "service"}, {"dead", "missing", "dead"}} {
 		if got := ownOrPackaged(sockets[c[0]], sockets[c[1]]); got != sockets[c[2]] {
 			t.Errorf("of %s and %s it takes %s", c[0], c[1], filepath.Base(got))
+		}
+	}
+}
+
+func TestAValueThatKeepsItsQuotesIsRefused(t *testing.T) {
+	for _, k := range allSettings {
+		for _, quotes := range []string{`"%s"`, `'%s'`, `“%s”`} {
+			t.Run(k.key, func(t *testing.T) {
+				value := fmt.Sprintf(quotes, map[reflect.Kind]string{reflect.Bool: "true", reflect.Int: "20", reflect.String: "text", reflect.Slice: "a:7946"}[k.kind])
+				if k.key == "network" || k.key == "private" { // which loadFrom's flags override
+					t.Setenv(variable(k.key), value)
+					if _, err := newSources(pflag.NewFlagSet("run", pflag.ContinueOnError)).load(); err == nil || !strings.Contains(err.Error(), "quotes") {
+						t.Errorf("%s: %v", value, err)
+					}
+				} else if got, err := loadFrom(t, "variable", k.key, value, ""); err == nil {
+					t.Errorf("%s is read as %v", value, k.in(&got.settings))
+				}
+			})
 		}
 	}
 }

@@ -153,6 +153,7 @@ func TestNoSupervisorStrandsANode(t *testing.T) {
 	for file, line := range map[string]string{
 		"container/compose.yaml":    "compose kill",
 		"container/kubernetes.yaml": "path: /readyz",
+		"peersample.service":        "RuntimeDirectoryPreserve=restart",
 		"deb/postinst.sh":           "try-restart",
 	} {
 		if strings.Contains(readFile(t, packaging+file), line) {

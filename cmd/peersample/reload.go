@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -34,15 +35,17 @@ func newReload() *cobra.Command {
 type reloader struct {
 	from    *sources
 	started settings
-	node    *peersample.Node
-	level   *slog.LevelVar
-	log     *slog.Logger
+	// last is what the files said when they were last applied.
+	last  peersample.Config
+	level *slog.LevelVar
+	log   *slog.Logger
 	// reading holds a token for each reading of the files that has not ended.
 	reading chan struct{}
 }
 
 const (
-	// readTime is how long a reload waits for its files. Other changes of settings wait behind it.
+	// readTime is how long a reload waits for the disk. Checking a map comes after, as a small CPU limit makes that slow.
+	// Other changes of settings wait behind it.
 	readTime = 4 * time.Second
 	// maxReadings bounds the threads that hung files can hold.
 	maxReadings = 16
@@ -51,7 +54,7 @@ const (
 var errSlowFiles = fmt.Errorf("the files take over %v to read", readTime)
 
 // reload applies everything or nothing. A reading that ends too late is thrown away.
-func (r *reloader) reload() (needRestart []string, _ error) {
+func (r *reloader) reload(node *peersample.Node) (needRestart []string, _ error) {
 	var next reading
 	done, late := make(chan error, 1), time.After(readTime)
 	select {
@@ -60,7 +63,7 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 		return nil, errSlowFiles
 	}
 	go func() {
-		done <- r.read(&next)
+		done <- r.read(node, &next)
 		<-r.reading
 	}()
 	select {
@@ -74,6 +77,11 @@ func (r *reloader) reload() (needRestart []string, _ error) {
 	if err := next.apply(); err != nil {
 		return nil, err
 	}
+	// Files that have not changed these must not undo the application's SetService.
+	if c := next.daemon.Node; c.ServicePort != r.last.ServicePort || !bytes.Equal(c.ServiceKey, r.last.ServiceKey) {
+		_ = node.SetService(c.ServicePort, c.ServiceKey) // load has checked the key
+	}
+	r.last = next.daemon.Node
 	r.level.Set(next.level)
 	if next.needRestart != nil {
 		r.log.Warn("some changes wait for a restart", "settings", strings.Join(next.needRestart, ", "))
@@ -89,8 +97,8 @@ type reading struct {
 	apply       func() error
 }
 
-// read fills in next, and changes nothing else. It refuses what "check" would, in the same words.
-func (r *reloader) read(next *reading) (err error) {
+// read fills in next, and changes nothing else. With apply it refuses what "check" would, in the same words.
+func (r *reloader) read(node *peersample.Node, next *reading) (err error) {
 	if next.configuration, err = r.from.load(); err != nil {
 		return err
 	}
@@ -104,6 +112,6 @@ func (r *reloader) read(next *reading) (err error) {
 		}
 		next.needRestart = append(next.needRestart, k.key)
 	}
-	next.apply, err = r.node.PrepareReload(next.daemon.Node)
+	next.apply, err = node.PrepareReload(next.daemon.Node)
 	return err
 }

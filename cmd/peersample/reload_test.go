@@ -3,13 +3,17 @@
 package main
 
 import (
+	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 )
 
@@ -48,6 +52,34 @@ func TestAReloadSaysWhetherTheNetworkVotes(t *testing.T) {
 		_, err = c.nodes[0].Reload(t.Context())
 		check(t, err)
 	}
+}
+
+func TestTheServiceChangesByAReloadOrByACallThatNoOtherReloadUndoes(t *testing.T) {
+	t.Parallel()
+	c, own := newCluster(t), tempFile(t, "service-port = 1")
+	c.prepare = func(cmd *exec.Cmd) {
+		at := slices.Index(cmd.Args, "--service-port")
+		cmd.Args = slices.Delete(cmd.Args, at, at+4)
+	}
+	c.grow(1, "--config", own)
+	p := c.nodes[0]
+	reload := func(text, want string) {
+		t.Helper()
+		writeFile(t, own, text)
+		needRestart, _ := p.Reload(t.Context())
+		s, err := p.Status(t.Context())
+		if got := fmt.Sprint(s.GetServicePort(), " ", s.GetServiceKey()); err != nil || got != want || needRestart != nil {
+			t.Errorf("after %q it publishes %q, and a restart is needed for %v; error %v", text, got, needRestart, err)
+		}
+	}
+	reload("service-port = 2\nservice-key = 'bb'", "2 bb")
+	reload("service-port = 3\nservice-key = 'cc'\nasmap = '"+c.binary+"'", "2 bb")
+	check(t, p.SetService(t.Context(), 4, []byte{0xdd}))
+	if err := p.SetService(t.Context(), 5, make([]byte, 65)); !errors.Is(err, peersample.ErrInvalidRequest) {
+		t.Errorf("a key of 65 bytes: %v", err)
+	}
+	reload("service-port = 2\nservice-key = 'bb'\nmin-prefixes = 9", "4 dd")
+	reload("service-port = 1", "1 ")
 }
 
 func TestHangupAppliesEverythingOrNothing(t *testing.T) {

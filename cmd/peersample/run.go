@@ -19,7 +19,7 @@ func newRun() *cobra.Command {
 		Use:   "run",
 		Short: "Join a network and serve samples on the local API",
 		Long: "Join a network and serve samples on the local API, until SIGINT or SIGTERM.\n" +
-			"SIGHUP or \"peersample reload\" reads the files again, and applies the floor, the seeds, the AS maps and the log level.\n\n" + sourcesHelp,
+			"SIGHUP or \"peersample reload\" reads the files again, and applies the floor, the seeds, the AS maps, the service port and key, and the log level.\n\n" + sourcesHelp,
 		Example: "  peersample run --network-file tessellate.toml --service-port 9651\n" +
 			"  peersample run --network test --private --listen 127.2.0.1:7946 --seed 127.1.0.1:7946 --state node2",
 		Args:              cobra.NoArgs,
@@ -50,11 +50,8 @@ func newRun() *cobra.Command {
 		options := config.daemon
 		options.Node.Logger = log
 		options.Hangups = hangups
-		readings := make(chan struct{}, maxReadings)
-		options.Reload = func(node *peersample.Node) ([]string, error) {
-			r := reloader{from: from, started: config.settings, node: node, level: level, log: log, reading: readings}
-			return r.reload()
-		}
+		r := reloader{from: from, started: config.settings, last: options.Node, level: level, log: log, reading: make(chan struct{}, maxReadings)}
+		options.Reload = r.reload
 		options.Attend = func(ctx context.Context, node *peersample.Node) {
 			feedWatchdog(ctx, func() time.Duration { return node.Status().LastStep }, log)
 		}

@@ -9,6 +9,8 @@ import (
 	"math"
 	"reflect"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/spf13/pflag"
 
@@ -31,8 +33,8 @@ type settings struct {
 	State            string  `toml:"state"`
 	API              string  `toml:"api"`
 	Metrics          string  `toml:"metrics"`
-	ServicePort      int     `toml:"service-port"`
-	ServiceKey       string  `toml:"service-key"`
+	ServicePort      int     `toml:"service-port" reload:"yes"`
+	ServiceKey       string  `toml:"service-key" reload:"yes"`
 	NotServing       bool    `toml:"not-serving"`
 	Standby          bool    `toml:"standby"`
 	IgnorePublishers bool    `toml:"ignore-publishers"`
@@ -142,6 +144,9 @@ type configuration struct {
 // check reports every bad setting at once.
 // Shipped is the last file that gave a serial or publishers, and ownSeeds are those from all other sources.
 func (s settings) check(shipped layer, ownSeeds []string) (configuration, error) {
+	if err := s.checkQuotes(); err != nil {
+		return configuration{}, err
+	}
 	s.fillDefaults()
 	var faults []error
 	key, err := hex.DecodeString(strings.TrimPrefix(strings.ToLower(strings.TrimSpace(s.ServiceKey)), "0x"))
@@ -206,6 +211,23 @@ func (s settings) check(shipped layer, ownSeeds []string) (configuration, error)
 	faults = append(faults, config.Validate())
 	options := daemon.Options{Node: config, API: s.API, Metrics: s.Metrics}
 	return configuration{s, options, level}, errors.Join(faults...)
+}
+
+// checkQuotes refuses a value that still has its quotes. Docker's --env-file keeps them, as does a list of
+// arguments that no shell reads, and the node would join another network or make a new key in another folder.
+func (s *settings) checkQuotes() error {
+	for _, k := range allSettings {
+		texts, _ := k.in(s).Interface().([]string)
+		if k.kind == reflect.String {
+			texts = []string{k.in(s).String()}
+		}
+		for _, text := range texts {
+			if first, _ := utf8.DecodeRuneInString(text); unicode.Is(unicode.Quotation_Mark, first) {
+				return fmt.Errorf("%s is %s: leave out the quotes, which have become part of the value", k.key, text)
+			}
+		}
+	}
+	return nil
 }
 
 // fillDefaults replaces each zero that stands for a default, so that "check" prints

@@ -45,7 +45,7 @@ func follow(ctx context.Context, h host.Host, source peersample.NeighbourSource)
 }
 
 // gate shares out places among those who dial h. Keep the host's own limits well above that number.
-func gate(h host.Host, places int, node *peersample.Node) {
+func gate(h host.Host, places int, node peersample.Grouper) {
 	gate := peersample.NewInboundGate(places, node)
 	var leaves sync.Map
 	h.Network().Notify(&network.NotifyBundle{

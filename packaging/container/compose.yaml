@@ -1,4 +1,4 @@
-# Put your network's file in ./network/network.toml, readable by all, then:
+# Put your network's file in ./network/network.toml, and any AS map that it names beside it, readable by all, then:
 #   docker compose up -d
 #   docker compose exec peersample peersample status
 # After replacing that file:

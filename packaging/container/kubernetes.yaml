@@ -2,6 +2,10 @@
 #   kubectl create configmap peersample-network --from-file=network.toml
 #   kubectl apply -f kubernetes.yaml
 # After changing the ConfigMap: kubectl rollout restart statefulset/validator
+#
+# An AS map is too large for a ConfigMap, so the sidecar's image must have it:
+#   FROM peersample
+#   COPY --chmod=644 ip_asn.map /maps/
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -29,6 +33,8 @@ spec:
           image: registry.example.org/peersample
           restartPolicy: Always # starts before the application, and stops after it
           env:
+            # If network.toml has no asmap, leave this out. If it has next-asmap, add PEERSAMPLE_NEXT_ASMAP.
+            - {name: PEERSAMPLE_ASMAP, value: /maps/ip_asn.map}
             - {name: PEERSAMPLE_SERVICE_PORT, value: "9651"}
             - {name: PEERSAMPLE_METRICS, value: "127.0.0.1:9946"}
           ports:

@@ -32,6 +32,7 @@ export class Client {
   readonly #daemon: Daemon;
   readonly #reply = new Revision();
   readonly #switches = new Revision();
+  readonly #settings = new Revision();
   /** The daemon answers a sample at once, so more connections would gain nothing. */
   readonly #samples = new Turns();
   #openPolls = 0;
@@ -151,6 +152,15 @@ export class Client {
   async setServing(serving: boolean, { expiresInMs, signal }: types.Change = {}): Promise<void> {
     const change: api.SetServingRequestJson = { serving, expiresIn: messages.encodeDuration(expiresInMs) };
     await this.#daemon.change("SetServing", this.#switches, change, signal);
+  }
+
+  /**
+   * Replaces the node's service port and key together, as at a fork. Peers may have the old pair for 30 s more.
+   * A daemon that restarts goes by its settings again, so change those too.
+   */
+  async setService({ port, key, signal }: types.Service): Promise<void> {
+    const change: api.SetServiceRequestJson = { servicePort: port, serviceKey: typeof key === "string" ? key : Buffer.from(key).toString("hex") };
+    await this.#daemon.change("SetService", this.#settings, change, signal);
   }
 
   /** Ends all calls and streams. They, and later ones, fail with an `AbortError`. The daemon keeps running. */

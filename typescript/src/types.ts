@@ -51,6 +51,14 @@ export interface Change extends Cancellable {
   expiresInMs?: number;
 }
 
+/** What a node tells its peers of its application. */
+export interface Service extends Cancellable {
+  /** Zero means none. */
+  port: number;
+  /** Up to 64 bytes. A string is hex, as in a `Peer`. */
+  key: Uint8Array | string;
+}
+
 /** A peer that has proved its address and key. */
 export interface Peer {
   /** Its Ed25519 public key, in hex. */

@@ -113,3 +113,16 @@ test("two clients can change the switches by turns", async () => {
     await assert.rejects(client.setStandby(false, { expiresInMs: -1 }), { code: "invalid_argument" });
   }
 });
+
+test("a new service port and key reach another node together", async () => {
+  const client = new Client(other);
+  await assert.rejects(client.setService({ port: 1, key: "no hex" }), { code: "invalid_argument" });
+  await client.setService({ port: 7000, key: new Uint8Array([0xca, 0xfe]) });
+  await client.setService({ port: 7000, key: "cafe" });
+  for await (const { round } of new Client(address).rounds({ count })) {
+    const peer = round?.peers.find((p) => p.serviceKey === "cafe" || p.serviceAddress?.endsWith(":7000"));
+    if (!peer) continue;
+    assert.deepEqual([peer.serviceKey, peer.serviceAddress?.split(":")[1]], ["cafe", "7000"]);
+    break;
+  }
+});

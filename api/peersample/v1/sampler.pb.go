@@ -2261,10 +2261,15 @@ type StatusResponse struct {
 	// Whether the UDP socket has been found full in the last 30 s.
 	Overflowing bool `protobuf:"varint,29,opt,name=overflowing,proto3" json:"overflowing,omitempty"`
 	// What it publishes of its application: the port or zero, and the key in hex.
-	ServicePort   uint32 `protobuf:"varint,30,opt,name=service_port,json=servicePort,proto3" json:"service_port,omitempty"`
-	ServiceKey    string `protobuf:"bytes,31,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ServicePort uint32 `protobuf:"varint,30,opt,name=service_port,json=servicePort,proto3" json:"service_port,omitempty"`
+	ServiceKey  string `protobuf:"bytes,31,opt,name=service_key,json=serviceKey,proto3" json:"service_key,omitempty"`
+	// Up to 8 senders of over 50 packets a second in the last 10 to 20 s, the loudest first. Only a packet
+	// that proves its address counts, so a forger can put nobody here.
+	Loudest []*Sender `protobuf:"bytes,73,rep,name=loudest,proto3" json:"loudest,omitempty"`
+	// The packets a second in that time which proved none: junk, first calls, and any that are forged. Replies are left out.
+	UnprovenPerSecond int32 `protobuf:"varint,74,opt,name=unproven_per_second,json=unprovenPerSecond,proto3" json:"unproven_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -2591,6 +2596,74 @@ func (x *StatusResponse) GetServiceKey() string {
 	return ""
 }
 
+func (x *StatusResponse) GetLoudest() []*Sender {
+	if x != nil {
+		return x.Loudest
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetUnprovenPerSecond() int32 {
+	if x != nil {
+		return x.UnprovenPerSecond
+	}
+	return 0
+}
+
+type Sender struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An address such as 192.0.2.1/32, an IPv6 /64, or a whole prefix whose addresses are loud together.
+	Source string `protobuf:"bytes,1,opt,name=source,proto3" json:"source,omitempty"`
+	// Packets that the node has read, estimated from a random few.
+	PerSecond     int32 `protobuf:"varint,2,opt,name=per_second,json=perSecond,proto3" json:"per_second,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sender) Reset() {
+	*x = Sender{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sender) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sender) ProtoMessage() {}
+
+func (x *Sender) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sender.ProtoReflect.Descriptor instead.
+func (*Sender) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Sender) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *Sender) GetPerSecond() int32 {
+	if x != nil {
+		return x.PerSecond
+	}
+	return 0
+}
+
 // How the node takes part in votes.
 type Polling struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2612,7 +2685,7 @@ type Polling struct {
 
 func (x *Polling) Reset() {
 	*x = Polling{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2697,7 @@ func (x *Polling) String() string {
 func (*Polling) ProtoMessage() {}
 
 func (x *Polling) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[30]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2710,7 @@ func (x *Polling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Polling.ProtoReflect.Descriptor instead.
 func (*Polling) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{30}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Polling) GetAnswering() bool {
@@ -2705,7 +2778,7 @@ type Warnings struct {
 
 func (x *Warnings) Reset() {
 	*x = Warnings{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2790,7 @@ func (x *Warnings) String() string {
 func (*Warnings) ProtoMessage() {}
 
 func (x *Warnings) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[31]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2803,7 @@ func (x *Warnings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warnings.ProtoReflect.Descriptor instead.
 func (*Warnings) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{31}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Warnings) GetFloorTooLow() bool {
@@ -2799,7 +2872,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2884,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[32]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2897,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{32}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Seed) GetName() string {
@@ -2865,7 +2938,7 @@ type CensusRequest struct {
 
 func (x *CensusRequest) Reset() {
 	*x = CensusRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2950,7 @@ func (x *CensusRequest) String() string {
 func (*CensusRequest) ProtoMessage() {}
 
 func (x *CensusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[33]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2963,7 @@ func (x *CensusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusRequest.ProtoReflect.Descriptor instead.
 func (*CensusRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{33}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CensusRequest) GetIncludeSightings() bool {
@@ -2963,7 +3036,7 @@ type CensusResponse struct {
 
 func (x *CensusResponse) Reset() {
 	*x = CensusResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3048,7 @@ func (x *CensusResponse) String() string {
 func (*CensusResponse) ProtoMessage() {}
 
 func (x *CensusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[34]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3061,7 @@ func (x *CensusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CensusResponse.ProtoReflect.Descriptor instead.
 func (*CensusResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{34}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CensusResponse) GetServing() bool {
@@ -3242,7 +3315,7 @@ type Known struct {
 
 func (x *Known) Reset() {
 	*x = Known{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3327,7 @@ func (x *Known) String() string {
 func (*Known) ProtoMessage() {}
 
 func (x *Known) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[35]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3340,7 @@ func (x *Known) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Known.ProtoReflect.Descriptor instead.
 func (*Known) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{35}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Known) GetPrefixes() []byte {
@@ -3300,7 +3373,7 @@ type FileShare struct {
 
 func (x *FileShare) Reset() {
 	*x = FileShare{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3385,7 @@ func (x *FileShare) String() string {
 func (*FileShare) ProtoMessage() {}
 
 func (x *FileShare) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[36]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3398,7 @@ func (x *FileShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileShare.ProtoReflect.Descriptor instead.
 func (*FileShare) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{36}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *FileShare) GetKind() string {
@@ -3390,7 +3463,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +3475,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[37]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +3488,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{37}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Holder) GetAsn() uint32 {
@@ -3514,7 +3587,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3526,7 +3599,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[38]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3539,7 +3612,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{38}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Signals) GetFlood() bool {
@@ -3604,7 +3677,7 @@ type Reading struct {
 
 func (x *Reading) Reset() {
 	*x = Reading{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3616,7 +3689,7 @@ func (x *Reading) String() string {
 func (*Reading) ProtoMessage() {}
 
 func (x *Reading) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[39]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3629,7 +3702,7 @@ func (x *Reading) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reading.ProtoReflect.Descriptor instead.
 func (*Reading) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{39}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Reading) GetSecondsAgo() int32 {
@@ -3673,7 +3746,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3685,7 +3758,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[40]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3698,7 +3771,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{40}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sighting) GetAddress() string {
@@ -3766,7 +3839,7 @@ type SetServingRequest struct {
 
 func (x *SetServingRequest) Reset() {
 	*x = SetServingRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3778,7 +3851,7 @@ func (x *SetServingRequest) String() string {
 func (*SetServingRequest) ProtoMessage() {}
 
 func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[41]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3791,7 +3864,7 @@ func (x *SetServingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingRequest.ProtoReflect.Descriptor instead.
 func (*SetServingRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{41}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetServingRequest) GetServing() bool {
@@ -3825,7 +3898,7 @@ type SetServingResponse struct {
 
 func (x *SetServingResponse) Reset() {
 	*x = SetServingResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3837,7 +3910,7 @@ func (x *SetServingResponse) String() string {
 func (*SetServingResponse) ProtoMessage() {}
 
 func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[42]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3850,7 +3923,7 @@ func (x *SetServingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServingResponse.ProtoReflect.Descriptor instead.
 func (*SetServingResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{42}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetServingResponse) GetRevision() uint64 {
@@ -3875,7 +3948,7 @@ type SetStandbyRequest struct {
 
 func (x *SetStandbyRequest) Reset() {
 	*x = SetStandbyRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +3960,7 @@ func (x *SetStandbyRequest) String() string {
 func (*SetStandbyRequest) ProtoMessage() {}
 
 func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[43]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +3973,7 @@ func (x *SetStandbyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyRequest.ProtoReflect.Descriptor instead.
 func (*SetStandbyRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{43}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetStandbyRequest) GetStandby() bool {
@@ -3934,7 +4007,7 @@ type SetStandbyResponse struct {
 
 func (x *SetStandbyResponse) Reset() {
 	*x = SetStandbyResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4019,7 @@ func (x *SetStandbyResponse) String() string {
 func (*SetStandbyResponse) ProtoMessage() {}
 
 func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[44]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4032,7 @@ func (x *SetStandbyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStandbyResponse.ProtoReflect.Descriptor instead.
 func (*SetStandbyResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{44}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetStandbyResponse) GetRevision() uint64 {
@@ -3967,6 +4040,229 @@ func (x *SetStandbyResponse) GetRevision() uint64 {
 		return *x.Revision
 	}
 	return 0
+}
+
+type SetServiceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are required. Zero, and an empty key, mean none. The key is in hex, and has up to 64 bytes.
+	ServicePort *uint32 `protobuf:"varint,1,opt,name=service_port,json=servicePort,proto3,oneof" json:"service_port,omitempty"`
+	ServiceKey  *string `protobuf:"bytes,2,opt,name=service_key,json=serviceKey,proto3,oneof" json:"service_key,omitempty"`
+	// Orders changes, with those of the settings: see SamplerService.
+	IfRevision    *uint64 `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetServiceRequest) Reset() {
+	*x = SetServiceRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetServiceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetServiceRequest) ProtoMessage() {}
+
+func (x *SetServiceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetServiceRequest.ProtoReflect.Descriptor instead.
+func (*SetServiceRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *SetServiceRequest) GetServicePort() uint32 {
+	if x != nil && x.ServicePort != nil {
+		return *x.ServicePort
+	}
+	return 0
+}
+
+func (x *SetServiceRequest) GetServiceKey() string {
+	if x != nil && x.ServiceKey != nil {
+		return *x.ServiceKey
+	}
+	return ""
+}
+
+func (x *SetServiceRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+type SetServiceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The if_revision for the next change.
+	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetServiceResponse) Reset() {
+	*x = SetServiceResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetServiceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetServiceResponse) ProtoMessage() {}
+
+func (x *SetServiceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetServiceResponse.ProtoReflect.Descriptor instead.
+func (*SetServiceResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *SetServiceResponse) GetRevision() uint64 {
+	if x != nil && x.Revision != nil {
+		return *x.Revision
+	}
+	return 0
+}
+
+type GroupingRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also send a piece of the AS map's file, from this byte on.
+	AsmapOffset   *uint32 `protobuf:"varint,1,opt,name=asmap_offset,json=asmapOffset,proto3,oneof" json:"asmap_offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupingRequest) Reset() {
+	*x = GroupingRequest{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupingRequest) ProtoMessage() {}
+
+func (x *GroupingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupingRequest.ProtoReflect.Descriptor instead.
+func (*GroupingRequest) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *GroupingRequest) GetAsmapOffset() uint32 {
+	if x != nil && x.AsmapOffset != nil {
+		return *x.AsmapOffset
+	}
+	return 0
+}
+
+type GroupingResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lengths of a prefix.
+	Ipv4Bits int32 `protobuf:"varint,1,opt,name=ipv4_bits,json=ipv4Bits,proto3" json:"ipv4_bits,omitempty"`
+	Ipv6Bits int32 `protobuf:"varint,2,opt,name=ipv6_bits,json=ipv6Bits,proto3" json:"ipv6_bits,omitempty"`
+	// The hash of the AS map in force, in hex, or empty if there is none.
+	AsmapSha256 string `protobuf:"bytes,3,opt,name=asmap_sha256,json=asmapSha256,proto3" json:"asmap_sha256,omitempty"`
+	// Up to 512 KiB, and empty at the file's end. Check the whole against the hash, since the map may change meanwhile.
+	AsmapPiece    []byte `protobuf:"bytes,4,opt,name=asmap_piece,json=asmapPiece,proto3" json:"asmap_piece,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupingResponse) Reset() {
+	*x = GroupingResponse{}
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupingResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupingResponse) ProtoMessage() {}
+
+func (x *GroupingResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupingResponse.ProtoReflect.Descriptor instead.
+func (*GroupingResponse) Descriptor() ([]byte, []int) {
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *GroupingResponse) GetIpv4Bits() int32 {
+	if x != nil {
+		return x.Ipv4Bits
+	}
+	return 0
+}
+
+func (x *GroupingResponse) GetIpv6Bits() int32 {
+	if x != nil {
+		return x.Ipv6Bits
+	}
+	return 0
+}
+
+func (x *GroupingResponse) GetAsmapSha256() string {
+	if x != nil {
+		return x.AsmapSha256
+	}
+	return ""
+}
+
+func (x *GroupingResponse) GetAsmapPiece() []byte {
+	if x != nil {
+		return x.AsmapPiece
+	}
+	return nil
 }
 
 type ReloadRequest struct {
@@ -3979,7 +4275,7 @@ type ReloadRequest struct {
 
 func (x *ReloadRequest) Reset() {
 	*x = ReloadRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3991,7 +4287,7 @@ func (x *ReloadRequest) String() string {
 func (*ReloadRequest) ProtoMessage() {}
 
 func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[45]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4004,7 +4300,7 @@ func (x *ReloadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadRequest.ProtoReflect.Descriptor instead.
 func (*ReloadRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{45}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReloadRequest) GetIfRevision() uint64 {
@@ -4026,7 +4322,7 @@ type ReloadResponse struct {
 
 func (x *ReloadResponse) Reset() {
 	*x = ReloadResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4038,7 +4334,7 @@ func (x *ReloadResponse) String() string {
 func (*ReloadResponse) ProtoMessage() {}
 
 func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[46]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4051,7 +4347,7 @@ func (x *ReloadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReloadResponse.ProtoReflect.Descriptor instead.
 func (*ReloadResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{46}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReloadResponse) GetNeedRestart() []string {
@@ -4084,7 +4380,7 @@ type SetMinPrefixesRequest struct {
 
 func (x *SetMinPrefixesRequest) Reset() {
 	*x = SetMinPrefixesRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4392,7 @@ func (x *SetMinPrefixesRequest) String() string {
 func (*SetMinPrefixesRequest) ProtoMessage() {}
 
 func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[47]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4405,7 @@ func (x *SetMinPrefixesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesRequest.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{47}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetMinPrefixesRequest) GetMinPrefixes() int32 {
@@ -4150,7 +4446,7 @@ type SetMinPrefixesResponse struct {
 
 func (x *SetMinPrefixesResponse) Reset() {
 	*x = SetMinPrefixesResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4458,7 @@ func (x *SetMinPrefixesResponse) String() string {
 func (*SetMinPrefixesResponse) ProtoMessage() {}
 
 func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[48]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4471,7 @@ func (x *SetMinPrefixesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMinPrefixesResponse.ProtoReflect.Descriptor instead.
 func (*SetMinPrefixesResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{48}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetMinPrefixesResponse) GetRevision() uint64 {
@@ -4213,7 +4509,7 @@ type NetworkFile struct {
 
 func (x *NetworkFile) Reset() {
 	*x = NetworkFile{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4225,7 +4521,7 @@ func (x *NetworkFile) String() string {
 func (*NetworkFile) ProtoMessage() {}
 
 func (x *NetworkFile) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[49]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4238,7 +4534,7 @@ func (x *NetworkFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkFile.ProtoReflect.Descriptor instead.
 func (*NetworkFile) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{49}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *NetworkFile) GetDigest() string {
@@ -4327,7 +4623,7 @@ type PublishRequest struct {
 
 func (x *PublishRequest) Reset() {
 	*x = PublishRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4339,7 +4635,7 @@ func (x *PublishRequest) String() string {
 func (*PublishRequest) ProtoMessage() {}
 
 func (x *PublishRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[50]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4352,7 +4648,7 @@ func (x *PublishRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishRequest.ProtoReflect.Descriptor instead.
 func (*PublishRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{50}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PublishRequest) GetFile() []byte {
@@ -4393,7 +4689,7 @@ type PublishResponse struct {
 
 func (x *PublishResponse) Reset() {
 	*x = PublishResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4701,7 @@ func (x *PublishResponse) String() string {
 func (*PublishResponse) ProtoMessage() {}
 
 func (x *PublishResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[51]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4714,7 @@ func (x *PublishResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublishResponse.ProtoReflect.Descriptor instead.
 func (*PublishResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{51}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PublishResponse) GetRevision() uint64 {
@@ -4438,7 +4734,7 @@ type ResetReachRequest struct {
 
 func (x *ResetReachRequest) Reset() {
 	*x = ResetReachRequest{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4746,7 @@ func (x *ResetReachRequest) String() string {
 func (*ResetReachRequest) ProtoMessage() {}
 
 func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[52]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4759,7 @@ func (x *ResetReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachRequest.ProtoReflect.Descriptor instead.
 func (*ResetReachRequest) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{52}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ResetReachRequest) GetIfRevision() uint64 {
@@ -4483,7 +4779,7 @@ type ResetReachResponse struct {
 
 func (x *ResetReachResponse) Reset() {
 	*x = ResetReachResponse{}
-	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4791,7 @@ func (x *ResetReachResponse) String() string {
 func (*ResetReachResponse) ProtoMessage() {}
 
 func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_peersample_v1_sampler_proto_msgTypes[53]
+	mi := &file_peersample_v1_sampler_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4804,7 @@ func (x *ResetReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResetReachResponse.ProtoReflect.Descriptor instead.
 func (*ResetReachResponse) Descriptor() ([]byte, []int) {
-	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{53}
+	return file_peersample_v1_sampler_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ResetReachResponse) GetRevision() uint64 {
@@ -4681,7 +4977,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x10WaitReadyRequest\x123\n" +
 	"\atimeout\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\atimeout\"\x13\n" +
 	"\x11WaitReadyResponse\"\x0f\n" +
-	"\rStatusRequest\"\x89\x0e\n" +
+	"\rStatusRequest\"\xea\x0e\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x126\n" +
@@ -4727,11 +5023,17 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\voverflowing\x18\x1d \x01(\bR\voverflowing\x12!\n" +
 	"\fservice_port\x18\x1e \x01(\rR\vservicePort\x12\x1f\n" +
 	"\vservice_key\x18\x1f \x01(\tR\n" +
-	"serviceKey\x1a;\n" +
+	"serviceKey\x12/\n" +
+	"\aloudest\x18I \x03(\v2\x15.peersample.v1.SenderR\aloudest\x12.\n" +
+	"\x13unproven_per_second\x18J \x01(\x05R\x11unprovenPerSecond\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x13\n" +
-	"\x11_seating_prefixesJ\x04\b\x11\x10\x12\"\xda\x01\n" +
+	"\x11_seating_prefixesJ\x04\b\x11\x10\x12\"?\n" +
+	"\x06Sender\x12\x16\n" +
+	"\x06source\x18\x01 \x01(\tR\x06source\x12\x1d\n" +
+	"\n" +
+	"per_second\x18\x02 \x01(\x05R\tperSecond\"\xda\x01\n" +
 	"\aPolling\x12\x1c\n" +
 	"\tanswering\x18\x01 \x01(\bR\tanswering\x12#\n" +
 	"\rnetwork_votes\x18\x02 \x01(\bR\fnetworkVotes\x12\x18\n" +
@@ -4869,7 +5171,28 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\f_if_revision\"B\n" +
 	"\x12SetStandbyResponse\x12\x1f\n" +
 	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"E\n" +
+	"\t_revision\"\xb8\x01\n" +
+	"\x11SetServiceRequest\x12&\n" +
+	"\fservice_port\x18\x01 \x01(\rH\x00R\vservicePort\x88\x01\x01\x12$\n" +
+	"\vservice_key\x18\x02 \x01(\tH\x01R\n" +
+	"serviceKey\x88\x01\x01\x12$\n" +
+	"\vif_revision\x18\x03 \x01(\x04H\x02R\n" +
+	"ifRevision\x88\x01\x01B\x0f\n" +
+	"\r_service_portB\x0e\n" +
+	"\f_service_keyB\x0e\n" +
+	"\f_if_revision\"B\n" +
+	"\x12SetServiceResponse\x12\x1f\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
+	"\t_revision\"J\n" +
+	"\x0fGroupingRequest\x12&\n" +
+	"\fasmap_offset\x18\x01 \x01(\rH\x00R\vasmapOffset\x88\x01\x01B\x0f\n" +
+	"\r_asmap_offset\"\x90\x01\n" +
+	"\x10GroupingResponse\x12\x1b\n" +
+	"\tipv4_bits\x18\x01 \x01(\x05R\bipv4Bits\x12\x1b\n" +
+	"\tipv6_bits\x18\x02 \x01(\x05R\bipv6Bits\x12!\n" +
+	"\fasmap_sha256\x18\x03 \x01(\tR\vasmapSha256\x12\x1f\n" +
+	"\vasmap_piece\x18\x04 \x01(\fR\n" +
+	"asmapPiece\"E\n" +
 	"\rReloadRequest\x12$\n" +
 	"\vif_revision\x18\x01 \x01(\x04H\x00R\n" +
 	"ifRevision\x88\x01\x01B\x0e\n" +
@@ -4923,7 +5246,7 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x1aREFUSAL_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cREFUSAL_REASON_TOO_FEW_PEERS\x10\x01\x12\x1e\n" +
 	"\x1aREFUSAL_REASON_CATCHING_UP\x10\x02\x12\x1a\n" +
-	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xc1\v\n" +
+	"\x16REFUSAL_REASON_CUT_OFF\x10\x032\xe1\f\n" +
 	"\x0eSamplerService\x12E\n" +
 	"\x06Sample\x12\x1c.peersample.v1.SampleRequest\x1a\x1d.peersample.v1.SampleResponse\x12Y\n" +
 	"\fStreamRounds\x12\".peersample.v1.StreamRoundsRequest\x1a#.peersample.v1.StreamRoundsResponse0\x01\x12e\n" +
@@ -4934,7 +5257,10 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\n" +
 	"SetServing\x12 .peersample.v1.SetServingRequest\x1a!.peersample.v1.SetServingResponse\x12Q\n" +
 	"\n" +
-	"SetStandby\x12 .peersample.v1.SetStandbyRequest\x1a!.peersample.v1.SetStandbyResponse\x12]\n" +
+	"SetStandby\x12 .peersample.v1.SetStandbyRequest\x1a!.peersample.v1.SetStandbyResponse\x12Q\n" +
+	"\n" +
+	"SetService\x12 .peersample.v1.SetServiceRequest\x1a!.peersample.v1.SetServiceResponse\x12K\n" +
+	"\bGrouping\x12\x1e.peersample.v1.GroupingRequest\x1a\x1f.peersample.v1.GroupingResponse\x12]\n" +
 	"\x0eSetMinPrefixes\x12$.peersample.v1.SetMinPrefixesRequest\x1a%.peersample.v1.SetMinPrefixesResponse\x12H\n" +
 	"\aPublish\x12\x1d.peersample.v1.PublishRequest\x1a\x1e.peersample.v1.PublishResponse\x12Q\n" +
 	"\n" +
@@ -4960,7 +5286,7 @@ func file_peersample_v1_sampler_proto_rawDescGZIP() []byte {
 }
 
 var file_peersample_v1_sampler_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_peersample_v1_sampler_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_peersample_v1_sampler_proto_goTypes = []any{
 	(RefusalReason)(0),               // 0: peersample.v1.RefusalReason
 	(*SampleRequest)(nil),            // 1: peersample.v1.SampleRequest
@@ -4993,135 +5319,145 @@ var file_peersample_v1_sampler_proto_goTypes = []any{
 	(*WaitReadyResponse)(nil),        // 28: peersample.v1.WaitReadyResponse
 	(*StatusRequest)(nil),            // 29: peersample.v1.StatusRequest
 	(*StatusResponse)(nil),           // 30: peersample.v1.StatusResponse
-	(*Polling)(nil),                  // 31: peersample.v1.Polling
-	(*Warnings)(nil),                 // 32: peersample.v1.Warnings
-	(*Seed)(nil),                     // 33: peersample.v1.Seed
-	(*CensusRequest)(nil),            // 34: peersample.v1.CensusRequest
-	(*CensusResponse)(nil),           // 35: peersample.v1.CensusResponse
-	(*Known)(nil),                    // 36: peersample.v1.Known
-	(*FileShare)(nil),                // 37: peersample.v1.FileShare
-	(*Holder)(nil),                   // 38: peersample.v1.Holder
-	(*Signals)(nil),                  // 39: peersample.v1.Signals
-	(*Reading)(nil),                  // 40: peersample.v1.Reading
-	(*Sighting)(nil),                 // 41: peersample.v1.Sighting
-	(*SetServingRequest)(nil),        // 42: peersample.v1.SetServingRequest
-	(*SetServingResponse)(nil),       // 43: peersample.v1.SetServingResponse
-	(*SetStandbyRequest)(nil),        // 44: peersample.v1.SetStandbyRequest
-	(*SetStandbyResponse)(nil),       // 45: peersample.v1.SetStandbyResponse
-	(*ReloadRequest)(nil),            // 46: peersample.v1.ReloadRequest
-	(*ReloadResponse)(nil),           // 47: peersample.v1.ReloadResponse
-	(*SetMinPrefixesRequest)(nil),    // 48: peersample.v1.SetMinPrefixesRequest
-	(*SetMinPrefixesResponse)(nil),   // 49: peersample.v1.SetMinPrefixesResponse
-	(*NetworkFile)(nil),              // 50: peersample.v1.NetworkFile
-	(*PublishRequest)(nil),           // 51: peersample.v1.PublishRequest
-	(*PublishResponse)(nil),          // 52: peersample.v1.PublishResponse
-	(*ResetReachRequest)(nil),        // 53: peersample.v1.ResetReachRequest
-	(*ResetReachResponse)(nil),       // 54: peersample.v1.ResetReachResponse
-	nil,                              // 55: peersample.v1.StatusResponse.CountersEntry
-	(*timestamppb.Timestamp)(nil),    // 56: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),      // 57: google.protobuf.Duration
+	(*Sender)(nil),                   // 31: peersample.v1.Sender
+	(*Polling)(nil),                  // 32: peersample.v1.Polling
+	(*Warnings)(nil),                 // 33: peersample.v1.Warnings
+	(*Seed)(nil),                     // 34: peersample.v1.Seed
+	(*CensusRequest)(nil),            // 35: peersample.v1.CensusRequest
+	(*CensusResponse)(nil),           // 36: peersample.v1.CensusResponse
+	(*Known)(nil),                    // 37: peersample.v1.Known
+	(*FileShare)(nil),                // 38: peersample.v1.FileShare
+	(*Holder)(nil),                   // 39: peersample.v1.Holder
+	(*Signals)(nil),                  // 40: peersample.v1.Signals
+	(*Reading)(nil),                  // 41: peersample.v1.Reading
+	(*Sighting)(nil),                 // 42: peersample.v1.Sighting
+	(*SetServingRequest)(nil),        // 43: peersample.v1.SetServingRequest
+	(*SetServingResponse)(nil),       // 44: peersample.v1.SetServingResponse
+	(*SetStandbyRequest)(nil),        // 45: peersample.v1.SetStandbyRequest
+	(*SetStandbyResponse)(nil),       // 46: peersample.v1.SetStandbyResponse
+	(*SetServiceRequest)(nil),        // 47: peersample.v1.SetServiceRequest
+	(*SetServiceResponse)(nil),       // 48: peersample.v1.SetServiceResponse
+	(*GroupingRequest)(nil),          // 49: peersample.v1.GroupingRequest
+	(*GroupingResponse)(nil),         // 50: peersample.v1.GroupingResponse
+	(*ReloadRequest)(nil),            // 51: peersample.v1.ReloadRequest
+	(*ReloadResponse)(nil),           // 52: peersample.v1.ReloadResponse
+	(*SetMinPrefixesRequest)(nil),    // 53: peersample.v1.SetMinPrefixesRequest
+	(*SetMinPrefixesResponse)(nil),   // 54: peersample.v1.SetMinPrefixesResponse
+	(*NetworkFile)(nil),              // 55: peersample.v1.NetworkFile
+	(*PublishRequest)(nil),           // 56: peersample.v1.PublishRequest
+	(*PublishResponse)(nil),          // 57: peersample.v1.PublishResponse
+	(*ResetReachRequest)(nil),        // 58: peersample.v1.ResetReachRequest
+	(*ResetReachResponse)(nil),       // 59: peersample.v1.ResetReachResponse
+	nil,                              // 60: peersample.v1.StatusResponse.CountersEntry
+	(*timestamppb.Timestamp)(nil),    // 61: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),      // 62: google.protobuf.Duration
 }
 var file_peersample_v1_sampler_proto_depIdxs = []int32{
 	3,  // 0: peersample.v1.SampleResponse.peers:type_name -> peersample.v1.Peer
-	56, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
-	56, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
-	56, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
+	61, // 1: peersample.v1.SampleResponse.drawn_at:type_name -> google.protobuf.Timestamp
+	61, // 2: peersample.v1.Peer.expires_at:type_name -> google.protobuf.Timestamp
+	61, // 3: peersample.v1.Peer.keep_until:type_name -> google.protobuf.Timestamp
 	0,  // 4: peersample.v1.Refusal.reason:type_name -> peersample.v1.RefusalReason
 	1,  // 5: peersample.v1.StreamRoundsRequest.round:type_name -> peersample.v1.SampleRequest
-	57, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
-	57, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
-	57, // 8: peersample.v1.StreamRoundsRequest.own_interval:type_name -> google.protobuf.Duration
+	62, // 6: peersample.v1.StreamRoundsRequest.interval:type_name -> google.protobuf.Duration
+	62, // 7: peersample.v1.StreamRoundsRequest.ahead:type_name -> google.protobuf.Duration
+	62, // 8: peersample.v1.StreamRoundsRequest.own_interval:type_name -> google.protobuf.Duration
 	2,  // 9: peersample.v1.StreamRoundsResponse.round:type_name -> peersample.v1.SampleResponse
 	4,  // 10: peersample.v1.StreamRoundsResponse.refusal:type_name -> peersample.v1.Refusal
-	56, // 11: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
+	61, // 11: peersample.v1.StreamRoundsResponse.due_at:type_name -> google.protobuf.Timestamp
 	3,  // 12: peersample.v1.StreamNeighboursResponse.peers:type_name -> peersample.v1.Peer
 	4,  // 13: peersample.v1.StreamNeighboursResponse.refusal:type_name -> peersample.v1.Refusal
-	57, // 14: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
+	62, // 14: peersample.v1.PollRequest.timeout:type_name -> google.protobuf.Duration
 	11, // 15: peersample.v1.PollResponse.votes:type_name -> peersample.v1.Vote
-	56, // 16: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
+	61, // 16: peersample.v1.PollResponse.asked_at:type_name -> google.protobuf.Timestamp
 	3,  // 17: peersample.v1.Vote.peer:type_name -> peersample.v1.Peer
 	9,  // 18: peersample.v1.StreamVotesRequest.poll:type_name -> peersample.v1.PollRequest
 	2,  // 19: peersample.v1.StreamVotesResponse.asked:type_name -> peersample.v1.SampleResponse
 	11, // 20: peersample.v1.StreamVotesResponse.arrived:type_name -> peersample.v1.Vote
 	10, // 21: peersample.v1.StreamVotesResponse.result:type_name -> peersample.v1.PollResponse
 	9,  // 22: peersample.v1.StreamPollsRequest.poll:type_name -> peersample.v1.PollRequest
-	57, // 23: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
-	57, // 24: peersample.v1.StreamPollsRequest.behind:type_name -> google.protobuf.Duration
+	62, // 23: peersample.v1.StreamPollsRequest.interval:type_name -> google.protobuf.Duration
+	62, // 24: peersample.v1.StreamPollsRequest.behind:type_name -> google.protobuf.Duration
 	10, // 25: peersample.v1.StreamPollsResponse.result:type_name -> peersample.v1.PollResponse
 	4,  // 26: peersample.v1.StreamPollsResponse.refusal:type_name -> peersample.v1.Refusal
 	11, // 27: peersample.v1.StreamPollsResponse.arrived:type_name -> peersample.v1.Vote
 	4,  // 28: peersample.v1.Failure.refusal:type_name -> peersample.v1.Refusal
 	19, // 29: peersample.v1.Failure.stale:type_name -> peersample.v1.StaleRevision
-	57, // 30: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
+	62, // 30: peersample.v1.SetReplyRequest.expires_in:type_name -> google.protobuf.Duration
 	23, // 31: peersample.v1.SetReplyRequest.ends_takes:type_name -> peersample.v1.CallID
 	26, // 32: peersample.v1.TakeQueriesRequest.answers:type_name -> peersample.v1.Answer
 	23, // 33: peersample.v1.TakeQueriesRequest.call:type_name -> peersample.v1.CallID
 	25, // 34: peersample.v1.TakeQueriesResponse.queries:type_name -> peersample.v1.Query
-	57, // 35: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
+	62, // 35: peersample.v1.WaitReadyRequest.timeout:type_name -> google.protobuf.Duration
 	4,  // 36: peersample.v1.StatusResponse.refusal:type_name -> peersample.v1.Refusal
-	57, // 37: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
-	50, // 38: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
-	33, // 39: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
-	57, // 40: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
-	57, // 41: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
-	31, // 42: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
-	57, // 43: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
-	55, // 44: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
-	32, // 45: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
-	39, // 46: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
-	57, // 47: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
-	38, // 48: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
-	38, // 49: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
-	39, // 50: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
-	40, // 51: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
-	41, // 52: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
-	37, // 53: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
-	36, // 54: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
-	38, // 55: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
-	38, // 56: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
-	57, // 57: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
-	57, // 58: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
-	1,  // 59: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
-	5,  // 60: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
-	7,  // 61: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
-	27, // 62: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
-	29, // 63: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
-	34, // 64: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
-	42, // 65: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
-	44, // 66: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
-	48, // 67: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
-	51, // 68: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
-	53, // 69: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
-	9,  // 70: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
-	12, // 71: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
-	14, // 72: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
-	16, // 73: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
-	20, // 74: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
-	22, // 75: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
-	46, // 76: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
-	2,  // 77: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
-	6,  // 78: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
-	8,  // 79: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
-	28, // 80: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
-	30, // 81: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
-	35, // 82: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
-	43, // 83: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
-	45, // 84: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
-	49, // 85: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
-	52, // 86: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
-	54, // 87: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
-	10, // 88: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
-	13, // 89: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
-	15, // 90: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
-	17, // 91: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
-	21, // 92: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
-	24, // 93: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
-	47, // 94: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
-	77, // [77:95] is the sub-list for method output_type
-	59, // [59:77] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	62, // 37: peersample.v1.StatusResponse.state_age:type_name -> google.protobuf.Duration
+	55, // 38: peersample.v1.StatusResponse.network_file:type_name -> peersample.v1.NetworkFile
+	34, // 39: peersample.v1.StatusResponse.seeds:type_name -> peersample.v1.Seed
+	62, // 40: peersample.v1.StatusResponse.last_seated_age:type_name -> google.protobuf.Duration
+	62, // 41: peersample.v1.StatusResponse.last_stranger_age:type_name -> google.protobuf.Duration
+	32, // 42: peersample.v1.StatusResponse.polling:type_name -> peersample.v1.Polling
+	62, // 43: peersample.v1.StatusResponse.uptime:type_name -> google.protobuf.Duration
+	60, // 44: peersample.v1.StatusResponse.counters:type_name -> peersample.v1.StatusResponse.CountersEntry
+	33, // 45: peersample.v1.StatusResponse.warnings:type_name -> peersample.v1.Warnings
+	40, // 46: peersample.v1.StatusResponse.signals:type_name -> peersample.v1.Signals
+	62, // 47: peersample.v1.StatusResponse.last_step_age:type_name -> google.protobuf.Duration
+	31, // 48: peersample.v1.StatusResponse.loudest:type_name -> peersample.v1.Sender
+	39, // 49: peersample.v1.CensusResponse.top_as:type_name -> peersample.v1.Holder
+	39, // 50: peersample.v1.CensusResponse.top_blocks:type_name -> peersample.v1.Holder
+	40, // 51: peersample.v1.CensusResponse.signals:type_name -> peersample.v1.Signals
+	41, // 52: peersample.v1.CensusResponse.history:type_name -> peersample.v1.Reading
+	42, // 53: peersample.v1.CensusResponse.sightings:type_name -> peersample.v1.Sighting
+	38, // 54: peersample.v1.CensusResponse.files:type_name -> peersample.v1.FileShare
+	37, // 55: peersample.v1.CensusResponse.known:type_name -> peersample.v1.Known
+	39, // 56: peersample.v1.CensusResponse.most_hosts:type_name -> peersample.v1.Holder
+	39, // 57: peersample.v1.CensusResponse.newest:type_name -> peersample.v1.Holder
+	62, // 58: peersample.v1.SetServingRequest.expires_in:type_name -> google.protobuf.Duration
+	62, // 59: peersample.v1.SetStandbyRequest.expires_in:type_name -> google.protobuf.Duration
+	1,  // 60: peersample.v1.SamplerService.Sample:input_type -> peersample.v1.SampleRequest
+	5,  // 61: peersample.v1.SamplerService.StreamRounds:input_type -> peersample.v1.StreamRoundsRequest
+	7,  // 62: peersample.v1.SamplerService.StreamNeighbours:input_type -> peersample.v1.StreamNeighboursRequest
+	27, // 63: peersample.v1.SamplerService.WaitReady:input_type -> peersample.v1.WaitReadyRequest
+	29, // 64: peersample.v1.SamplerService.Status:input_type -> peersample.v1.StatusRequest
+	35, // 65: peersample.v1.SamplerService.Census:input_type -> peersample.v1.CensusRequest
+	43, // 66: peersample.v1.SamplerService.SetServing:input_type -> peersample.v1.SetServingRequest
+	45, // 67: peersample.v1.SamplerService.SetStandby:input_type -> peersample.v1.SetStandbyRequest
+	47, // 68: peersample.v1.SamplerService.SetService:input_type -> peersample.v1.SetServiceRequest
+	49, // 69: peersample.v1.SamplerService.Grouping:input_type -> peersample.v1.GroupingRequest
+	53, // 70: peersample.v1.SamplerService.SetMinPrefixes:input_type -> peersample.v1.SetMinPrefixesRequest
+	56, // 71: peersample.v1.SamplerService.Publish:input_type -> peersample.v1.PublishRequest
+	58, // 72: peersample.v1.SamplerService.ResetReach:input_type -> peersample.v1.ResetReachRequest
+	9,  // 73: peersample.v1.SamplerService.Poll:input_type -> peersample.v1.PollRequest
+	12, // 74: peersample.v1.SamplerService.StreamVotes:input_type -> peersample.v1.StreamVotesRequest
+	14, // 75: peersample.v1.SamplerService.StreamPolls:input_type -> peersample.v1.StreamPollsRequest
+	16, // 76: peersample.v1.SamplerService.SetQuery:input_type -> peersample.v1.SetQueryRequest
+	20, // 77: peersample.v1.SamplerService.SetReply:input_type -> peersample.v1.SetReplyRequest
+	22, // 78: peersample.v1.SamplerService.TakeQueries:input_type -> peersample.v1.TakeQueriesRequest
+	51, // 79: peersample.v1.SamplerService.Reload:input_type -> peersample.v1.ReloadRequest
+	2,  // 80: peersample.v1.SamplerService.Sample:output_type -> peersample.v1.SampleResponse
+	6,  // 81: peersample.v1.SamplerService.StreamRounds:output_type -> peersample.v1.StreamRoundsResponse
+	8,  // 82: peersample.v1.SamplerService.StreamNeighbours:output_type -> peersample.v1.StreamNeighboursResponse
+	28, // 83: peersample.v1.SamplerService.WaitReady:output_type -> peersample.v1.WaitReadyResponse
+	30, // 84: peersample.v1.SamplerService.Status:output_type -> peersample.v1.StatusResponse
+	36, // 85: peersample.v1.SamplerService.Census:output_type -> peersample.v1.CensusResponse
+	44, // 86: peersample.v1.SamplerService.SetServing:output_type -> peersample.v1.SetServingResponse
+	46, // 87: peersample.v1.SamplerService.SetStandby:output_type -> peersample.v1.SetStandbyResponse
+	48, // 88: peersample.v1.SamplerService.SetService:output_type -> peersample.v1.SetServiceResponse
+	50, // 89: peersample.v1.SamplerService.Grouping:output_type -> peersample.v1.GroupingResponse
+	54, // 90: peersample.v1.SamplerService.SetMinPrefixes:output_type -> peersample.v1.SetMinPrefixesResponse
+	57, // 91: peersample.v1.SamplerService.Publish:output_type -> peersample.v1.PublishResponse
+	59, // 92: peersample.v1.SamplerService.ResetReach:output_type -> peersample.v1.ResetReachResponse
+	10, // 93: peersample.v1.SamplerService.Poll:output_type -> peersample.v1.PollResponse
+	13, // 94: peersample.v1.SamplerService.StreamVotes:output_type -> peersample.v1.StreamVotesResponse
+	15, // 95: peersample.v1.SamplerService.StreamPolls:output_type -> peersample.v1.StreamPollsResponse
+	17, // 96: peersample.v1.SamplerService.SetQuery:output_type -> peersample.v1.SetQueryResponse
+	21, // 97: peersample.v1.SamplerService.SetReply:output_type -> peersample.v1.SetReplyResponse
+	24, // 98: peersample.v1.SamplerService.TakeQueries:output_type -> peersample.v1.TakeQueriesResponse
+	52, // 99: peersample.v1.SamplerService.Reload:output_type -> peersample.v1.ReloadResponse
+	80, // [80:100] is the sub-list for method output_type
+	60, // [60:80] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_peersample_v1_sampler_proto_init() }
@@ -5156,8 +5492,7 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[19].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[20].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[29].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[37].OneofWrappers = []any{}
-	file_peersample_v1_sampler_proto_msgTypes[41].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[38].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[42].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[43].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[44].OneofWrappers = []any{}
@@ -5169,13 +5504,17 @@ func file_peersample_v1_sampler_proto_init() {
 	file_peersample_v1_sampler_proto_msgTypes[51].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[52].OneofWrappers = []any{}
 	file_peersample_v1_sampler_proto_msgTypes[53].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[55].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[56].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[57].OneofWrappers = []any{}
+	file_peersample_v1_sampler_proto_msgTypes[58].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_peersample_v1_sampler_proto_rawDesc), len(file_peersample_v1_sampler_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   55,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -62,6 +62,9 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	if votes := describeVotes(s); votes != "" {
 		line("Votes:", "%s", votes)
 	}
+	for _, text := range Senders(s) {
+		line("Loud:", "%s", text)
+	}
 	for _, warning := range describeWarnings(s.GetWarnings()) {
 		line("Warning:", "%s", warning)
 	}
@@ -79,6 +82,17 @@ func Lines(s *pb.StatusResponse) (lines [][2]string) {
 	}
 	line("Node:", "%s on network %q, up %v, version %s", s.GetId(), s.GetNetwork(), seconds(s.GetUptime()), s.GetVersion())
 	return lines
+}
+
+// Senders names the loudest. Every node gets some packets that prove no address, so it tells of those only in a flood.
+func Senders(s *pb.StatusResponse) (texts []string) {
+	for _, sender := range s.GetLoudest() {
+		texts = append(texts, fmt.Sprintf("%s sends %d packets a second", sender.GetSource(), sender.GetPerSecond()))
+	}
+	if rate := s.GetUnprovenPerSecond(); rate > 0 && (s.GetWarnings().GetFlood() || s.GetOverflowing() || texts != nil) {
+		texts = append(texts, fmt.Sprintf("%d packets a second prove no address and may be forged, so nobody is named for them", rate))
+	}
+	return texts
 }
 
 // describeReach quotes no count in a cut, where that rests on a few seconds of draws. The census gives one with its error.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/driver"
 
 	"github.com/tessellate/peersample/internal/host/names"
@@ -27,11 +28,14 @@ type Proposals struct {
 	Mapping portmap.State
 }
 
-// Proposer keeps the proposals current. Each of its methods runs until its ctx ends.
+// Proposer keeps the proposals current. Each method that takes a ctx runs until that ends.
 type Proposer struct {
 	Proposals
 	Driver *driver.Driver
 	Log    *slog.Logger
+	// ServicePort is for functions that the driver's Do runs. Remap tells MapPorts of a new one.
+	ServicePort uint16
+	Remap       clock.Signal
 }
 
 // FollowName keeps up with a name that follows a home line's changing address.
@@ -77,8 +81,21 @@ func chooseOwn(hosts []prefix.Host, family prefix.Family, current, observed pref
 }
 
 // MapPorts keeps the router's ports open, under a name that tells the nodes of one home apart.
-func (p *Proposer) MapPorts(ctx context.Context, name string, servicePort uint16) {
-	portmap.Run(ctx, portmap.Config{Listen: p.Driver.LocalAddr(), ServicePort: servicePort, Name: name, Changed: p.mapped, Unreached: p.unreached})
+func (p *Proposer) MapPorts(ctx context.Context, name string) {
+	portmap.Run(ctx, portmap.Config{Listen: p.Driver.LocalAddr(), ServicePort: p.servicePort, Remap: p.Remap, Name: name, Changed: p.mapped, Unreached: p.unreached})
+}
+
+// SetServicePort has the router forward another. It needs the driver's Do.
+func (p *Proposer) SetServicePort(port uint16) {
+	if port != p.ServicePort {
+		p.ServicePort = port
+		p.Remap.Raise()
+	}
+}
+
+func (p *Proposer) servicePort() (port uint16) {
+	p.Driver.Do(func(*core.Core, core.Instant) { port = p.ServicePort })
+	return port
 }
 
 func (p *Proposer) unreached() (unreached bool) {

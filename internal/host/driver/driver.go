@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/host/loud"
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/seal"
@@ -41,6 +42,8 @@ type Driver struct {
 	// Wakeups counts the loop's steps. TransportErrors counts failed reads, packets that
 	// could not be sent, and queues that could not be opened.
 	Wakeups, TransportErrors atomic.Uint64
+	// Loud is for functions that Do runs.
+	Loud loud.Table
 
 	transport Transport
 	// network is the name of the core's.

@@ -139,6 +139,7 @@ func (l *loop) step(now core.Instant) int {
 		if count > 0 {
 			now = l.Now()
 		}
+		l.overhear(now, l.in[:count])
 		l.receive(now, l.in[:count], keeps)
 		received += count
 		if count < batchSize {

@@ -63,6 +63,8 @@ func (m *mapper) run(ctx context.Context) {
 		}
 		select {
 		case <-time.After(wait):
+			m.release(ctx, m.ports()...)
+		case <-m.config.Remap:
 		case <-ctx.Done():
 			return
 		}
@@ -172,18 +174,24 @@ func (m *mapper) forward(ctx context.Context, r router, p port) (time.Duration, 
 // ports lists the node's own first.
 func (m *mapper) ports() []port {
 	ports := []port{{"UDP", m.config.Listen.Port()}}
-	if service := m.config.ServicePort; service != 0 {
+	if service := m.config.ServicePort(); service != 0 {
 		ports = append(ports, port{"UDP", service}, port{"TCP", service})
 	}
 	return slices.Compact(ports)
 }
 
-// release asks for all the removals at once, so that a slow router gets them in time.
-func (m *mapper) release(ctx context.Context) {
+// release removes the mappings of all but some ports. It asks for all at once, so that a slow router gets them in time.
+func (m *mapper) release(ctx context.Context, keep ...port) {
 	ctx, cancel := context.WithTimeout(ctx, farewell)
 	defer cancel()
 	var removals sync.WaitGroup
 	for key, c := range m.claims {
+		if slices.Contains(keep, key.port) {
+			continue
+		}
+		if keep != nil {
+			delete(m.claims, key)
+		}
 		removals.Go(func() {
 			if c.granted == m.lan.local || c.router.owns(ctx, key.port) {
 				_ = c.router.remove(ctx, key.port) // what stays ends with its lease

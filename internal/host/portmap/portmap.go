@@ -36,8 +36,10 @@ type Config struct {
 	// Listen is the bound address of the node's UDP socket. With a wildcard, the
 	// ports go to the address that faces the gateway.
 	Listen netip.AddrPort
-	// ServicePort is forwarded for both TCP and UDP, unless it is zero.
-	ServicePort uint16
+	// ServicePort is forwarded for both TCP and UDP, unless it is zero. Remap signals that it has changed.
+	// The former port stays open until the next renewal, for the peers that have yet to hear.
+	ServicePort func() uint16
+	Remap       <-chan struct{}
 	// Name tells this node's mappings from other nodes', also after a restart at
 	// another address. Routers keep only about 30 characters of a description.
 	Name string

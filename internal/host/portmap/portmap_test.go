@@ -39,14 +39,18 @@ type home struct {
 	removed []port
 	states  []State
 	stop    func()
+	service uint16
+	remap   chan struct{}
 }
 
 func (h *home) start(t *testing.T) *home {
 	h.addr, h.expires = netip.MustParseAddr("192.0.2.1"), map[port]time.Time{}
 	h.local = netip.MustParseAddr("192.168.1.2")
+	h.remap = make(chan struct{})
 	m := newMapper(Config{
 		Listen:      netip.MustParseAddrPort("0.0.0.0:7946"),
-		ServicePort: 9651,
+		ServicePort: func() (number uint16) { h.with(func() { number = cmp.Or(h.service, 9651) }); return number },
+		Remap:       h.remap,
 		Unreached:   func() (stuck bool) { h.with(func() { stuck = h.stuck }); return stuck },
 		Changed:     func(s State) { h.with(func() { h.states = append(h.states, s) }) },
 	}, h)
@@ -144,6 +148,26 @@ func TestShortLeasesNeverLapseAndEndWithRun(t *testing.T) {
 		if want := []State{{"test", netip.MustParseAddrPort("192.0.2.1:7946"), ""}}; !slices.Equal(h.states, want) {
 			t.Errorf("reported %v, want %v", h.states, want)
 		}
+	})
+}
+
+func TestANewServicePortIsForwardedAtOnceAndTheOldOneForAMinuteMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := (&home{grants: lease}).start(t)
+		defer h.stop()
+		h.after(renewEvery-time.Second, func() { h.service = 9652 })
+		h.remap <- struct{}{}
+		h.after(0, func() { h.expectOpen(t, port{"UDP", 9652}, port{"TCP", 9652}) })
+		h.after(renewEvery-time.Second, func() {
+			if h.removed != nil {
+				t.Errorf("removed %v", h.removed)
+			}
+		})
+		h.after(time.Hour, func() {
+			if h.expectOpen(t, nodePort, port{"UDP", 9652}, port{"TCP", 9652}); len(h.removed) != 2 || h.removed[0].number != 9651 || h.removed[1].number != 9651 {
+				t.Errorf("removed %v", h.removed)
+			}
+		})
 	})
 }
 

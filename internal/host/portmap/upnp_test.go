@@ -183,7 +183,7 @@ func (q *quirky) mapper(t *testing.T, before entry) *mapper {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return newMapper(Config{Listen: netip.MustParseAddrPort("127.0.0.1:7946")}, q)
+	return newMapper(Config{Listen: netip.MustParseAddrPort("127.0.0.1:7946"), ServicePort: func() uint16 { return 0 }}, q)
 }
 
 func (q *quirky) expect(t *testing.T, when string, want entry) {

@@ -33,29 +33,34 @@ type Map struct {
 const shortcutBits = 14
 
 // Load reads and checks the map in the named file.
-func Load(path string) (*Map, error) {
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, fmt.Errorf("AS map: %w", err)
+func Load(path string) (*Map, error) { return read(path)() }
+
+// ReadIfSet is Load in two steps, of which only the first waits for the disk, and only the second needs
+// much CPU. It is for a setting: an empty path gives nil, which stands for no map.
+func ReadIfSet(path string) (check func() (*Map, error)) {
+	if path == "" {
+		return func() (*Map, error) { return nil, nil }
 	}
-	defer func() { _ = f.Close() }()
-	data, err := io.ReadAll(io.LimitReader(f, MaxSize+1))
-	if err != nil {
-		return nil, fmt.Errorf("AS map: %w", err)
-	}
-	m, err := Parse(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return m, nil
+	return read(path)
 }
 
-// LoadIfSet is Load for a setting: an empty path gives nil, which stands for no map.
-func LoadIfSet(path string) (*Map, error) {
-	if path == "" {
-		return nil, nil
+func read(path string) (check func() (*Map, error)) {
+	var data []byte
+	f, err := os.Open(path)
+	if err == nil {
+		data, err = io.ReadAll(io.LimitReader(f, MaxSize+1))
+		_ = f.Close()
 	}
-	return Load(path)
+	return func() (*Map, error) {
+		if err != nil {
+			return nil, fmt.Errorf("AS map: %w", err)
+		}
+		m, err := Parse(data)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		return m, nil
+	}
 }
 
 // Parse checks the map in data. It keeps no reference to data.
@@ -76,6 +81,13 @@ func Parse(data []byte) (*Map, error) {
 
 // SHA256 returns the hash of the map's file, as sha256sum prints it.
 func (m *Map) SHA256() string { return hex.EncodeToString(m.sum[:]) }
+
+// Piece returns up to size bytes of the map's file, from an offset on.
+func (m *Map) Piece(offset, size int) []byte {
+	rest := m.code[min(offset, len(m.code)-slack) : len(m.code)-slack]
+	rest = rest[:min(size, len(rest))]
+	return newProgram(rest)[:len(rest)] // which turns each byte round again
+}
 
 // Equal reports whether two maps were read from the same bytes, or are both nil.
 func (m *Map) Equal(other *Map) bool {

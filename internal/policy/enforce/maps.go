@@ -13,37 +13,46 @@ import (
 // Maps are the paths of a node's AS maps. Each may be empty.
 type Maps struct{ Current, Next, Census string }
 
-// Load reads the maps into local, and refuses any but those that it names.
-func (m Maps) Load(local *policy.Local, now time.Time) error {
-	var err, censusErr error
-	local.CensusMap, censusErr = LoadMap(m.Census, "")
-	if err := errors.Join(censusErr, LoadNextMap(local, m.Next)); err != nil {
+// Read waits for the files. Load then checks them, which takes CPU and no disk, puts
+// them into local, and refuses any but those that it names.
+func (m Maps) Read(local *policy.Local) (load func(now time.Time) error) {
+	census, next, current := asmap.ReadIfSet(m.Census), ReadNextMap(local, m.Next), readMap(m.Current, local.Named)
+	return func(now time.Time) (err error) {
+		local.CensusMap, err = census()
+		if err := errors.Join(err, next()); err != nil {
+			return err
+		}
+		local.ASMap, err = current()
+		if err != nil && local.File.IsDue(now) && local.File.NextASMapSHA256 != "" {
+			// Whoever comes after the date need not have the former map.
+			local.ASMap, local.LastTag, err = nil, local.Next().Tag(), nil
+		}
 		return err
 	}
-	local.ASMap, err = LoadMap(m.Current, local.Named)
-	if err != nil && local.File.IsDue(now) && local.File.NextASMapSHA256 != "" {
-		// Whoever comes after the date need not have the former map.
-		local.ASMap, local.LastTag, err = nil, local.Next().Tag(), nil
-	}
-	return err
 }
 
-// LoadNextMap reads the map that the local file announces, if it does.
-func LoadNextMap(local *policy.Local, path string) (err error) {
-	if local.NextMap = nil; local.File.NextASMapSHA256 == "" {
+// ReadNextMap is Read for the map that the local file announces, if it does.
+func ReadNextMap(local *policy.Local, path string) (load func() error) {
+	if local.File.NextASMapSHA256 == "" {
+		path = ""
+	}
+	check := readMap(path, local.File.NextASMapSHA256)
+	return func() (err error) {
+		if local.NextMap, err = check(); err != nil {
+			return fmt.Errorf("next-asmap: %w", err)
+		}
 		return nil
 	}
-	if local.NextMap, err = LoadMap(path, local.File.NextASMapSHA256); err != nil {
-		return fmt.Errorf("next-asmap: %w", err)
-	}
-	return nil
 }
 
-// LoadMap reads a map, and refuses one that an asmap-sha256 does not allow. An empty path gives nil.
-func LoadMap(path, named string) (*asmap.Map, error) {
-	m, err := asmap.LoadIfSet(path)
-	if err != nil {
-		return nil, err
+// readMap refuses a map that an asmap-sha256 does not allow.
+func readMap(path, named string) (check func() (*asmap.Map, error)) {
+	parse := asmap.ReadIfSet(path)
+	return func() (*asmap.Map, error) {
+		m, err := parse()
+		if err != nil {
+			return nil, err
+		}
+		return m, netfile.CheckMap(named, m)
 	}
-	return m, netfile.CheckMap(named, m)
 }

@@ -22,6 +22,9 @@ func (c *Core) SetSeeds(now Instant, hosts []prefix.Host) {
 // becomes the opposite, or never if that is zero.
 func (c *Core) SetServing(serving bool, until Instant) { c.self.SetOffered(serving, until) }
 
+// SetService replaces what the node says of its application. It keeps the key.
+func (c *Core) SetService(port uint16, key []byte) { c.x.SetService(port, key) }
+
 // SetAdvertise replaces the outside addresses, at most one in each family. With none, the address is learned.
 func (c *Core) SetAdvertise(now Instant, hosts ...prefix.Host) {
 	c.x.Begin(now, nil)
@@ -45,6 +48,11 @@ func (c *Core) SetFamilies(families prefix.Family) {
 func (c *Core) Overflowed(now Instant) {
 	c.x.Begin(now, nil)
 	c.x.Overflowed()
+}
+
+// Vouches reports whether a packet proves its source, or else has the form of a reply.
+func (c *Core) Vouches(from prefix.Host, packet []byte) (proven, isReply bool) {
+	return c.x.Vouches(from, packet)
 }
 
 // Strained reports whether the socket has overflowed lately.

@@ -54,6 +54,11 @@ const (
 	// SamplerServiceSetStandbyProcedure is the fully-qualified name of the SamplerService's SetStandby
 	// RPC.
 	SamplerServiceSetStandbyProcedure = "/peersample.v1.SamplerService/SetStandby"
+	// SamplerServiceSetServiceProcedure is the fully-qualified name of the SamplerService's SetService
+	// RPC.
+	SamplerServiceSetServiceProcedure = "/peersample.v1.SamplerService/SetService"
+	// SamplerServiceGroupingProcedure is the fully-qualified name of the SamplerService's Grouping RPC.
+	SamplerServiceGroupingProcedure = "/peersample.v1.SamplerService/Grouping"
 	// SamplerServiceSetMinPrefixesProcedure is the fully-qualified name of the SamplerService's
 	// SetMinPrefixes RPC.
 	SamplerServiceSetMinPrefixesProcedure = "/peersample.v1.SamplerService/SetMinPrefixes"
@@ -106,6 +111,11 @@ type SamplerServiceClient interface {
 	// syncs. It then counts for the floor, and is sampled only where others fall short of that,
 	// or of four fifths of the network.
 	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
+	// SetService replaces the service port and key together, as at a fork, until a restart or a reload that
+	// changes them. Every peer has the new pair within 30 s, and until then may have the old.
+	SetService(context.Context, *v1.SetServiceRequest) (*v1.SetServiceResponse, error)
+	// Grouping says how the node groups addresses into prefixes and providers, for a gate on those who dial in.
+	Grouping(context.Context, *v1.GroupingRequest) (*v1.GroupingResponse, error)
 	// SetMinPrefixes replaces the floor, until the next signed file, a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
@@ -198,6 +208,18 @@ func NewSamplerServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(samplerServiceMethods.ByName("SetStandby")),
 			connect.WithClientOptions(opts...),
 		),
+		setService: connect.NewClient[v1.SetServiceRequest, v1.SetServiceResponse](
+			httpClient,
+			baseURL+SamplerServiceSetServiceProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("SetService")),
+			connect.WithClientOptions(opts...),
+		),
+		grouping: connect.NewClient[v1.GroupingRequest, v1.GroupingResponse](
+			httpClient,
+			baseURL+SamplerServiceGroupingProcedure,
+			connect.WithSchema(samplerServiceMethods.ByName("Grouping")),
+			connect.WithClientOptions(opts...),
+		),
 		setMinPrefixes: connect.NewClient[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse](
 			httpClient,
 			baseURL+SamplerServiceSetMinPrefixesProcedure,
@@ -271,6 +293,8 @@ type samplerServiceClient struct {
 	census           *connect.Client[v1.CensusRequest, v1.CensusResponse]
 	setServing       *connect.Client[v1.SetServingRequest, v1.SetServingResponse]
 	setStandby       *connect.Client[v1.SetStandbyRequest, v1.SetStandbyResponse]
+	setService       *connect.Client[v1.SetServiceRequest, v1.SetServiceResponse]
+	grouping         *connect.Client[v1.GroupingRequest, v1.GroupingResponse]
 	setMinPrefixes   *connect.Client[v1.SetMinPrefixesRequest, v1.SetMinPrefixesResponse]
 	publish          *connect.Client[v1.PublishRequest, v1.PublishResponse]
 	resetReach       *connect.Client[v1.ResetReachRequest, v1.ResetReachResponse]
@@ -341,6 +365,24 @@ func (c *samplerServiceClient) SetServing(ctx context.Context, req *v1.SetServin
 // SetStandby calls peersample.v1.SamplerService.SetStandby.
 func (c *samplerServiceClient) SetStandby(ctx context.Context, req *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error) {
 	response, err := c.setStandby.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetService calls peersample.v1.SamplerService.SetService.
+func (c *samplerServiceClient) SetService(ctx context.Context, req *v1.SetServiceRequest) (*v1.SetServiceResponse, error) {
+	response, err := c.setService.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Grouping calls peersample.v1.SamplerService.Grouping.
+func (c *samplerServiceClient) Grouping(ctx context.Context, req *v1.GroupingRequest) (*v1.GroupingResponse, error) {
+	response, err := c.grouping.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -454,6 +496,11 @@ type SamplerServiceHandler interface {
 	// syncs. It then counts for the floor, and is sampled only where others fall short of that,
 	// or of four fifths of the network.
 	SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error)
+	// SetService replaces the service port and key together, as at a fork, until a restart or a reload that
+	// changes them. Every peer has the new pair within 30 s, and until then may have the old.
+	SetService(context.Context, *v1.SetServiceRequest) (*v1.SetServiceResponse, error)
+	// Grouping says how the node groups addresses into prefixes and providers, for a gate on those who dial in.
+	Grouping(context.Context, *v1.GroupingRequest) (*v1.GroupingResponse, error)
 	// SetMinPrefixes replaces the floor, until the next signed file, a reload or a restart.
 	SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error)
 	// Publish gives the node a signed network file, which it applies and passes on. It fails
@@ -542,6 +589,18 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 		connect.WithSchema(samplerServiceMethods.ByName("SetStandby")),
 		connect.WithHandlerOptions(opts...),
 	)
+	samplerServiceSetServiceHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceSetServiceProcedure,
+		svc.SetService,
+		connect.WithSchema(samplerServiceMethods.ByName("SetService")),
+		connect.WithHandlerOptions(opts...),
+	)
+	samplerServiceGroupingHandler := connect.NewUnaryHandlerSimple(
+		SamplerServiceGroupingProcedure,
+		svc.Grouping,
+		connect.WithSchema(samplerServiceMethods.ByName("Grouping")),
+		connect.WithHandlerOptions(opts...),
+	)
 	samplerServiceSetMinPrefixesHandler := connect.NewUnaryHandlerSimple(
 		SamplerServiceSetMinPrefixesProcedure,
 		svc.SetMinPrefixes,
@@ -620,6 +679,10 @@ func NewSamplerServiceHandler(svc SamplerServiceHandler, opts ...connect.Handler
 			samplerServiceSetServingHandler.ServeHTTP(w, r)
 		case SamplerServiceSetStandbyProcedure:
 			samplerServiceSetStandbyHandler.ServeHTTP(w, r)
+		case SamplerServiceSetServiceProcedure:
+			samplerServiceSetServiceHandler.ServeHTTP(w, r)
+		case SamplerServiceGroupingProcedure:
+			samplerServiceGroupingHandler.ServeHTTP(w, r)
 		case SamplerServiceSetMinPrefixesProcedure:
 			samplerServiceSetMinPrefixesHandler.ServeHTTP(w, r)
 		case SamplerServicePublishProcedure:
@@ -679,6 +742,14 @@ func (UnimplementedSamplerServiceHandler) SetServing(context.Context, *v1.SetSer
 
 func (UnimplementedSamplerServiceHandler) SetStandby(context.Context, *v1.SetStandbyRequest) (*v1.SetStandbyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetStandby is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) SetService(context.Context, *v1.SetServiceRequest) (*v1.SetServiceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.SetService is not implemented"))
+}
+
+func (UnimplementedSamplerServiceHandler) Grouping(context.Context, *v1.GroupingRequest) (*v1.GroupingResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("peersample.v1.SamplerService.Grouping is not implemented"))
 }
 
 func (UnimplementedSamplerServiceHandler) SetMinPrefixes(context.Context, *v1.SetMinPrefixesRequest) (*v1.SetMinPrefixesResponse, error) {

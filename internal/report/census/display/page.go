@@ -38,11 +38,11 @@ func isText(v any) bool {
 	return true
 }
 
-// Page writes a census as one HTML file that loads nothing else.
-func Page(out io.Writer, r *census.Report, taken time.Time) error {
+// Page writes a census as one HTML file that loads nothing else. Senders are sentences on the loudest.
+func Page(out io.Writer, r *census.Report, taken time.Time, senders ...string) error {
 	var p page
 	p.open("peersample census")
-	p.census(r, taken)
+	p.census(r, taken, senders...)
 	_, err := io.WriteString(out, p.String())
 	return err
 }
@@ -53,10 +53,10 @@ func (p *page) open(title string) {
 }
 
 // census ends the page.
-func (p *page) census(r *census.Report, taken time.Time) {
+func (p *page) census(r *census.Report, taken time.Time, senders ...string) {
 	p.add(`<h1>Who holds the prefixes</h1><small>As one node saw it at %s</small>`, taken.UTC().Format("2006-01-02 15:04 UTC"))
 	p.add(`<p><b>%s</b></p>`, r.Advice)
-	for _, text := range warnings(r) {
+	for _, text := range append(warnings(r), senders...) {
 		p.add(`<p class="warning">%s</p>`, text)
 	}
 	p.add(`<dl>`)

@@ -22,7 +22,10 @@ func TestAtAForkPeersSeeTheNewServiceWithin30SecondsAndNeverHalfOfIt(t *testing.
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go func() {
-			for hood := range v.Nodes[0].Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
+			for hood, err := range v.Nodes[0].Neighbours(ctx, peersample.NeighboursRequest{Count: 4}) {
+				if err != nil {
+					return
+				}
 				mu.Lock()
 				neighbours = hood.Peers
 				mu.Unlock()

@@ -159,7 +159,8 @@ export class Client {
    * A daemon that restarts goes by its settings again, so change those too.
    */
   async setService({ port, key, signal }: types.Service): Promise<void> {
-    const change: api.SetServiceRequestJson = { servicePort: port, serviceKey: typeof key === "string" ? key : Buffer.from(key).toString("hex") };
+    const serviceKey = typeof key === "string" ? key : Buffer.from(key).toString("hex");
+    const change: api.SetServiceRequestJson = { servicePort: port, serviceKey };
     await this.#daemon.change("SetService", this.#settings, change, signal);
   }
 

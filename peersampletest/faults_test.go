@@ -81,17 +81,20 @@ func TestSplitsAndLossesCostVotesWhileTheyLast(t *testing.T) {
 	}
 }
 
-func TestARuleEndsWithItsNodeAndAGoodDiskKeepsTheKey(t *testing.T) {
+func TestARuleEndsWithItsNodeAndOnlyAnEmptyDiskLosesTheKey(t *testing.T) {
 	t.Parallel()
-	for disk, wiped := range map[string]bool{"good": false, "empty": true} {
+	for disk, wiped := range map[string]bool{"good": false, "old": false, "damaged": false, "full": false, "empty": true} {
 		ids, ends, restarts := map[int]peersample.ID{}, map[time.Duration]int{}, 0
 		peersampletest.Run(t, peersampletest.Network{
 			Scenario: scenario(t, "attack.flood = 0\n"+`fault = [{kind = "kill", count = 2, at = "15s", for = "1s", disk = "`+disk+`"}]`), Duration: 17 * time.Second,
 			Rule: func(ctx context.Context, n *peersampletest.Node) {
 				if id, known := ids[n.Index]; known {
 					remembers := n.Status().RememberedPrefixes > 8
-					if restarts++; n.Elapsed() != 16*time.Second || n.Wiped != wiped || (id != n.ID()) != wiped || remembers == wiped {
+					if restarts++; n.Elapsed() != 16*time.Second || n.Wiped != wiped || (id != n.ID()) != wiped || remembers == (wiped || disk == "damaged") {
 						t.Errorf("%s disk: a start at %v, wiped: %v, remembers: %v, from key %v to %v", disk, n.Elapsed(), n.Wiped, remembers, id, n.ID())
+					}
+					if err := n.ResetReach(); (err != nil) != (disk == "full") {
+						t.Errorf("%s disk: a save gives %v", disk, err)
 					}
 				}
 				ids[n.Index] = n.ID()
@@ -117,5 +120,75 @@ func TestAPausedRuleStandsStill(t *testing.T) {
 	})
 	if woke[3*time.Second] != 10 || woke[4*time.Second] != 2 {
 		t.Errorf("the rules woke at %v", woke)
+	}
+}
+
+func TestAStarvedRuleRunsOnlyInItsShareOfTheTime(t *testing.T) {
+	t.Parallel()
+	wakes := map[int]int{}
+	peersampletest.Run(t, peersampletest.Network{
+		Scenario: scenario(t, `fault = [{kind = "cpu", count = 2, cpu = 0.2, at = "2s", for = "2s"}]`), Duration: 5 * time.Second,
+		Rule: func(_ context.Context, n *peersampletest.Node) {
+			count := 0
+			for _ = n.Sleep(time.Second - n.Elapsed()); n.Sleep(10*time.Millisecond) == nil; {
+				count++
+			}
+			wakes[count]++
+		},
+	})
+	if wakes[399] != 10 || wakes[399-160] != 2 {
+		t.Errorf("in 4 s the rules woke so often: %v", wakes)
+	}
+}
+
+func TestAStepOfTheDateReachesTheNodeAndItsRule(t *testing.T) {
+	t.Parallel()
+	shifts := map[time.Duration]int{}
+	peersampletest.Run(t, peersampletest.Network{
+		Scenario: scenario(t, "attack.flood = 0\n"+`fault = [{kind = "clock-step", count = 2, step = "-1h", at = "2s"}]`), Duration: 20 * time.Second,
+		Rule: func(_ context.Context, n *peersampletest.Node) {
+			_ = n.Sleep(15 * time.Second) // the sample will tell
+			if peers, err := n.Sample(1); err != nil || peers[0].ExpiresAt.Sub(n.Now()).Abs() > 30*time.Second {
+				t.Errorf("at %v it gives %v, %v", n.Now(), peers, err)
+			}
+			shifts[time.Until(n.Now())]++
+		},
+	})
+	if shifts[0] != 10 || shifts[-time.Hour] != 2 {
+		t.Errorf("the dates are wrong by %v", shifts)
+	}
+}
+
+func TestANewFloorReachesEveryNodeByHandOrInASignedFile(t *testing.T) {
+	t.Parallel()
+	for kind, serial := range map[string]uint32{"floor": 0, "publish": 2} {
+		lowered := 0
+		network := peersampletest.Network{
+			Scenario: scenario(t, "attack.flood = 0\n"+`fault = [{kind = "`+kind+`", floor = 0.8, at = "32s"}]`), Duration: 60 * time.Second,
+			Rule: func(_ context.Context, n *peersampletest.Node) {
+				before := n.Status().Floor
+				if _ = n.Sleep(time.Hour); n.Status().Floor < before && n.Status().NetworkFile.Serial == serial { // at the run's end
+					lowered++
+				}
+			},
+		}
+		if first, second := peersampletest.Run(t, network), peersampletest.Run(t, network); lowered != 2*12 || first != second {
+			t.Errorf("%s: in two runs %d nodes lowered their floors, and the histories are %v and %v", kind, lowered, first, second)
+		}
+	}
+}
+
+func TestTheFullWorkloadRuns(t *testing.T) {
+	if t.Parallel(); testing.Short() {
+		t.Skip("it plays ten minutes")
+	}
+	served := 0
+	peersampletest.Run(t, peersampletest.Network{Scenario: "tessellate", Nodes: 16, Duration: 450 * time.Second, Rule: func(_ context.Context, n *peersampletest.Node) {
+		if _ = n.Sleep(time.Hour); n.Elapsed() == 450*time.Second && n.Status().Serving {
+			served++
+		}
+	}})
+	if served < 12 {
+		t.Errorf("%d nodes serve after the heal", served)
 	}
 }

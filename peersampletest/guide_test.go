@@ -81,7 +81,6 @@ func run(t *testing.T, scenario string, rule func(context.Context, *Node)) {
 }
 func TestNoRule(t *testing.T) { run(t, "voting", nil) }
 func TestNoScenario(t *testing.T) { run(t, "no.toml", func(context.Context, *Node) {}) }
-func TestFault(t *testing.T) { run(t, "short-of-cpu", func(context.Context, *Node) {}) }
 func TestPanic(t *testing.T) { t.Run("it's (odd)", func(t *testing.T) { run(t, "flood-10", func(context.Context, *Node) { panic("oh") }) }) }
 func TestStuck(t *testing.T) { run(t, "flood-10", func(context.Context, *Node) { select {} }) }
 func TestDeaf(t *testing.T) { run(t, "flood-10", func(_ context.Context, n *Node) { for { n.Sleep(time.Second) } }) }
@@ -90,7 +89,7 @@ func TestLongLie(t *testing.T) {
 }
 `})
 	for test, want := range map[string]string{
-		"NoRule": "and a Rule", "NoScenario": "no such file", "Fault": `kind = "cpu", which only peersample-lab can play`,
+		"NoRule": "and a Rule", "NoScenario": "no such file",
 		"Panic": `go test -run '^TestPanic$/^it'\''s_\(odd\)$'`, "Stuck": "of the rule still run", "LongLie": "a lie has 2000 bytes",
 		"Deaf": "return when Sleep gives an error",
 	} {

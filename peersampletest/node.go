@@ -24,8 +24,9 @@ type Node struct {
 	// Rand is the node's own, and follows the seed.
 	Rand *rand.Rand
 
-	run  *run
-	lane *lane
+	run     *run
+	machine *machine
+	lane    *lane
 	// ctx is the rule's.
 	ctx context.Context //nolint:containedctx // it is the life of the process
 	// lateSleeps counts those that it has cut short.
@@ -76,6 +77,9 @@ func (n *Node) Close() (err error) {
 
 // Elapsed returns the time since the run began, by which the scenario dates its faults.
 func (n *Node) Elapsed() time.Duration { return n.run.now() }
+
+// Now returns the date on the node's machine, by which it dates what it returns. Only a clock-step sets that apart from time.Now.
+func (n *Node) Now() time.Time { return time.Now().Add(time.Duration(n.machine.wallShift.Load())) }
 
 // Hostile reports whether a peer is an attacker, which no real node could tell.
 func (n *Node) Hostile(peer peersample.Peer) bool { return n.run.plan.Hostile(prefix.From(peer.Addr)) }

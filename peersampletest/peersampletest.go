@@ -67,6 +67,9 @@ func Run(t *testing.T, n Network) History {
 		t.Fatal("peersampletest: ", err)
 	}
 	r := newRun(t, n, p)
+	if r.files, err = p.Files(networkName); err != nil {
+		t.Fatal("peersampletest: ", err)
+	}
 	t.Cleanup(func() {
 		if t.Helper(); t.Failed() {
 			t.Logf("history %v\nreplay: %s=%d go test -run %s", r.history, seedVariable, p.Scenario.Seed, pattern(t.Name()))
@@ -96,20 +99,5 @@ func (n *Network) plan() (*plan.Plan, error) {
 			return nil, fmt.Errorf("%s is %q, and must be a whole number", seedVariable, text)
 		}
 	}
-	for i, f := range s.Faults {
-		if what := unplayable(f); what != "" {
-			return nil, fmt.Errorf("scenario %s: fault %d has %s, which only peersample-lab can play", s.Name, i+1, what)
-		}
-	}
 	return plan.New(s, 0)
-}
-
-func unplayable(f scenario.Fault) string {
-	switch {
-	case f.Kind == scenario.Starve || f.Kind == scenario.ClockStep || f.Kind == scenario.Floor || f.Kind == scenario.Publish:
-		return fmt.Sprintf("kind = %q", f.Kind)
-	case f.Disk != "" && f.Disk != scenario.GoodDisk && f.Disk != scenario.EmptyDisk:
-		return fmt.Sprintf("disk = %q", f.Disk)
-	}
-	return ""
 }

@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -22,6 +21,7 @@ import (
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
+	"github.com/tessellate/peersample/lab/spoil"
 )
 
 const (
@@ -34,11 +34,13 @@ const (
 type run struct {
 	Network
 	conductor
-	t      *testing.T
-	plan   *plan.Plan
-	army   *adversary.Army
-	scheme scheme
-	net    *memnet.Network
+	t         *testing.T
+	plan      *plan.Plan
+	army      *adversary.Army
+	scheme    scheme
+	net       *memnet.Network
+	files     plan.Files
+	timetable *lane
 	// disks holds the state directories.
 	disks string
 
@@ -57,9 +59,10 @@ type machine struct {
 	// index is the node's, and key the seed of its lasting secrets.
 	index int
 	key   [32]byte
-	// restarts says that a start will read the disk. Only then is there one.
-	restarts bool
-	disk     string
+	// disk has a Dir only if a start will read it, and a First only if one will read an old memory.
+	disk spoil.Disk
+	// wallShift is the error of its date.
+	wallShift atomic.Int64
 }
 
 func newRun(t *testing.T, n Network, p *plan.Plan) *run {
@@ -73,19 +76,26 @@ func newRun(t *testing.T, n Network, p *plan.Plan) *run {
 	})
 	r.machines = make([]machine, len(p.Nodes))
 	for i := range p.Nodes {
-		if slices.ContainsFunc(p.Nodes[i].Events, func(e plan.Event) bool { return e.Disk == scenario.GoodDisk }) {
-			r.machines[p.Nodes[i].Lineage].restarts = true
+		disk := &r.machines[p.Nodes[i].Lineage].disk
+		for _, e := range p.Nodes[i].Events {
+			if e.Kind == plan.Up && e.Disk != scenario.EmptyDisk {
+				disk.Dir = r.newPath()
+			}
+			if e.Disk == scenario.OldDisk {
+				disk.First = r.newPath()
+			}
 		}
 	}
 	return r
 }
 
 func (r *run) play() {
+	time.Sleep(time.Until(plan.Epoch)) // by which the plan dates its files
 	r.epoch, r.added = time.Now(), make(chan struct{}, 1)
-	timetable := r.newLane()
+	r.timetable = r.newLane()
 	for node := range r.plan.Nodes {
 		for i, e := range r.plan.Nodes[node].Events {
-			timetable.schedule(e.At, func() {
+			r.timetable.schedule(e.At, func() {
 				if err := r.apply(node, e, i == 0); err != nil {
 					r.t.Errorf("peersampletest: node %d, %v at %v: %v", node, e.Kind, e.At, err)
 				}
@@ -93,7 +103,7 @@ func (r *run) play() {
 		}
 	}
 	r.playUntil(r.plan.Duration)
-	timetable.setPaused(true)
+	r.timetable.setPaused(true)
 	for i := range r.machines {
 		r.kill(&r.machines[i])
 	}
@@ -110,35 +120,43 @@ func (r *run) apply(node int, e plan.Event, first bool) error {
 		if first {
 			m.index = node
 		}
-		return r.start(m, node, e.Disk == scenario.EmptyDisk)
+		return r.start(m, node, e.Disk)
+	case e.Kind == plan.ClockStep:
+		m.wallShift.Add(int64(e.Step))
 	case m.station == nil: // it failed to start
 	case e.Kind == plan.Down:
 		// A node saves as it closes, and a killed one would not have. So the next start gets a copy.
 		defer r.kill(m)
-		if old := m.disk; old != "" {
-			m.disk = r.newDisk()
-			return os.CopyFS(m.disk, os.DirFS(old))
+		if old := m.disk.Dir; old != "" {
+			m.disk.Dir = r.newPath()
+			return os.CopyFS(m.disk.Dir, os.DirFS(old))
 		}
 	case e.Kind == plan.Pause || e.Kind == plan.Resume:
-		m.station.node.lane.setPaused(e.Kind == plan.Pause)
+		m.station.paused = e.Kind == plan.Pause
+		m.station.node.lane.setPaused(m.station.paused)
+	case e.Kind == plan.Throttle:
+		r.throttle(m.station, e.CPU)
 	case e.Kind == plan.Arrive:
 		m.station.settle(node)
 	}
 	return nil
 }
 
-func (r *run) newDisk() string { return filepath.Join(r.disks, strconv.Itoa(r.newLane().rank)) }
+func (r *run) newPath() string { return filepath.Join(r.disks, strconv.Itoa(r.newLane().rank)) }
 
-func (r *run) start(m *machine, node int, wiped bool) (err error) {
+func (r *run) start(m *machine, node int, disk scenario.Disk) (err error) {
 	planned, s := &r.plan.Nodes[node], r.plan.Scenario
 	// Each use of chance has a source of its own, so that one more draw in a rule moves no other.
 	secrets := memnet.Secrets(sha256.Sum256(fmt.Append(nil, s.Seed, node, r.now())))
-	if wiped {
-		if m.key = secrets(); m.restarts {
-			m.disk = r.newDisk()
+	if disk == scenario.EmptyDisk {
+		m.key = secrets()
+	}
+	if m.disk.Dir != "" {
+		if err := m.disk.Prepare(disk); err != nil {
+			return err
 		}
 	}
-	n := &Node{Index: m.index, Wiped: wiped, Rand: rand.New(rand.NewChaCha8(secrets())), run: r, lane: r.newLane()}
+	n := &Node{Index: m.index, Wiped: disk == scenario.EmptyDisk, Rand: rand.New(rand.NewChaCha8(secrets())), run: r, machine: m, lane: r.newLane()}
 	st := newStation(n, node, secrets())
 	st.replay = driver.Replay{
 		Entropy: memnet.Secrets(secrets()), Secrets: memnet.Secrets(m.key), Scheme: r.scheme,
@@ -147,9 +165,12 @@ func (r *run) start(m *machine, node int, wiped bool) (err error) {
 	// Nodes' clocks differ, so that nothing periodic in them lines up by accident.
 	boot := time.Duration(st.chance.Uint64() % uint64(24*time.Hour))
 	config := peersample.Config{
-		Network: networkName, StateDir: m.disk, Transport: st, Clock: func() time.Duration { return boot + r.now() },
+		Network: networkName, StateDir: m.disk.Dir, Transport: st, WallClock: n.Now, Clock: func() time.Duration { return boot + r.now() },
 		MinPrefixes: r.plan.Floors.At(r.now()), DrawsPerSecond: s.Node.DrawsPerSecond, ASMap: s.ASMap,
 		Votes: s.Clients.VoteEvery.Duration > 0, Logger: slog.New(slog.DiscardHandler),
+	}
+	if r.files.Local != nil {
+		config.NetworkFile, config.MinPrefixes = r.files.Local, 0
 	}
 	if s.ASMap == "" {
 		config.ASMapSHA256 = "none"
@@ -167,7 +188,8 @@ func (r *run) start(m *machine, node int, wiped bool) (err error) {
 	if n.ctx, st.cancel = context.WithCancel(st.replay.Turns.In(context.Background())); !planned.NoClient {
 		n.Go(func() { r.Rule(n.ctx, n) })
 	}
-	return nil
+	n.Go(func() { r.operate(n.ctx, n, node) })
+	return r.watchDisk(m, st, disk)
 }
 
 // kill cuts a node off at once, and lets its goroutines end in their turns.

@@ -34,6 +34,9 @@ type station struct {
 	cancel context.CancelFunc
 	replay driver.Replay
 	chance *rand.ChaCha8
+	// paused is so by a pause, and throttles counts the changes of its share of the CPU.
+	paused    bool
+	throttles int
 
 	// These change when it moves. nat is nil if it has its address to itself.
 	planned *plan.Node

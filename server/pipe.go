@@ -37,6 +37,7 @@ func (s *service) pipedMethods() map[string]pipedMethod {
 		api.SamplerServiceTakeQueriesProcedure:  unary(s.TakeQueries),
 		api.SamplerServiceSetServingProcedure:   unary(s.SetServing),
 		api.SamplerServiceSetStandbyProcedure:   unary(s.SetStandby),
+		api.SamplerServiceSetServiceProcedure:   unary(s.SetService),
 	}
 }
 

@@ -13,7 +13,8 @@ const trueDate = Date.now;
 const stall = (ms: number) => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, ms);
 const replies = (result?: PollResult) => result?.votes.map((vote) => String(vote.reply)) ?? [];
 
-// These two take seconds, so they begin beside the first tests.
+// These take seconds, so they begin beside the first tests.
+await new Client(other).setService({ port: 7000, key: new Uint8Array([0xca, 0xfe]) });
 const voter = spawn(process.execPath, [fileURLToPath(import.meta.resolve("../example/voter.js")), address, "red"]);
 process.on("exit", () => voter.kill());
 const voterSaid = Promise.race([once(voter.stdout, "data"), once(voter, "exit")]);
@@ -117,7 +118,6 @@ test("two clients can change the switches by turns", async () => {
 test("a new service port and key reach another node together", async () => {
   const client = new Client(other);
   await assert.rejects(client.setService({ port: 1, key: "no hex" }), { code: "invalid_argument" });
-  await client.setService({ port: 7000, key: new Uint8Array([0xca, 0xfe]) });
   await client.setService({ port: 7000, key: "cafe" });
   for await (const { round } of new Client(address).rounds({ count })) {
     const peer = round?.peers.find((p) => p.serviceKey === "cafe" || p.serviceAddress?.endsWith(":7000"));

@@ -102,17 +102,6 @@ func withMeshOf(count int) pubsub.Option {
 	p.FanoutTTL = 0              // or a former neighbour would keep its place there
 	// A neighbour's announcements count as saying that it wants none of those messages, for as long as a fetch usually takes.
 	p.MaxIDontWantMessages, p.MaxIDontWantLength, p.IDontWantMessageTTL = 32, 256, int(5*time.Second/heartbeat)
-	if variant("short") {
-		p.HistoryLength = int(5 * time.Second / heartbeat)
-	}
-	if variant("few") {
-		p.MaxIHaveLength = 16
-	}
-	if variant("stock") {
-		d := pubsub.DefaultGossipSubParams()
-		p.HeartbeatInterval, p.HistoryLength, p.HistoryGossip, p.GossipFactor, p.GossipRetransmission = d.HeartbeatInterval, d.HistoryLength, d.HistoryGossip, 1, d.GossipRetransmission
-		p.MaxIHaveMessages, p.IWantFollowupTime, p.IDontWantMessageTTL = d.MaxIHaveMessages, d.IWantFollowupTime, 5
-	}
 	return pubsub.WithGossipSubParams(p)
 }
 

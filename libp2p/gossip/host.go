@@ -32,7 +32,6 @@ func newSessionHost(ctx context.Context, h host.Host) (*sessionHost, error) {
 		spoken, _ := s.spoken.Load().(protocol.ID)
 		_ = emitter.Emit(event.EvtPeerProtocolsUpdated{Peer: id, Added: []protocol.ID{spoken}}) // it fails only once closed
 	}}
-	s.sessions.once = &once{turn: make(chan struct{}, 1), sessions: s.sessions}
 	return s, err
 }
 

@@ -22,23 +22,15 @@ const (
 // outgoing is a session's stream to its peer. It ends the session when gossipsub resets it, as that does once it has failed.
 type outgoing struct {
 	network.Stream
-	end  func()
-	once *once
+	end func()
 	// writing is full during a write. It is no mutex, since a wait for one of those stops a test's virtual time.
 	writing chan struct{}
 }
 
 // Write sends one RPC, which gossipsub writes in one call.
 func (o *outgoing) Write(frame []byte) (int, error) {
-	if variant("whole") {
-		return len(frame), o.send(frame)
-	}
 	for _, part := range apart(frame) {
-		send := o.send
-		if variant("turns") {
-			send = func(frame []byte) error { return o.once.send(o, frame) }
-		}
-		if err := send(part); err != nil {
+		if err := o.send(part); err != nil {
 			return 0, err
 		}
 	}

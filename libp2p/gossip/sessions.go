@@ -34,7 +34,6 @@ type sessions struct {
 	prompt  func(peer.ID)
 	callers callerStreams
 	order   maphash.Seed
-	once    *once
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -215,7 +214,7 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	current.out = &outgoing{once: s.once, Stream: out, end: current.end, writing: make(chan struct{}, 1)}
+	current.out = &outgoing{Stream: out, end: current.end, writing: make(chan struct{}, 1)}
 	return current.out, nil
 }
 

@@ -49,7 +49,7 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 	for _, m := range rpc.GetPublish() { // a tracer is not told of the host's own in any other way
 		t.delivered.note(t.delivered.ofMessage(m))
 	}
-	if requests := rpc.GetControl().GetIwant(); !variant("nofetch") && len(requests) > 0 && t.sessions.isNeighbour(to) {
+	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
 		t.fetches.begin(to, requests)
 	}
 }
@@ -60,9 +60,6 @@ func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 // A neighbour has what it announces, so that counts as an IDONTWANT. A caller's own IDONTWANT would only take memory,
 // since it is sent nothing unasked. Callers take no turns at being asked, or a crowd of them could hold up every message.
 func (t tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
-	if t.sessions.once.heard(from, rpc.GetControl()); variant("leave") {
-		t.sessions.once.leave(from, rpc, t.fetches)
-	}
 	t.delivered.sift(rpc)
 	control := rpc.GetControl()
 	if control == nil {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"iter"
@@ -62,6 +63,8 @@ type outage struct {
 	cloudy   int
 	// mostBlocked is the most that blocked has been.
 	mostBlocked int
+	// holding, if set, is how many of the hostile prefixes traders hold at a time.
+	holding int
 	// packets and challenges are the victim's, and flows has when it last sent to each host.
 	packets, challenges float64
 	flows               map[prefix.Host]Instant
@@ -171,7 +174,7 @@ func (o *outage) alike() (marks []bool, n float64) {
 	marks = make([]bool, max(o.prefixes, lastPrefix))
 	for i := range o.prefixes {
 		steady := i >= o.hostile+o.mostBlocked && !o.unsteady[int32(i)] && i%poorLinks != 0
-		marks[i] = i < o.hostile || steady && (o.cloudy == 0 || i < o.cloudy)
+		marks[i] = i < o.hostile && o.holding == 0 || steady && (o.cloudy == 0 || i < o.cloudy)
 		n += float64(oneIf(marks[i]))
 	}
 	return marks, n
@@ -203,7 +206,10 @@ func (o *outage) windows() iter.Seq[odds] {
 			if o.cloudy > 0 {
 				others = 1 - float64(o.hostile)/n
 			}
-			if w.variance = float64(o.hostile) * others * (squares - sum*sum/n) / (n - 1); !yield(w) {
+			if o.holding > 0 {
+				others = 1 - w.hostile/w.all
+			}
+			if w.variance = float64(cmp.Or(o.holding, o.hostile)) * others * (squares - sum*sum/n) / (n - 1); !yield(w) {
 				return
 			}
 		}

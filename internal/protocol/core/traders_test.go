@@ -1,8 +1,12 @@
 package core
 
 import (
+	"flag"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -14,31 +18,40 @@ import (
 
 // A prefix that has had its turn gets no other in that lap. So traders give it up, for the spare one that they have not held for longest.
 type traders struct {
-	name string
 	// They hold one prefix in parts at every moment, have stocks times that in all, and trade at most a share of what they hold in any minute.
 	parts, stocks int
 	share         float64
-	// They keep a prefix for so long after its challenge. If early is set, they tell a new lap by their repeats, and trade only so long into it.
-	keep, early time.Duration
+	// They keep a prefix for so long after its challenge.
+	keep time.Duration
+	// If early is set, they tell a new lap by a repeat, and spend a minute's trades at the starts of its laps, where each gains most.
+	early bool
+	// If hoards is set, the node is halted for so long in the middle of a lap. They then trade the prefixes that it has passed.
+	hoards time.Duration
 }
 
 var (
 	// sharpest give a prefix up before its seat has begun.
-	sharpest = traders{"sharpest", 10, 4, 0.1, 0, 20 * time.Second}
+	sharpest = traders{parts: 10, stocks: 4, share: 0.1, early: true}
 	// A tenth is all that these ever hold.
-	withinATenth = traders{"within", 20, 2, 1000, 0, 0}
+	withinATenth = traders{parts: 20, stocks: 2, share: 1000}
 )
 
-// trade has them attack a node in a loss, and returns what it has served and its worst window that is half served.
-func (p traders) trade(r *trial, depth float64, lasts time.Duration) (served odds, worst float64) {
+// haul is what traders get: of all that is served, and of the worst window that is half served.
+// The margin is that of their mean share of the full windows.
+type haul struct {
+	served        odds
+	worst, margin float64
+}
+
+// trade has them attack a node in a loss.
+func (p traders) trade(r *trial, depth float64, lasts time.Duration) (h haul) {
 	own := r.size / p.parts
 	r.prefixes, r.hostile = r.size-r.size/10+p.stocks*own, p.stocks*own
-	r.hidden = r.hostile
+	r.hidden, r.holding = r.hostile, own
 	held, drawn, due := make([]bool, r.hostile), map[int]Instant{}, map[Instant][]int{}
 	var spare []int
 	var trades []Instant
-	var lapBegan Instant
-	repeats := 0
+	began, early := r.now, float64(own)
 	r.tactic = func(fake prefix.Host, request, _ *wire.Packet) time.Duration {
 		i := indexOf(fake)
 		if !held[i] {
@@ -47,12 +60,15 @@ func (p traders) trade(r *trial, depth float64, lasts time.Duration) (served odd
 		if request.Kind != wire.Challenge || request.Flags&wire.Seat == 0 {
 			return 0
 		}
-		at, again := drawn[i]
-		if repeats += oneIf(again && r.now-at > 5*time.Second); repeats >= 3 {
+		if at, again := drawn[i]; again && r.now-at > time.Second && r.victim.gate.Pressed() {
+			lap := r.now - began
+			began, early = r.now, choose(lap > 70*time.Second, 0.7, p.share/math.Ceil(58/lap.Seconds()))*float64(own)
 			clear(drawn)
-			lapBegan, repeats = r.now, 0
 		}
-		if drawn[i] = r.now; p.early == 0 || r.now-lapBegan < p.early {
+		if r.victim.gate.Pressed() {
+			drawn[i] = r.now
+		}
+		if (!p.early || float64(len(drawn)) < early+1) && r.victim.gate.Pressed() {
 			due[r.now+p.keep+Step] = append(due[r.now+p.keep+Step], i)
 		}
 		return 0
@@ -72,9 +88,7 @@ func (p traders) trade(r *trial, depth float64, lasts time.Duration) (served odd
 	}
 	r.passUntil(true, time.Minute)
 	r.idle(time.Minute)
-	r.cut(depth)
-	r.steps = nil
-	for range lasts / Step {
+	step := func() odds {
 		trades = slices.DeleteFunc(trades, func(at Instant) bool { return r.now-at >= time.Minute })
 		for _, i := range due[r.now] {
 			if held[i] && len(spare) > 0 && float64(len(trades)+1) <= p.share*float64(own) {
@@ -83,32 +97,58 @@ func (p traders) trade(r *trial, depth float64, lasts time.Duration) (served odd
 			}
 		}
 		delete(due, r.now)
-		served = served.plus(r.during(Step), 1)
+		return r.during(Step)
 	}
-	worst, _ = r.worstWindows(0.5)
-	return served, worst
+	if r.cut(depth); p.hoards > 0 {
+		for r.idle(time.Minute); len(drawn) < own/3 || len(drawn) > own/2; {
+			r.idle(Step)
+		}
+		r.cut(50)
+		passed := slices.Sorted(maps.Keys(drawn))
+		for range p.hoards / Step {
+			due[r.now] = passed
+			step()
+		}
+		r.cut(depth)
+	}
+	r.steps = nil
+	for range lasts / Step {
+		h.served = h.served.plus(step(), 1)
+	}
+	var share, deviation, full float64
+	for w := range r.windows() {
+		if w.isFilled(0.95) {
+			share, deviation, full = share+w.hostile/w.all, deviation+math.Sqrt(w.variance)/w.all, full+1
+		}
+	}
+	h.worst, _ = r.worstWindows(0.5)
+	h.margin = (0.15*full - share) / deviation
+	return h
 }
 
 // The depths are the deepest that a node serves in.
 func TestTradersStayUnderTheBound(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		traders
+		kind        string
 		size, floor int
 		depth       float64
+		margin      float64
 	}{
-		"with a tenth in all":            {withinATenth, 12_000, 80, 24},
-		"in a network of 2,000 prefixes": {sharpest, 2000, 80, 29.7},
-		"in a network of 4,000 prefixes": {sharpest, 4000, 80, 29.2},
-		"under a floor of 87% of 12,000": {sharpest, 12_000, 87, 23},
+		"with a tenth in all":             {"within", 12_000, 80, 24, 6.7},
+		"among 700 prefixes":              {"sharpest", 700, 80, 29.8, 6.7},
+		"among 2,000 prefixes":            {"sharpest", 2000, 80, 29.7, 6.7},
+		"among 2,000, and while it halts": {"hoarding", 2000, 80, 29, 6.7},
+		"among 4,000 prefixes":            {"sharpest", 4000, 80, 29.2, 0},
+		"under a floor of 87% of 12,000":  {"sharpest", 12_000, 87, 23, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			r := newTrial(t, c.size, *sweepSeed)
 			r.floor = c.size * c.floor / 100
-			served, worst := c.trade(r, c.depth, 9*time.Minute)
-			if served.wantServed(t, 50, 100); worst > 15 {
-				t.Errorf("they get %.2f%% of a window", worst)
+			h := tradersOf(c.kind).trade(r, c.depth, 9*time.Minute)
+			if h.served.wantServed(t, 50, 100); h.worst > 15 || !(h.margin >= c.margin) {
+				t.Errorf("they get %.2f%% of a window, and leave a margin of %.1f", h.worst, h.margin)
 			}
 		})
 	}
@@ -116,28 +156,47 @@ func TestTradersStayUnderTheBound(t *testing.T) {
 
 func TestTradersWhoHoldOverATenthInAllCanPassTheBoundAmong12000(t *testing.T) {
 	t.Parallel()
-	_, worst := sharpest.trade(newTrial(t, 12_000, *sweepSeed), 28, 9*time.Minute)
+	worst := sharpest.trade(newTrial(t, 12_000, *sweepSeed), 28, 9*time.Minute).worst
 	knownbug.Shows(t, "traders-gain-in-laps", worst > 15, "they get %.2f%% of a window", worst)
 }
 
+var tradeKinds = flag.String("laps.traders", "none,patient,hasty,sharpest,hoarding,free,within", "the kinds of traders")
+
+func tradersOf(kind string) traders {
+	p := sharpest
+	switch kind {
+	case "none":
+		p.share = 0
+	case "patient":
+		p.keep, p.early = MaxAge+2*Step, false
+	case "hasty":
+		p.early = false
+	case "hoarding":
+		p.hoards = 5 * time.Minute
+	case "free":
+		p.share, p.early = 1000, false
+	case "within":
+		p = withinATenth
+	}
+	return p
+}
+
 func TestLapsTrading(t *testing.T) {
-	for _, p := range []traders{
-		{"none", 10, 1, 0, 0, 0}, {"patient", 10, 4, 0.1, MaxAge + 2*Step, 0}, {"aware", 10, 4, 0.1, MaxAge + 2*Step, 20 * time.Second},
-		{"hasty", 10, 4, 0.1, 0, 0}, sharpest, {"free", 10, 4, 1000, MaxAge + 2*Step, 0}, withinATenth,
-	} {
-		t.Run(p.name, func(t *testing.T) {
-			eachCase(t, p.name, func(size int, depth float64) (func(*trial), func() string) {
+	for kind := range strings.SplitSeq(*tradeKinds, ",") {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			eachCase(t, kind, func(size int, depth float64) (func(*trial), func() string) {
 				var lock sync.Mutex
-				var all odds
-				var most float64
+				all := haul{margin: math.Inf(1)}
 				return func(r *trial) {
 						r.floor = size * *lapFloor / 100
-						served, worst := p.trade(r, depth, 15*time.Minute)
+						h := tradersOf(kind).trade(r, depth, 11*time.Minute)
 						lock.Lock()
 						defer lock.Unlock()
-						all, most = all.plus(served, 1), max(most, worst)
+						all = haul{all.served.plus(h.served, 1), max(all.worst, h.worst), min(all.margin, h.margin)}
 					}, func() string {
-						return fmt.Sprintf("served %5.1f%%; mean %5.2f%%, worst %5.2f%%", 100*all.all/all.asked, 100*all.hostile/all.all, most)
+						got := all.served
+						return fmt.Sprintf("served %5.1f%%; mean %5.2f%%, worst %5.2f%%, margin %4.1f", 100*got.all/got.asked, 100*got.hostile/got.all, all.worst, all.margin)
 					}
 			})
 		})

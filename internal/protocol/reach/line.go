@@ -20,7 +20,7 @@ import (
 // far under 1. It comes from the parts of laps at a window's two ends, from seats that a caller is dealt once more than others,
 // and from the lots of capped ASes. The line is the least reach that then has the margin.
 
-// LeastShare is the highest that the line lies, unless the network has over 12,000 prefixes or many in capped ASes.
+// LeastShare is about where the line lies, unless the network has over 12,000 prefixes or many in capped ASes.
 const LeastShare = 0.705
 
 const (
@@ -33,10 +33,9 @@ const (
 	usualDraws, usualSamples = 20, 80
 	// A caller is never held to over mostPace, which leaves the usual one room for an uneven clock.
 	mostPace = 0.95 * usualSamples
-	// Attackers gain turns if they trade each prefix once it has had its own, and the more, the longer a lap is. Those who
-	// trade a tenth a minute gain tradeGain for each second that it takes to draw as many seats as the network has prefixes.
-	tradeGain = 0.0005
-	// Among up to smallSize prefixes laps are short even at the lower rate, and the line is at most smallShare.
+	// Attackers gain a turn by each prefix that they swap for another once it has had its own. They may trade tradedShare of theirs a minute.
+	tradedShare = 0.1
+	// Up to smallSize prefixes laps are short, and the line leaves room for all such gains. The lower rate will do if its line is at most smallShare.
 	smallSize, smallShare = 2500, 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
@@ -84,18 +83,25 @@ func (l laps) leastReach(draws float64) float64 {
 	return reachFor(max(noise(draws), noise(usualSamples)))
 }
 
-// line adds room to leastReach for the allowance, and for attackers who trade prefixes. It does so only as far as the promised loss leaves room.
+// traded returns the factor by which traders raise their turns. A lap counts those too, as if they were more prefixes.
+func (l laps) traded(draws float64) float64 {
+	return 1 + tradedShare*LeastShare*l.size/draws/time.Minute.Seconds()
+}
+
+// line is leastReach, or what the usual caller needs against traders if that is more, with room for the allowance.
+// A large network gets only the room that a loss of 28% leaves, which is too little for traders: see journal/laps.md.
 func (l laps) line(draws float64) float64 {
-	least, highest := l.leastReach(draws), LeastShare
-	if l.size <= smallSize {
-		highest = smallShare
+	least := l.leastReach(draws)
+	line := max(least, reachFor(l.spread(draws)/(draws*window.Seconds()))*l.traded(draws)) + lineUnder
+	if l.size > smallSize {
+		return max(min(line, LeastShare), least)
 	}
-	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
+	return line
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if l.size <= smallSize && l.leastReach(usualSamples/2) <= LeastShare {
+	if l.line(usualSamples/2) <= smallShare {
 		return usualSamples / 2
 	}
 	return usualSamples
@@ -105,6 +111,9 @@ func (l laps) draws() float64 {
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
 	pace := samplesFor(FloorShare)
+	if l.size <= smallSize {
+		reach /= l.traded(l.draws())
+	}
 	for _, draws := range []float64{l.draws(), usualSamples} {
 		spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
 		if spare < uneven(1) {

@@ -15,6 +15,9 @@ func TestLineLeavesRoomForThePromisedLossAndNoneForLuck(t *testing.T) {
 					t.Errorf("%+v: a line of %.3f has no margin at %v draws", l, line, draws)
 				}
 			}
+			if l.size <= smallSize && l.spread(l.draws())/l.draws()/window.Seconds() > bearableNoise(line/(1+0.1*line*size/l.draws()/60)) {
+				t.Errorf("%+v: a line of %.3f has no margin against traders", l, line)
+			}
 			// Churn hides 0.8 points more.
 			if lots == 0 && (size <= 2000 && line > 0.702 || size <= 12_000 && line > 0.712) {
 				t.Errorf("%+v: the line is %.3f", l, line)
@@ -39,7 +42,7 @@ func TestLineUnderACountedSizeIsNotTooLow(t *testing.T) {
 				r.until(true, time.Minute)
 				r.while(true, counted)
 				right := laps{size: size}
-				if line := r.lineWith(1) / size; line < right.leastReach(right.draws())-0.004 || line > FloorShare {
+				if line := r.lineWith(1) / size; line < right.leastReach(right.draws())-0.004 || r.laps().size > size*8/7 {
 					t.Errorf("after %v among %v, seed %d has its line at %.3f", counted, population, seed, line)
 				}
 			}

@@ -20,9 +20,9 @@ const (
 	// The memory is searched for the next prefixes once for each of lapParts, or when it has grown by one part in regrowth.
 	lapParts, regrowth = 64, 32
 	partSpan           = math.MaxUint64/lapParts + 1
-	// Attackers know which of their prefixes have yet to have a turn, and can keep just those. So a lap is dropped
-	// after longestLap, and no window depends on what they held over 15 minutes before its end.
-	longestLap = 10 * time.Minute
+	// Attackers know which of their prefixes have had a turn, and can trade those while the lap waits. So it waits for at most
+	// longestWait. It is dropped after longestLap too, and no window depends on what they held over 15 minutes before its end.
+	longestWait, longestLap = 30 * time.Second, 10 * time.Minute
 )
 
 type placed struct {
@@ -33,7 +33,8 @@ type placed struct {
 
 type lap struct {
 	secret keyed.Hash
-	began  time.Duration
+	// began is the time of its first draw, and drawn that of its latest.
+	began, drawn time.Duration
 	// passed is the place up to which the lap has come. Next has the prefixes from there to searched, the nearest last.
 	passed, searched uint64
 	next             []placed
@@ -64,7 +65,7 @@ func (p pick) hosts(m *memory.Memory, hosts []prefix.Host) []prefix.Host {
 
 // draw returns the lap's next prefix, and fills an empty list with its hosts. The memory must not be empty.
 func (l *lap) draw(now time.Duration, m *memory.Memory, random *rand.Rand, seed keyed.Hash, hosts []prefix.Host) (p pick, _ []prefix.Host) {
-	if now-l.began > longestLap {
+	if now-l.drawn > longestWait || now-l.began > longestLap {
 		*l = lap{}
 	}
 	for len(hosts) == 0 {
@@ -76,6 +77,7 @@ func (l *lap) draw(now time.Duration, m *memory.Memory, random *rand.Rand, seed 
 		p = pick{turn.key, l.lot(m, random, turn.key), seed, now}
 		hosts = p.hosts(m, hosts)
 	}
+	l.drawn = now
 	return p, hosts
 }
 

@@ -154,6 +154,18 @@ func TestTradersStayUnderTheBound(t *testing.T) {
 	}
 }
 
+func TestSlowCallerIsRefusedWhereTradersCouldPassTheBound(t *testing.T) {
+	t.Parallel()
+	o := newOutage(t, 12_000, *sweepSeed)
+	o.settle(Config{})
+	o.askAt(40)
+	o.lose(22)
+	o.during(time.Minute)
+	if o.during(2*time.Minute).wantServed(t, 0, 0); !o.serving() {
+		t.Errorf("it refuses the usual caller too: %s", o.describe())
+	}
+}
+
 func TestTradersWhoHoldOverATenthInAllCanPassTheBoundAmong12000(t *testing.T) {
 	t.Parallel()
 	worst := sharpest.trade(newTrial(t, 12_000, *sweepSeed), 28, 9*time.Minute).worst

@@ -20,7 +20,7 @@ import (
 // far under 1. It comes from the parts of laps at a window's two ends, from seats that a caller is dealt once more than others,
 // and from the lots of capped ASes. The line is the least reach that then has the margin.
 
-// LeastShare is about where the line lies, unless the network has over 12,000 prefixes or many in capped ASes.
+// LeastShare is the highest that the line lies, unless the network has over 12,000 prefixes or many in capped ASes.
 const LeastShare = 0.705
 
 const (
@@ -35,8 +35,8 @@ const (
 	mostPace = 0.95 * usualSamples
 	// Attackers gain a turn by each prefix that they swap for another once it has had its own. They may trade tradedShare of theirs a minute.
 	tradedShare = 0.1
-	// Up to smallSize prefixes laps are short, and the line leaves room for all such gains. The lower rate will do if its line is at most smallShare.
-	smallSize, smallShare = 2500, 0.70
+	// The lower rate of draws will do if its line is at most smallShare, which bears a loss of 29%.
+	smallShare = 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -88,15 +88,11 @@ func (l laps) traded(draws float64) float64 {
 	return 1 + tradedShare*LeastShare*l.size/draws/time.Minute.Seconds()
 }
 
-// line is leastReach, or what the usual caller needs against traders if that is more, with room for the allowance.
-// A large network gets only the room that a loss of 28% leaves, which is too little for traders: see journal/laps.md.
+// line is leastReach, or what the usual caller needs against traders if that is more, with room for the allowance. But it
+// takes only the room that a loss of 28% leaves. From 2,300 prefixes on that is too little for traders: see journal/laps.md.
 func (l laps) line(draws float64) float64 {
-	least := l.leastReach(draws)
-	line := max(least, reachFor(l.spread(draws)/(draws*window.Seconds()))*l.traded(draws)) + lineUnder
-	if l.size > smallSize {
-		return max(min(line, LeastShare), least)
-	}
-	return line
+	least, traded := l.leastReach(draws), reachFor(l.spread(draws)/(draws*window.Seconds()))*l.traded(draws)
+	return max(min(max(least, traded)+lineUnder, LeastShare), least)
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
@@ -107,13 +103,12 @@ func (l laps) draws() float64 {
 	return usualSamples
 }
 
-// pace returns the fewest samples a second that have the margin at a reach. A caller
+// pace returns the fewest samples a second that have the margin at a reach, against traders too. A caller
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
 	pace := samplesFor(FloorShare)
-	if l.size <= smallSize {
-		reach /= l.traded(l.draws())
-	}
+	// The reach that it is given is a point or two too low already.
+	reach = min(reach, reach/l.traded(l.draws())+paceUnder)
 	for _, draws := range []float64{l.draws(), usualSamples} {
 		spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
 		if spare < uneven(1) {

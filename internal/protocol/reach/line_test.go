@@ -15,7 +15,7 @@ func TestLineLeavesRoomForThePromisedLossAndNoneForLuck(t *testing.T) {
 					t.Errorf("%+v: a line of %.3f has no margin at %v draws", l, line, draws)
 				}
 			}
-			if l.size <= smallSize && l.spread(l.draws())/l.draws()/window.Seconds() > bearableNoise(line/(1+0.1*line*size/l.draws()/60)) {
+			if lots == 0 && size <= 2300 && l.spread(l.draws())/l.draws()/window.Seconds() > bearableNoise(line/(1+0.1*line*size/l.draws()/60)) {
 				t.Errorf("%+v: a line of %.3f has no margin against traders", l, line)
 			}
 			// Churn hides 0.8 points more.

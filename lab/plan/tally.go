@@ -3,6 +3,7 @@ package plan
 import (
 	"maps"
 	"math"
+	"slices"
 
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 )
@@ -13,6 +14,11 @@ type Tally struct {
 	hosts map[holding]int
 	// spans has the prefixes of each AS.
 	spans map[uint32]int
+	// holders has the ASes of each prefix, in lists that clones share and nobody changes.
+	holders map[prefix.Key][]uint32
+	// shared has those lists that name several, and lone counts the other prefixes by their AS.
+	shared map[prefix.Key][]uint32
+	lone   map[uint32]int
 }
 
 // holding is one AS's part of one prefix.
@@ -22,9 +28,13 @@ type holding struct {
 }
 
 // NewTally returns the tally of no hosts.
-func NewTally(rules prefix.Rules) Tally { return Tally{rules, map[holding]int{}, map[uint32]int{}} }
+func NewTally(rules prefix.Rules) Tally {
+	return Tally{rules, map[holding]int{}, map[uint32]int{}, map[prefix.Key][]uint32{}, map[prefix.Key][]uint32{}, map[uint32]int{}}
+}
 
-func (t Tally) clone() Tally { return Tally{t.rules, maps.Clone(t.hosts), maps.Clone(t.spans)} }
+func (t Tally) clone() Tally {
+	return Tally{t.rules, maps.Clone(t.hosts), maps.Clone(t.spans), maps.Clone(t.holders), maps.Clone(t.shared), maps.Clone(t.lone)}
+}
 
 func (t Tally) holdingOf(h prefix.Host) holding { return holding{t.rules.Of(h), t.rules.ASOf(h)} }
 
@@ -33,6 +43,7 @@ func (t Tally) Add(h prefix.Host) {
 	at := t.holdingOf(h)
 	if t.hosts[at]++; t.hosts[at] == 1 {
 		t.spans[at.as]++
+		t.hold(at.prefix, append(slices.Clip(t.holders[at.prefix]), at.as))
 	}
 }
 
@@ -41,6 +52,24 @@ func (t Tally) remove(h prefix.Host) {
 	if t.hosts[at]--; t.hosts[at] == 0 {
 		delete(t.hosts, at)
 		t.spans[at.as]--
+		t.hold(at.prefix, slices.DeleteFunc(slices.Clone(t.holders[at.prefix]), func(as uint32) bool { return as == at.as }))
+	}
+}
+
+// hold gives a prefix other ASes.
+func (t Tally) hold(key prefix.Key, ases []uint32) {
+	if before := t.holders[key]; len(before) == 1 {
+		t.lone[before[0]]--
+	}
+	t.holders[key] = ases
+	delete(t.shared, key)
+	switch len(ases) {
+	case 0:
+		delete(t.holders, key)
+	case 1:
+		t.lone[ases[0]]++
+	default:
+		t.shared[key] = ases
 	}
 }
 
@@ -59,12 +88,20 @@ func (t Tally) Count(limit float64) int {
 	}
 	// Every host of a run must derive the same plan, and only whole numbers add up alike in any order.
 	const unit = 1 << 30
-	weights, sum := map[prefix.Key]int64{}, int64(0)
-	for at := range t.hosts {
-		weights[at.prefix] = max(weights[at.prefix], int64(unit*t.Weight(at.as, limit)))
+	lacking, sum := map[uint32]int64{}, int64(0) // what a prefix of each capped AS lacks of a unit
+	for as, span := range t.spans {
+		if float64(span) > limit {
+			lacking[as] = unit - int64(unit*t.Weight(as, limit))
+			sum -= int64(t.lone[as]) * lacking[as]
+		}
 	}
-	for _, weight := range weights {
-		sum += weight
+	for _, ases := range t.shared {
+		least := int64(unit)
+		for i := 0; i < len(ases) && least > 0; i++ {
+			least = min(least, lacking[ases[i]])
+		}
+		sum -= least
 	}
+	sum += int64(len(t.holders)) * unit
 	return int(math.Round(float64(sum) / unit))
 }

@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"slices"
+
 	"github.com/tessellate/peersample/internal/host/clock"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/protocol/core"
@@ -15,20 +17,27 @@ type polls struct {
 	// usedUntil is until when the loop reads often enough for polls.
 	usedUntil core.Instant
 	demand    demand
-	// alarms has when to raise each signal. The loop does that, so that it shares their wake-ups.
-	alarms map[clock.Signal]core.Instant
+	// The loop raises the alarms' signals, so that it shares their wake-ups.
+	alarms []alarm
 	// firstAlarm is no later than any of them.
 	firstAlarm core.Instant
+	// standingBy says that the loop is about to look at the polls, so they need not wake it.
+	standingBy bool
 	// queriesWait wakes a caller of TakeQueries.
 	queriesWait clock.Signal
 	// peers is scratch space.
 	peers []poll.Peer
 }
 
+type alarm struct {
+	signal clock.Signal
+	at     core.Instant
+}
+
 // openPolls returns the polls, which it makes at the first call. The caller holds mu.
 func (d *Driver) openPolls(now core.Instant) *polls {
 	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, alarms: map[clock.Signal]core.Instant{}, queriesWait: clock.NewSignal()}
+		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal()}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
 		d.polls.SetUplink(now, d.uplink)
 	}
@@ -44,7 +53,7 @@ func (d *Driver) usePolls(use func(p *polls, now core.Instant) error) error {
 	}
 	p := d.openPolls(now)
 	err := use(p, now)
-	if len(p.out.packets) > 0 || now >= p.usedUntil {
+	if !p.standingBy && (len(p.out.packets) > 0 || now >= p.usedUntil) {
 		d.pacer.sleeper.Wake()
 	}
 	if p.Waiting() {
@@ -131,32 +140,32 @@ func (p *Poll) End(used bool) {
 // SetAlarm has a signal raised at a time, in place of its last alarm. At poll.Never it only cancels that.
 func (d *Driver) SetAlarm(signal clock.Signal, at core.Instant) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
-		if at == poll.Never {
-			delete(p.alarms, signal)
+		if p.alarms = slices.DeleteFunc(p.alarms, func(a alarm) bool { return a.signal == signal }); at == poll.Never {
 			return nil
 		}
 		// The loop sees a later one at its next step.
-		if p.alarms[signal], p.firstAlarm = at, min(p.firstAlarm, at); at < now+longestGather {
+		if p.alarms, p.firstAlarm = append(p.alarms, alarm{signal, at}), min(p.firstAlarm, at); at < now+longestGather && !p.standingBy {
 			d.pacer.sleeper.Wake()
 		}
 		return nil
 	})
 }
 
-// ring raises the signals whose time has come.
-func (p *polls) ring(now core.Instant) {
+// ring raises the signals whose time has come, and reports whether there may have been any.
+func (p *polls) ring(now core.Instant) bool {
 	if now < p.firstAlarm {
-		return
+		return false
 	}
 	p.firstAlarm = poll.Never
-	for signal, at := range p.alarms {
-		if at > now {
-			p.firstAlarm = min(p.firstAlarm, at)
-			continue
+	p.alarms = slices.DeleteFunc(p.alarms, func(a alarm) bool {
+		if a.at > now {
+			p.firstAlarm = min(p.firstAlarm, a.at)
+		} else {
+			a.signal.Raise()
 		}
-		signal.Raise()
-		delete(p.alarms, signal)
-	}
+		return a.at <= now
+	})
+	return true
 }
 
 // PollStatus returns zeros until polls are used. Only functions that Do runs may call it.

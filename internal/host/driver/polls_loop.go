@@ -1,6 +1,8 @@
 package driver
 
 import (
+	"runtime"
+
 	"github.com/tessellate/peersample/internal/host/udp"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
@@ -77,6 +79,13 @@ func (l *loop) advancePolls(now core.Instant) {
 	if p == nil {
 		return
 	}
+	// A schedule that starts its poll now needs no second step to send it. But a yield can cost a busy node every caller's time slice.
+	if p.ring(now) && l.pacer.follows && l.voting.patient() && !p.Late() {
+		p.standingBy = true
+		l.mu.Unlock()
+		runtime.Gosched()
+		now, p.standingBy = l.lockLast(l.Now()), false
+	}
 	if l.voting.gather = p.demand.pause(now, &p.Counters); p.LinkStrained() {
 		l.voting.gather = poll.GatherTime // the link's gauge allows for no more
 		l.space(now)
@@ -88,7 +97,6 @@ func (l *loop) advancePolls(now core.Instant) {
 	if p.BurstCut() && now >= l.spacing.until+spacedTime {
 		l.space(now)
 	}
-	p.ring(now)
 	l.voting.noteAlarm(p.firstAlarm)
 	l.polls.out.moveTo(&l.out)
 }

@@ -37,6 +37,8 @@ type Core struct {
 	// winners are the hosts that won the latest draws.
 	winners limit.Ring[prefix.Host]
 	past    past
+	// askers have been sent votes, and are yet to be noted as contacts.
+	askers []prefix.Host
 
 	// routes are the address families that the host can send to, whichever counts.
 	routes prefix.Family
@@ -107,6 +109,7 @@ func New(cfg Config, now Instant) *Core {
 // once every Pause.
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
+	c.noteAskers()
 	challenges := c.x.Counters.Challenges
 	c.x.SetUse(exchange.Use{Prefixes: max(c.memory.Len(), int(c.gate.Size.Required())), Votes: c.polls != nil || c.NetworkVotes(), Serving: c.serving})
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())

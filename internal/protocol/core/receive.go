@@ -9,6 +9,7 @@ import (
 // Receive handles a packet that arrived at the local address.
 func (c *Core) Receive(now Instant, from, local prefix.Host, packet []byte, out Outbox) {
 	c.x.Begin(now, out)
+	c.noteAskers()
 	c.x.Receive(from, local, packet, server{c})
 }
 

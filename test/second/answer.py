@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from nacl import bindings
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
-from wire import Host, Packet, cut, split
+from wire import ANCHORED, Host, Packet, cut, split
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
 LENGTH_MARK = 0x80
@@ -21,6 +21,7 @@ class Answer:
     service_port: int
     service_key: bytes
     path: list[bytes]
+    anchor: bytes
 
 
 def short_hash(data: bytes) -> bytes:
@@ -31,7 +32,9 @@ def echo_of(nonce: bytes) -> bytes:
     return short_hash(b"peersample nonce 1\0" + nonce)
 
 
-def leaf_of(nonce: bytes) -> bytes:
+def leaf_of(nonce: bytes, anchor: bytes) -> bytes:
+    if anchor:
+        return short_hash(b"peersample anchor 1\0" + nonce + anchor)
     return short_hash(b"peersample leaf 1\0" + nonce)
 
 
@@ -51,12 +54,15 @@ def sign(
     flags: int,
     port: int = 0,
     service_key: bytes = b"",
+    anchor: bytes = b"",
 ) -> bytes:
     """Return the body of an Answer that is signed alone."""
-    message = transcript(digest, leaf_of(nonce), target, flags, port, service_key)
+    message = transcript(
+        digest, leaf_of(nonce, anchor), target, flags, port, service_key
+    )
     signature = key.sign(message).signature
     rest = port.to_bytes(2) + bytes([len(service_key) | LENGTH_MARK]) + service_key
-    return nonce + caller.encode() + bytes(key.verify_key) + signature + rest
+    return nonce + caller.encode() + bytes(key.verify_key) + signature + rest + anchor
 
 
 def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
@@ -65,11 +71,12 @@ def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
     observed, key = Host.decode(body[16:34]), body[34:66]
     port = int.from_bytes(body[130:132])
     service_key, rest = cut(body[133:], body[132] ^ LENGTH_MARK)
-    root, path = leaf_of(packet.nonce), split(rest, 16)
+    anchor = rest[:16] if packet.flags & ANCHORED else b""
+    root, path = leaf_of(packet.nonce, anchor), split(rest[len(anchor) :], 16)
     for sibling in path:
         root = short_hash(min(root, sibling) + max(root, sibling))
     message = transcript(digest, root, target, packet.flags, port, service_key)
-    return Answer(observed, key, port, service_key, path), message
+    return Answer(observed, key, port, service_key, path, anchor), message
 
 
 def verify(digest: bytes, packet: Packet, target: Host) -> Answer:

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"github.com/tessellate/peersample/internal/api/apiconv"
 )
@@ -13,40 +12,13 @@ import (
 type subject struct {
 	turn     chan struct{}
 	revision uint64
-	topic    topic
-	// wasted is when a kept turn last ended unused. A call that came before then keeps none, so nobody waits behind two such.
-	wasted time.Time
 }
-
-// topic is a kind of subject. One connection may carry calls for all of them at once.
-type topic int
-
-const (
-	replyTopic topic = iota
-	switchesTopic
-	settingsTopic
-	queryTopic
-	topics
-)
 
 // newSubject starts at a random revision, so that a call for an earlier run or stream does not fit.
 // That is never zero, and is exact as a number in any language's JSON.
-func newSubject(of topic) *subject {
-	return &subject{turn: make(chan struct{}, 1), revision: 1 + rand.Uint64N(1<<52), topic: of}
+func newSubject() *subject {
+	return &subject{turn: make(chan struct{}, 1), revision: 1 + rand.Uint64N(1<<52)}
 }
-
-// refusal is the revision that a connection was last told to call again with. If its caller has done that once and still
-// came too late, it keeps the turn for two of its round trips. A nearer caller could otherwise overtake it every time.
-type refusal struct {
-	subject  *subject
-	revision uint64
-	at       time.Time
-	// kept, unless it is nil, gives up that turn.
-	kept *time.Timer
-}
-
-// longestKept bounds what one caller can so cost the others. A slower one could not use a kept turn, and gets none.
-const longestKept = 2 * time.Second
 
 // subjects are apart, so that a slow disk holds up no vote. The query of each name of streams is one too.
 type subjects struct {
@@ -54,7 +26,7 @@ type subjects struct {
 }
 
 func newSubjects() subjects {
-	return subjects{reply: newSubject(replyTopic), switches: newSubject(switchesTopic), settings: newSubject(settingsTopic)}
+	return subjects{reply: newSubject(), switches: newSubject(), settings: newSubject()}
 }
 
 // change runs apply in the call's turn. It returns the new revision.
@@ -77,31 +49,14 @@ func (s *subject) begin(ctx context.Context, ifRevision *uint64) (next *uint64, 
 	if err := callOf(ctx).givenUp(ctx); err != nil {
 		return nil, err
 	}
-	refused := &callOf(ctx).conn.refused[s.topic]
-	last, came := refused.Load(), time.Now()
-	retries := last != nil && last.subject == s && last.revision == *ifRevision && refused.CompareAndSwap(last, nil)
-	if !retries || last.kept == nil || !last.kept.Stop() {
-		select {
-		case s.turn <- struct{}{}:
-		case <-ctx.Done():
-			return nil, whyEnded(ctx)
-		}
+	select {
+	case s.turn <- struct{}{}:
+	case <-ctx.Done():
+		return nil, whyEnded(ctx)
 	}
-	if s.revision != *ifRevision {
-		told := &refusal{subject: s, revision: s.revision, at: time.Now()}
-		if retries && came.After(s.wasted) && came.Sub(last.at) < longestKept {
-			told.kept = time.AfterFunc(min(2*came.Sub(last.at), longestKept), func() {
-				s.wasted = time.Now()
-				<-s.turn
-			})
-		} else {
-			<-s.turn
-		}
-		// Callers that share a connection have its refusal one after another.
-		if other := refused.Load(); retries || other == nil || came.Sub(other.at) > longestKept {
-			refused.Store(told)
-		}
-		return nil, apiconv.EncodeStale(told.revision)
+	if present := s.revision; present != *ifRevision {
+		<-s.turn
+		return nil, apiconv.EncodeStale(present)
 	}
 	return new(*ifRevision + 1), nil
 }

@@ -24,7 +24,6 @@ type conn struct {
 	asked atomic.Bool
 	// process names the client's process, or over TCP its host.
 	process string
-	refused [topics]atomic.Pointer[refusal]
 
 	// handled counts the bytes that net/http has read and come back from, and written those that were sent.
 	handled, written atomic.Uint64

@@ -43,7 +43,7 @@ func (q *streamQueries) join(name string, query *streamQuery) (leave func()) {
 			q.byName = map[string]*namesakes{}
 		}
 		if all = q.byName[name]; all == nil {
-			all = &namesakes{subject: newSubject(queryTopic), queries: map[*streamQuery]struct{}{}}
+			all = &namesakes{subject: newSubject(), queries: map[*streamQuery]struct{}{}}
 			q.byName[name] = all
 		}
 		all.members++

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -253,123 +252,22 @@ func TestNoLateChangeIsMadeOnTheUnixSocket(t *testing.T) {
 	}
 }
 
-// The near caller tries to make a change in each round trip of the far one, whose connection carries other changes too.
-func TestAFarCallerGetsItsChangeInBesideANearOne(t *testing.T) {
-	for _, returns := range []bool{true, false} {
-		nearConn, farConn := openConn(t), openConn(t)
-		synctest.Test(t, func(t *testing.T) {
-			all := newSubjects()
-			near, far, vote, began := changer(t, nearConn, all.switches), changer(t, farConn, all.switches), changer(t, farConn, all.reply), time.Now()
-			var busy sync.WaitGroup
-			busy.Go(func() {
-				for range 300 {
-					near()
-					time.Sleep(10 * time.Millisecond)
-				}
-			})
-			made := false
-			for try := 1; try <= 2 || returns && try == 3; try++ {
-				made = far()
-				vote()
-				time.Sleep(300 * time.Millisecond)
+// The near caller makes a change in each round trip of the far one, until it stops. Each refusal names the present revision.
+func TestAFarCallerHoldsUpNoNearOneAndGetsItsChangeInAtItsFirstPause(t *testing.T) {
+	nearConn, farConn := openConn(t), openConn(t)
+	synctest.Test(t, func(t *testing.T) {
+		reply, began := newSubject(), time.Now()
+		near, far := changer(t, nearConn, reply), changer(t, farConn, reply)
+		near()
+		for range 10 {
+			if far() || !near() {
+				t.Fatal("a stale change was made, or a refusal has cost the near caller its own")
 			}
-			if busy.Wait(); made != returns || time.Since(began) > 4*time.Second {
-				t.Errorf("the far change was made: %v; the near ones took %v", made, time.Since(began))
-			}
-		})
-	}
-}
-
-func TestFarCallersThatShareAConnectionGetTheirChangesIn(t *testing.T) {
-	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
-		reply, shared := newSubject(replyTopic), dial()
-		callers, roundTrip := 2+random.IntN(6), time.Duration(30+random.IntN(300))*time.Millisecond
-		var all sync.WaitGroup
-		for range callers {
-			try, start := changer(t, shared, reply), time.Duration(random.Int64N(int64(roundTrip)))
-			all.Go(func() {
-				time.Sleep(start)
-				for range 3*callers + 1 {
-					if try() {
-						return
-					}
-					time.Sleep(roundTrip)
-				}
-				t.Errorf("one of %d callers, %v away, made no change", callers, roundTrip)
-			})
 		}
-		near := changer(t, dial(), reply)
-		for range 1000 {
-			near()
-			time.Sleep(10 * time.Millisecond)
+		if far(); !far() || time.Since(began) > 0 {
+			t.Errorf("the far change was refused, or the calls took %v", time.Since(began))
 		}
-		all.Wait()
 	})
-}
-
-func TestEachOfManyFarCallersGetsItsChangeInAtTheThirdTry(t *testing.T) {
-	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
-		reply := newSubject(replyTopic)
-		var all sync.WaitGroup
-		for range random.IntN(4) {
-			try, tooSlow := changer(t, dial(), reply), longestKept+time.Duration(1+random.IntN(500))*time.Millisecond
-			all.Go(func() {
-				for range 20 {
-					try()
-					time.Sleep(tooSlow)
-				}
-			})
-		}
-		for range 2 + random.IntN(12) {
-			try, roundTrip := changer(t, dial(), reply), time.Duration(1+random.IntN(400))*time.Millisecond
-			all.Go(func() {
-				for failed, i := 0, 0; i < 30 || failed > 0; i++ {
-					if failed++; try() {
-						failed = 0
-					} else if failed == 3 {
-						t.Errorf("a caller %v away has failed three times", roundTrip)
-					}
-					time.Sleep(roundTrip)
-				}
-			})
-		}
-		all.Wait()
-	})
-}
-
-func TestNoCallWaitsBehindTwoWastedTurns(t *testing.T) {
-	inRandomTrials(t, func(t *testing.T, random *rand.Rand, dial func() *conn) {
-		reply, farthest := newSubject(replyTopic), time.Duration(1+random.IntN(1500))*time.Millisecond
-		var rivals sync.WaitGroup
-		for range 2 + random.IntN(60) {
-			try, apart := changer(t, dial(), reply), time.Duration(random.Int64N(int64(farthest)))
-			rivals.Go(func() {
-				for tries := 2; tries > 0 && !try(); tries-- {
-					time.Sleep(apart)
-				}
-			})
-		}
-		renew := changer(t, dial(), reply)
-		for range 100 {
-			began := time.Now()
-			if renew(); time.Since(began) > min(2*farthest, longestKept) {
-				t.Errorf("a call waited for %v among callers up to %v away", time.Since(began), farthest)
-			}
-			time.Sleep(50 * time.Millisecond)
-		}
-		rivals.Wait()
-	})
-}
-
-// inRandomTrials runs twenty seeded trials, each on a virtual clock.
-func inRandomTrials(t *testing.T, trial func(t *testing.T, random *rand.Rand, dial func() *conn)) {
-	random := rand.New(rand.NewPCG(1, 1))
-	socket := openConn(t).Conn
-	for range 20 {
-		synctest.Test(t, func(t *testing.T) {
-			trial(t, random, func() *conn { return &conn{Conn: socket} })
-		})
-	}
 }
 
 // changer returns a function that tries a change with the revision that it was last told.
@@ -401,7 +299,7 @@ func TestAChangeOverTCPWaitsForNothing(t *testing.T) {
 	defer socket.Close()
 	synctest.Test(t, func(t *testing.T) {
 		ctx := context.WithValue(t.Context(), callKey{}, &call{occupant: occupant{conn: &conn{Conn: rawconn.New(socket)}}})
-		reply, began := newSubject(replyTopic), time.Now()
+		reply, began := newSubject(), time.Now()
 		if _, err := reply.change(ctx, new(reply.revision), func() error { return nil }); err != nil || time.Since(began) > 0 {
 			t.Errorf("it takes %v, and gives %v", time.Since(began), err)
 		}

@@ -31,9 +31,10 @@ func TestAPollPacketOfAWrongSizeOrNetworkIsRefused(t *testing.T) {
 			t.Errorf("kind %d of %d bytes: %v", example.Kind, len(packet), err)
 		}
 		least, most := 0, MaxPollData
-		if example.Kind == SealedReply {
+		switch example.Kind {
+		case SealedReply:
 			least, most = leastBox, mostBox
-		} else if example.Kind == TaggedReply {
+		case TaggedReply:
 			least, most = leastBox, leastBox+MaxPollData
 		}
 		short := packet[:len(packet)-len(example.Data)+least-1]

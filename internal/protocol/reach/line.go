@@ -33,11 +33,10 @@ const (
 	usualDraws, usualSamples = 20, 80
 	// A caller is never held to over mostPace, which leaves the usual one room for an uneven clock.
 	mostPace = 0.95 * usualSamples
-	// Attackers gain turns if they trade each prefix once it has had its own, and the more, the longer a lap is. Those who
-	// trade a tenth a minute gain tradeGain for each second that it takes to draw as many seats as the network has prefixes.
-	tradeGain = 0.0005
-	// Among up to smallSize prefixes laps are short even at the lower rate, and the line is at most smallShare.
-	smallSize, smallShare = 2500, 0.70
+	// Attackers gain a turn by each prefix that they swap for another once it has had its own. They may trade tradedShare of theirs a minute.
+	tradedShare = 0.1
+	// The lower rate of draws will do if its line is at most smallShare, which bears a loss of 29%.
+	smallShare = 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -84,27 +83,32 @@ func (l laps) leastReach(draws float64) float64 {
 	return reachFor(max(noise(draws), noise(usualSamples)))
 }
 
-// line adds room to leastReach for the allowance, and for attackers who trade prefixes. It does so only as far as the promised loss leaves room.
+// traded returns the factor by which traders raise their turns. A lap counts those too, as if they were more prefixes.
+func (l laps) traded(draws float64) float64 {
+	return 1 + tradedShare*LeastShare*l.size/draws/time.Minute.Seconds()
+}
+
+// line is leastReach, or what the usual caller needs against traders if that is more, with room for the allowance. But it
+// takes only the room that a loss of 28% leaves. From 2,300 prefixes on that is too little for traders: see journal/laps.md.
 func (l laps) line(draws float64) float64 {
-	least, highest := l.leastReach(draws), LeastShare
-	if l.size <= smallSize {
-		highest = smallShare
-	}
-	return max(min(least*(1+tradeGain*l.size/draws)+lineUnder, highest), least)
+	least, traded := l.leastReach(draws), reachFor(l.spread(draws)/(draws*window.Seconds()))*l.traded(draws)
+	return max(min(max(least, traded)+lineUnder, LeastShare), least)
 }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if l.size <= smallSize && l.leastReach(usualSamples/2) <= LeastShare {
+	if l.line(usualSamples/2) <= smallShare {
 		return usualSamples / 2
 	}
 	return usualSamples
 }
 
-// pace returns the fewest samples a second that have the margin at a reach. A caller
+// pace returns the fewest samples a second that have the margin at a reach, against traders too. A caller
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
 	pace := samplesFor(FloorShare)
+	// The reach that it is given is a point or two too low already.
+	reach = min(reach, reach/l.traded(l.draws())+paceUnder)
 	for _, draws := range []float64{l.draws(), usualSamples} {
 		spare := bearableNoise(reach)*draws*window.Seconds() - l.spread(draws)
 		if spare < uneven(1) {

@@ -191,11 +191,11 @@ func TestARestartOfAPeerCostsNoRoundTrip(t *testing.T) {
 		v := harness.NewVoters(m, 150*time.Millisecond)
 		config := harness.Member()
 		config.StateDir = t.TempDir()
-		peer := v.StartVoter(harness.Address(10), config)
+		peer := v.Start(harness.Address(10), config)
 		harness.ReplyWithAddresses(t, []*harness.Node{peer})
 		harness.Converge(t, append(v.Nodes, peer))
 		harness.CloseNode(t, peer.Node)
-		harness.ReplyWithAddresses(t, []*harness.Node{v.StartVoter(harness.Address(10), config)})
+		harness.ReplyWithAddresses(t, []*harness.Node{v.Start(harness.Address(10), config)})
 		for range 2 {
 			began := time.Now()
 			wantAddresses(t, harness.PollOnce(t, v.Nodes[0].Node))

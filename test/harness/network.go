@@ -33,8 +33,8 @@ type Network struct {
 
 	// Its Mu also guards what follows.
 	*memnet.Network
-	// pollDelays has how long the packets of polls take from a port.
-	pollDelays map[*Port]time.Duration
+	// pollDelay is how long the packets of polls take.
+	pollDelay time.Duration
 	// sent holds when a packet of each kind last left on each path.
 	sent map[path]time.Time
 	// meddle, if set, may change a packet on its way, or drop it by returning false.
@@ -52,7 +52,7 @@ func InBubble(t *testing.T, test func(t *testing.T, m *Network)) {
 }
 
 func NewNetwork(t testing.TB) *Network {
-	m := &Network{T: t, Epoch: time.Now(), pollDelays: map[*Port]time.Duration{}, sent: map[path]time.Time{}}
+	m := &Network{T: t, Epoch: time.Now(), sent: map[path]time.Time{}}
 	m.Network = memnet.New(m.route)
 	return m
 }
@@ -72,7 +72,7 @@ func (m *Network) route(port *Port, packet peersample.Packet) {
 	}
 	var delay time.Duration
 	if kind.IsPoll() {
-		delay = m.pollDelays[port]
+		delay = m.pollDelay
 	}
 	if to := m.Ports[packet.Remote]; to != nil {
 		to.Post(peersample.Packet{Remote: from, Local: to.Addr, Data: packet.Data}, delay)

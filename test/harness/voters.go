@@ -2,7 +2,6 @@ package harness
 
 import (
 	"iter"
-	"log/slog"
 	"net/netip"
 	"testing"
 	"time"
@@ -23,44 +22,30 @@ func CountVotes(result peersample.PollResult) (votes int) {
 // Voters is a network in memory that delays the packets of polls.
 type Voters struct {
 	*Network
-	Nodes  []*Node
-	oneWay time.Duration
+	Nodes []*Node
 }
 
 // WantRoundTrips fails unless a time is that of so many, with a gathering at each end of each.
 func (v *Voters) WantRoundTrips(took time.Duration, trips int) {
 	v.T.Helper()
-	if least := time.Duration(2*trips) * v.oneWay; took < least || took > least+time.Duration(2*trips)*poll.GatherTime*9/8 {
+	if least := time.Duration(2*trips) * v.pollDelay; took < least || took > least+time.Duration(2*trips)*poll.GatherTime*9/8 {
 		v.T.Errorf("the poll took %v, want %v and its gathering", took, least)
 	}
 }
 
 // NewVoters starts ten nodes, of which each replies with its address for an hour.
 func NewVoters(m *Network, oneWay time.Duration) *Voters {
-	v := &Voters{Network: m, oneWay: oneWay}
+	v := &Voters{Network: m}
+	m.Mu.Lock()
+	m.pollDelay = oneWay
+	m.Mu.Unlock()
 	for i := range 10 {
-		v.Nodes = append(v.Nodes, v.StartVoter(Address(i), Member()))
+		v.Nodes = append(v.Nodes, v.Start(Address(i), Member()))
 	}
 	Converge(m.T, v.Nodes)
 	time.Sleep(5 * time.Second) // a query would wait for its turn behind the last bursts of the join
 	ReplyWithAddresses(m.T, v.Nodes)
 	return v
-}
-
-func (v *Voters) StartVoter(addr netip.AddrPort, config peersample.Config) *Node {
-	n := &Node{Port: v.Listen(addr), Addr: addr}
-	v.Mu.Lock()
-	v.pollDelays[n.Port] = v.oneWay
-	v.Mu.Unlock()
-	config.Network, config.Transport, config.Logger = "test", n.Port, slog.New(slog.DiscardHandler)
-	config.Clock = func() time.Duration { return time.Since(v.Epoch) }
-	var err error
-	n.Node, err = peersample.Start(v.T.Context(), config)
-	if err != nil {
-		v.T.Fatal(err)
-	}
-	v.T.Cleanup(func() { CloseNode(v.T, n.Node) })
-	return n
 }
 
 func ReplyWithAddresses(t testing.TB, nodes []*Node) {

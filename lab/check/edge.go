@@ -135,12 +135,17 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 		return Handshake{}, false
 	}
 	challenge := e.pending.find(requestTag(wire.Challenge, from, &p.Nonce))
+	_, anchored := p.Anchor()
+	_, boxed := p.Box()
+	if challenge == nil && !hostile && (boxed || anchored) {
+		// A node that is kept from its core still awaits this. It proves nothing by now, but later short answers are of its key.
+		e.kept[from] = p.Key
+	}
 	if challenge == nil || hostile && e.Scheme != nil && !e.signed(from, &p) {
 		return Handshake{}, false
 	}
 	// A host that keeps changing its key answers the tries of one challenge under several. The node takes the first.
-	_, anchored := p.Anchor()
-	if _, boxed := p.Box(); (boxed || anchored) && challenge.value == 0 {
+	if (boxed || anchored) && challenge.value == 0 {
 		e.kept[from], challenge.value = p.Key, 1
 	} else if p.Short {
 		p.Key = e.kept[from]

@@ -62,6 +62,24 @@ func TestShortAnswerIsOfTheKeyThatFirstAnsweredTheLastOffer(t *testing.T) {
 	}
 }
 
+func TestAnswerThatIsTooLateProvesNothingButNamesTheKey(t *testing.T) {
+	network, e, peer := wire.NewNetwork("lab"), NewEdge("lab", false), prefix.V4(20<<24, 1)
+	ask := func(at time.Duration, nonce byte) {
+		e.Out(at, peer, network.AppendMarshal(nil, &wire.Packet{Kind: wire.Challenge, Nonce: wire.Nonce{nonce}, Host: peer}))
+	}
+	ask(sec, 1)
+	ask(40*sec, 2)
+	late := wire.Packet{Kind: wire.Answer, Nonce: wire.Nonce{1}, Key: sign.Key{7}}
+	late.SetBox(&wire.PollPacket{Data: late.Nonce[:]})
+	if _, ok := e.In(40*sec, peer, network.AppendMarshal(nil, &late), false); ok {
+		t.Error("an answer after 39 s is a handshake")
+	}
+	short := wire.Packet{Kind: wire.Answer, Nonce: wire.Nonce{2}, Short: true}
+	if h, _ := e.In(40*sec, peer, network.AppendMarshal(nil, &short), false); h != (Handshake{peer, late.Key, 40 * sec}) {
+		t.Errorf("the short answer is taken for %+v", h)
+	}
+}
+
 // Other requests make the table drop what it may. A second answer must count, and
 // must never make the handshake younger than its first challenge.
 func TestLateAnswerIsAsOldAsItsFirstChallenge(t *testing.T) {

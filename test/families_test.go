@@ -41,7 +41,8 @@ func servesFromOneFamily(wire func(*world, *rig.Site)) func(*testing.T, *world) 
 	return func(t *testing.T, w *world) {
 		site := w.Attach(rig.NewHost(t))
 		wire(w, site)
-		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes", "14")
+		// Its peers come to state a size of both families, so it is told to go by its floor alone.
+		d := w.join(site.Host, "one family", "--not-serving", "--min-prefixes", "14", "--min-reach", "0.01")
 		d.AwaitServing(30 * time.Second)
 		time.Sleep(30 * time.Second) // every peer of its first view expires
 		expectNoRefusals(t, d)

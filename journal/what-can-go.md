@@ -141,3 +141,16 @@ So an operator who ignores `status` loses a third of the rounds. But the roll ca
 | A rename stalls for a minute | The verdict waits for it | The verdict comes after 4 s |
 
 What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).
+
+### 7. Each client's share of the ration: one bucket, and turns
+
+An overloaded node kept an account for each caller, a table of when each had first and last asked, and a rule that forgave debts. **Now it has one bucket, and a caller may overdraw that the further, the longer it has had no poll.** Those who have had none wait as one.
+
+| Rule, in the farm of `overload_test.go` | A modest client's polls beside a greedy one, of 60 | Good polls a second at 2 and 4 times the limit |
+|---|---|---|
+| One bucket alone | 25 | Not run |
+| The bucket counted in time, with an overdraft of half the wait | 41 | 18 and 20 |
+| The same, with 60 queries for each second of the wait | 35 | 16 and 19 |
+| **The bucket counted in queries, with that overdraft** | 60 | 28 and 30 |
+
+A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The winner passes the old rule's tests unchanged, and saves 65 lines.

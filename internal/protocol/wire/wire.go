@@ -105,8 +105,11 @@ const (
 	// Braced (Challenge): the sender wants a Warning only from a node that can't bear its loss. Only release 0.8 sets it.
 	Braced Flags = 0x80
 
-	// Old (Answer, signed): the sender has run for so long that a key which it had agreed would have paid.
-	Old Flags = 0x01
+	// Chained (Challenge): the nonce of a long one, or the ticket of a short one, is a link of a hash chain.
+	Chained Flags = 0x02
+	// Anchored (long Answer, signed): its path starts with the link 0 of the sender's own chain.
+	Anchored Flags = 0x01
+
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10
 	// HasFile (Answer, signed): the sender's network file names publishers too.
@@ -202,7 +205,7 @@ func (n *Network) AppendTranscript(b []byte, answer *Packet, responder prefix.Ho
 	b = append(b, n.digest[:]...)
 	root := answer.root()
 	b = append(b, root[:]...)
-	b = appendHost(b, responder)
+	b = AppendHost(b, responder)
 	b = append(b, byte(answer.Flags))
 	b = order.AppendUint16(b, answer.ServicePort)
 	return append(b, answer.ServiceKey...)

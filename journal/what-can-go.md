@@ -151,9 +151,18 @@ An overloaded node kept an account for each caller, a table of when each had fir
 | One bucket alone | 25 | Not run |
 | The bucket counted in time, with an overdraft of half the wait | 41 | 18 and 20 |
 | The same, with 60 queries for each second of the wait | 35 | 16 and 19 |
-| **The bucket counted in queries, with that overdraft** | 60 | 28 and 30 |
+| **The bucket counted in queries: 50, and 80 more for each second of the wait** | 60 | 29 and 31 |
 
-A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The winner passes the old rule's tests unchanged, and saves 65 lines.
+A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The winner passes the old rule's tests unchanged, and saves 65 lines. Its depth was chosen on that one farm, where 12 of the hosts are slow, at twice the limit:
+
+| Depth | Good polls a second | Attackers' share of the votes (the test allows 12.34%) |
+|---|---|---|
+| The old accounts, 60 each | 59 | 12.3% |
+| 60 | 57 | 12.5% |
+| **50** | 53 | 12.0% |
+| 20 | 45 | 11.8% |
+
+So callers with CPU to spare make a tenth fewer polls among overloaded peers.
 
 ### Kept
 

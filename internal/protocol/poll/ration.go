@@ -32,10 +32,9 @@ const (
 	usualPace = 80
 	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU.
 	usualGap, longestGap = time.Second / 4, time.Second
-	// The node may be mostAhead queries ahead of its ration: those of the polls that a schedule makes up for.
-	mostAhead = 60
-	// A caller may go further ahead by as many for each second since its last poll, up to longestWait. So callers take turns.
-	longestWait = 2 * time.Second
+	// The node may be leastAhead queries ahead of its ration, and for a caller usualPace more in each second since its last poll, up to longestWait.
+	// So callers take turns, and a schedule can make up for the polls that it has missed.
+	leastAhead, longestWait = 50, time.Second
 	// mostStraining bounds the peers that are remembered as overloaded.
 	mostStraining = 2048
 )
@@ -105,13 +104,15 @@ func (r *ration) payer(now time.Duration, o Owner) (key Owner, waited time.Durat
 	return newCallers, longestWait
 }
 
+func mostAhead(waited time.Duration) float64 { return leastAhead + usualPace*waited.Seconds() }
+
 // withinRation returns ErrOverloaded if the node is too far ahead of its ration for this caller.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
 	r := &c.ration
-	if c.catchUp(now); r.ahead <= mostAhead {
+	if c.catchUp(now); r.ahead == 0 {
 		return nil
 	}
-	if _, waited := r.payer(now, o); r.ahead <= mostAhead*(1+waited.Seconds()) || now >= r.owedAt-waited/4 {
+	if _, waited := r.payer(now, o); r.ahead <= mostAhead(waited) || now >= r.owedAt-waited/4 {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -138,7 +139,7 @@ func (c *Core) spendRation(now time.Duration, p *Poll) {
 	key, _ := r.payer(now, own)
 	own.First = false
 	r.served[key], r.served[own] = now, now
-	r.ahead, r.owedAt = min(r.ahead, mostAhead*(1+longestWait.Seconds())+queries)+queries, min(max(r.owedAt, now), now+usualGap)+gap
+	r.ahead, r.owedAt = min(r.ahead, mostAhead(longestWait)+queries)+queries, min(max(r.owedAt, now), now+usualGap)+gap
 }
 
 // catchUp counts the time that has passed.

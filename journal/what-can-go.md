@@ -142,27 +142,27 @@ So an operator who ignores `status` loses a third of the rounds. But the roll ca
 
 What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).
 
-### 7. Each client's share of the ration: one bucket, and turns
+### 7. Each client's share of the ration: kept
 
-An overloaded node kept an account for each caller, a table of when each had first and last asked, and a rule that forgave debts. **Now it has one bucket, and a caller may overdraw that the further, the longer it has had no poll.** Those who have had none wait as one.
+An overloaded node keeps an account for each caller, a table of when each has first and last asked, and a rule that forgives debts. We tried one bucket, which a caller may overdraw the further, the longer it has had no poll (52acd273). It saved 65 lines, and lost.
 
 | Rule, in the farm of `overload_test.go` | A modest client's polls beside a greedy one, of 60 | Good polls a second at 2 and 4 times the limit |
 |---|---|---|
 | One bucket alone | 25 | Not run |
 | The bucket counted in time, with an overdraft of half the wait | 41 | 18 and 20 |
 | The same, with 60 queries for each second of the wait | 35 | 16 and 19 |
-| **The bucket counted in queries: 50, and 80 more for each second of the wait** | 60 | 29 and 31 |
+| The bucket counted in queries: 50, and 80 more for each second of the wait | 60 | 29 and 31 |
 
-A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The winner passes the old rule's tests unchanged, and saves 65 lines. Its depth was chosen on that one farm, where 12 of the hosts are slow, at twice the limit:
+A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The last rule's depth trades polls for fairness. With 12 slow hosts, at twice the limit:
 
 | Depth | Good polls a second | Attackers' share of the votes (the test allows 12.34%) |
 |---|---|---|
 | The old accounts, 60 each | 59 | 12.3% |
 | 60 | 57 | 12.5% |
-| **50** | 53 | 12.0% |
+| 50 | 53 | 12.0% |
 | 20 | 45 | 11.8% |
 
-So callers with CPU to spare make a tenth fewer polls among overloaded peers.
+So callers with CPU to spare would make a tenth fewer polls among overloaded peers. And with the overdraft ending at a wait of 1 s, one of two schedules of large rounds got none of 40 polls. With 2 s they shared, but the depths of 40 and 60 each failed the farm by a hair. The accounts do all of it.
 
 ### Kept
 

@@ -2,7 +2,7 @@ package poll
 
 import (
 	"errors"
-	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -30,11 +30,11 @@ const (
 	leastRation, ownShare = 20, 0.25
 	// Peers alone can't take a node under the usualPace. But a review comes too late for a sudden load, so while its steps are late again and again it asks no faster.
 	usualPace = 80
-	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU.
-	usualGap, longestGap = time.Second / 4, time.Second
-	// The node may be leastAhead queries ahead of its ration, and for a caller usualPace more in each second since its last poll, up to longestWait.
-	// So callers take turns, and a schedule can make up for the polls that it has missed.
-	leastAhead, longestWait = 50, time.Second
+	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU. It may come owedEarly,
+	// and those of a second may come together.
+	usualGap, longestGap, owedEarly = time.Second / 4, time.Second, usualGap / 2
+	// mostAhead is how many queries a client may be ahead of its share: those of the polls that a schedule makes up for.
+	mostAhead = 60
 	// mostStraining bounds the peers that are remembered as overloaded.
 	mostStraining = 2048
 )
@@ -46,11 +46,12 @@ var ErrOverloaded = errors.New("overloaded: this node or many of its peers are s
 type ration struct {
 	// rate is in queries a second, or zero for no limit. It is never under least.
 	rate, least float64
-	// The node had sent ahead queries beyond the rate, at caughtUp. The next poll is owed at owedAt, whatever the rate.
-	ahead            float64
-	caughtUp, owedAt time.Duration
-	// served has when each caller last had a poll.
-	served map[Owner]time.Duration
+	// ahead has how many queries each client had sent beyond its share, at caughtUp. Those that are ahead share the rate evenly.
+	ahead    map[Owner]float64
+	caughtUp time.Duration
+	callers  map[Owner]stay
+	// owedAt is when the next poll is owed, whatever the rate. It is kept for one client until turnEnds.
+	owedAt, turnEnds time.Duration
 	// reviewed is the end of the last cohort that was reviewed, and strainedAt that of the last that was strained.
 	reviewed, strainedAt time.Duration
 	// straining has the peers whose last vote said that they were overloaded. Those that are worst off give fewest votes.
@@ -78,7 +79,7 @@ func (c *cohort) room() float64 {
 }
 
 func newRation(now time.Duration) ration {
-	return ration{served: map[Owner]time.Duration{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
+	return ration{ahead: map[Owner]float64{}, callers: map[Owner]stay{}, straining: map[prefix.Host]bool{}, caughtUp: now, owedAt: now, turnEnds: now, strainedAt: now - calmTime, reviewed: now, filling: &cohort{from: now}}
 }
 
 // allowance returns how many queries a second the node may send at present, or zero for any number.
@@ -90,29 +91,18 @@ func (c *Core) allowance(now time.Duration) float64 {
 	return r.rate
 }
 
-// Any caller can be a new process, client or user for each poll. So those who have had no poll wait as one, under this key.
-var newCallers = Owner{User: new(int)}
-
-// payer returns the key under which a caller waits, and for how long it has.
-func (r *ration) payer(now time.Duration, o Owner) (key Owner, waited time.Duration) {
-	o.First = false
-	for _, key := range []Owner{o, newCallers} {
-		if at, served := r.served[key]; served {
-			return key, min(now-at, longestWait)
-		}
-	}
-	return newCallers, longestWait
-}
-
-func mostAhead(waited time.Duration) float64 { return leastAhead + usualPace*waited.Seconds() }
-
-// withinRation returns ErrOverloaded if the node is too far ahead of its ration for this caller.
+// withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
-	r := &c.ration
-	if c.catchUp(now); r.ahead == 0 {
+	owed := now >= c.ration.owedAt-owedEarly
+	c.catchUp(now)
+	if c.ration.noteCaller(now, o); len(c.ration.ahead) == 0 {
 		return nil
 	}
-	if _, waited := r.payer(now, o); r.ahead <= mostAhead(waited) || now >= r.owedAt-waited/4 {
+	if o = c.payer(now, o); owed && c.ration.ahead[o] > mostAhead {
+		c.ration.forgive(now)
+	}
+	// The client whose turn it is may not be asking, and a node with CPU to spare does not wait to see.
+	if c.ration.ahead[o] <= mostAhead || owed && !c.shortOfCPU(now) {
 		return nil
 	}
 	c.Counters.OverloadedPolls++
@@ -129,28 +119,51 @@ func (c *Core) spendRation(now time.Duration, p *Poll) {
 	p.cohort.open++
 	p.cohort.queries += len(p.Ballots)
 	r, gap := &c.ration, usualGap
-	if c.allowance(now) == 0 {
-		return
-	}
 	if c.shortOfCPU(now) {
 		gap = longestGap
 	}
-	own, queries := p.request.Owner, float64(len(p.Ballots))
-	key, _ := r.payer(now, own)
-	own.First = false
-	r.served[key], r.served[own] = now, now
-	r.ahead, r.owedAt = min(r.ahead, mostAhead(longestWait)+queries)+queries, min(max(r.owedAt, now), now+usualGap)+gap
-}
-
-// catchUp counts the time that has passed.
-func (c *Core) catchUp(now time.Duration) {
-	r, rate := &c.ration, c.allowance(now)
-	if r.ahead, r.caughtUp = max(r.ahead-rate*(now-r.caughtUp).Seconds(), 0), now; rate == 0 {
-		r.ahead = 0
+	r.owedAt, r.turnEnds = min(max(r.owedAt, now+gap-time.Second)+gap, now+gap+usualGap), now
+	if c.allowance(now) > 0 {
+		o, queries := c.payer(now, p.request.Owner), float64(len(p.Ballots))
+		r.ahead[o] = min(r.ahead[o], mostAhead+queries) + queries
 	}
 }
 
+// forgive gives all clients as much as lets one more of them poll, so that they take the owed polls in turn. That one has usualGap to ask.
+func (r *ration) forgive(now time.Duration) {
+	if now < r.turnEnds {
+		return
+	}
+	least := math.Inf(1)
+	for _, ahead := range r.ahead {
+		if ahead > mostAhead {
+			least = min(least, ahead)
+		}
+	}
+	for o, ahead := range r.ahead {
+		if ahead > mostAhead {
+			r.ahead[o] = ahead - least + mostAhead
+		}
+	}
+	r.turnEnds = now + usualGap
+}
+
 func (c *Core) shortOfCPU(now time.Duration) bool { return c.steps.overloadedAt >= now-longestReview }
+
+// catchUp gives the clients that are ahead their shares of the time that has passed.
+func (c *Core) catchUp(now time.Duration) {
+	r, passed := &c.ration, now-c.ration.caughtUp
+	if r.caughtUp = now; len(r.ahead) == 0 {
+		return
+	}
+	rate := c.allowance(now)
+	share := rate * passed.Seconds() / float64(len(r.ahead))
+	for o := range r.ahead {
+		if r.ahead[o] -= share; r.ahead[o] <= 0 || rate == 0 {
+			delete(r.ahead, o)
+		}
+	}
+}
 
 // hear takes a vote's word on whether its peer is overloaded.
 func (r *ration) hear(peer prefix.Host, overloaded bool) {
@@ -183,7 +196,7 @@ func (c *Core) reviewRation(now time.Duration) {
 	if span := now - r.filling.from; span >= longestReview || span >= reviewTime && r.filling.queries >= leastBallots {
 		r.filling.until, r.filling.replies = now, c.Counters.Replies-r.replies
 		r.waiting, r.filling, r.replies = append(r.waiting, r.filling), &cohort{from: now}, c.Counters.Replies
-		maps.DeleteFunc(r.served, func(_ Owner, at time.Duration) bool { return now-at > calmTime })
+		r.forgetCallers(now)
 	}
 	// Strain only grows, and how much there is does not matter until there is a ration.
 	for len(r.waiting) > 0 && (r.waiting[0].open == 0 || r.rate == 0 && r.waiting[0].room() < 0) {

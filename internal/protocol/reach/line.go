@@ -36,9 +36,7 @@ const (
 	// Attackers gain a turn by each prefix that they swap for another once it has had its own. They may trade tradedShare of theirs a minute.
 	tradedShare = 0.1
 	// The lower rate of draws will do if its line is at most smallShare, which bears a loss of 29%.
-	smallShare = 0.703
-	// So many independent draws do for any caller as fast as the usual one, though it is dealt some seats twice.
-	freeDraws = 90
+	smallShare = 0.70
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -90,33 +88,15 @@ func (l laps) traded(draws float64) float64 {
 	return 1 + tradedShare*LeastShare*l.size/draws/time.Minute.Seconds()
 }
 
-// lapLine is leastReach with room for traders.
-func (l laps) lapLine(draws float64) float64 { return l.leastReach(draws) * l.traded(draws) }
-
-// freeLine is the least reach for independent draws, which give traders nothing.
-func freeLine(draws float64) float64 {
-	return reachFor(max((1+uneven(1))/draws, 1.0/usualSamples) / window.Seconds())
-}
-
-// pay reports whether laps bear a deeper loss than independent draws do. They don't from about 4,000 prefixes on.
-func (l laps) pay() bool { return l.lapLine(usualSamples) < freeLine(freeDraws) }
-
-// line has room for the allowance too.
+// line is leastReach, or what the usual caller needs against traders if that is more, with room for the allowance. But it
+// takes only the room that a loss of 28% leaves. From 2,300 prefixes on that is too little for traders: see journal/laps.md.
 func (l laps) line(draws float64) float64 {
-	if l.pay() {
-		return l.lapLine(draws) + lineUnder
-	}
-	return freeLine(draws) + lineUnder
+	least, traded := l.leastReach(draws), reachFor(l.spread(draws)/(draws*window.Seconds()))*l.traded(draws)
+	return max(min(max(least, traded)+lineUnder, LeastShare), least)
 }
-
-// InLaps reports whether a pressed node draws in laps.
-func (g *Gate) InLaps() bool { return g.laps().pay() }
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if !l.pay() {
-		return freeDraws
-	}
 	if l.line(usualSamples/2) <= smallShare {
 		return usualSamples / 2
 	}
@@ -127,9 +107,6 @@ func (l laps) draws() float64 {
 // that takes fewer than are drawn gets a random part of each lap, and so some of the luck back.
 func (l laps) pace(reach float64) float64 {
 	pace := samplesFor(FloorShare)
-	if !l.pay() {
-		return min(max(pace, samplesFor(reach)), mostPace)
-	}
 	// The reach that it is given is a point or two too low already.
 	reach = min(reach, reach/l.traded(l.draws())+paceUnder)
 	for _, draws := range []float64{l.draws(), usualSamples} {

@@ -122,9 +122,9 @@ func (l *lap) search(now time.Duration, m *memory.Memory, random *rand.Rand) {
 // nextPrefix draws for a slot, and returns how many prefixes the draw is from.
 func (v *View) nextPrefix(ranking *Ranking, hosts []prefix.Host) (key prefix.Key, _ []prefix.Host, population float64) {
 	l := &v.lap
-	if v.gate.Close() && v.gate.InLaps() {
+	if v.gate.Close() {
 		l = &v.soundings.lap
-	} else if !v.gate.Pressed() || !v.gate.InLaps() {
+	} else if !v.gate.Pressed() {
 		if key, hosts = v.drawSounded(hosts); len(hosts) == 0 {
 			key, hosts = ranking.Next(v.memory, hosts)
 		}

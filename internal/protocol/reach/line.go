@@ -35,8 +35,8 @@ const (
 	mostPace = 0.95 * usualSamples
 	// Attackers gain a turn by each prefix that they swap for another once it has had its own. They may trade tradedShare of theirs a minute.
 	tradedShare = 0.1
-	// The lower rate of draws will do if its line is at most smallShare, which bears a loss of 29%.
-	smallShare = 0.70
+	// Among up to smallSize prefixes, laps are so short that traders gain little even at the lower rate of draws.
+	smallSize = 750
 	// A node that uses up its allowance serves a window at lineUnder beneath its line.
 	lineUnder = 0.003
 )
@@ -97,7 +97,7 @@ func (l laps) line(draws float64) float64 {
 
 // draws returns the fewest that a pressed node makes in a second. Either rate gives the usual caller each seat equally often.
 func (l laps) draws() float64 {
-	if l.line(usualSamples/2) <= smallShare {
+	if l.size <= smallSize && l.leastReach(usualSamples/2) <= LeastShare {
 		return usualSamples / 2
 	}
 	return usualSamples

@@ -29,7 +29,7 @@ Only the last was built. The poller keeps its accounts: it shares out handshakes
 
 No gate helps once attackers have as many providers as a host has places, which they would among 50,000 nodes. Of equals the earliest stay. If the latest did, a stream of calls would push out the honest.
 
-A daemon does not tell its map, so a gate beside one goes by /16 and /28. A call for each connection would put a flood of dials on the API.
+**Beside a daemon, the Go client keeps a copy of the map.** A call for each connection would put a flood of dials on the API, and would leave a caller without a provider whenever the daemon is paused. A path would not do, since a container can't read it. So the client fetches the file in pieces, checks its hash, and asks every 5 s whether that has changed. With the real map of 1.8 MB the first call took 71 ms, and a call to a full gate of 34 places 24 µs, with a client or a node. The gate judges all callers anew each time, so a map that comes late leaves no trace.
 
 ## go-ethereum
 

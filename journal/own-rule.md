@@ -68,6 +68,22 @@ and 90 virtual seconds took 24 s for 24 nodes and 185 s for 200, against 70 s fo
 
 The harness does not use the conductor. Its tests call nodes, sleep and freeze ports from the test's own goroutine, so each would need rewriting, and would get another history. They repeat no better than before. Its puppets, which play a large network to one node, are unchanged.
 
+Two further folds were weighed. **The kit's quick signature** in the harness passed all of the root package's tests, and saved 19% of their CPU in one run each, 114 s for 141. It was taken out again, since those tests are where the library meets real Ed25519 in virtual time. **The conductor** was not tried there: 16 places call `synctest.Wait`, which only one goroutine may, and some users of the harness run in real time. What was written twice is gone: voters were started by code of their own, without the seed. What is left of the harness meddles with single packets and plays puppets, which no adopter needs.
+
+## Every fault
+
+The package refused four kinds of fault and three of disk, and so the full workload. Each now takes a few lines:
+
+| | |
+|---|---|
+| `cpu` | The node's turns are held for part of each 100 ms, as the testbed stops a process. Work still takes no time, so it never falls behind |
+| `clock-step` | Moves the node's date. A rule's `time.Now` is the bubble's, so it has `Node.Now` |
+| `floor`, `publish` | An operator's goroutine gives them through the node's public calls. The run begins at the plan's date, which the files carry |
+| Old and damaged disks | `lab/spoil`, which the testbed shares |
+| A full disk | The directory is moved away once the node has read it |
+
+`tessellate` runs with 16 nodes for 450 virtual seconds in 15 s. The test of histories has all of these but `publish`, whose own test repeats its run.
+
 ## Other languages
 
 `peersample-lab run SCENARIO -- COMMAND` shares the devnet's way to run a program. A daemon has one reply, so the lab's clients only sample then. Attackers can't know a program's format, so they echo its query, which in Snowball is

@@ -170,6 +170,8 @@ So callers with CPU to spare would make a tenth fewer polls among overloaded pee
 |---|---|
 | 1. Fetching past changes of keys | Once every peer has started afresh from a later file, nobody else holds the change that a late node needs. That node would go on taking files from a replaced key, which may be a thief's, and that is a wrong answer. The one rule that avoids it puts every past change into each file, and a file may have 8 KiB. A node that refuses when peers state a rotation that it can't follow only trades that for a halt. Neither was built |
 | 5. Understudies | The simple rule was built: a host that answers on standby in a full prefix loses its place. Quick fakes win the race for that place, and **2 of 16 nodes** sample the voter beside them (`TestQuickFakesThatClaimStandbyKeepNoNeighbourOut`). That breaks the promise that every node is sampled |
+| 9. Several pollers on one daemon | The manual has promised since 0.8 that "pollers may share a daemon", and `Options.Protocol` that the newest of a host answers. A program that hands over so would get an error. It was not built |
+| 18. One fetch at a time | [Built and measured](gossip-overload.md#a-third-design-no-fetching-of-our-own). A home on 1 Mbit/s gets its blocks after 18 s, for 0.3, a burst loses a sixth, and an overloaded link gains nothing |
 | 10. The file that is made up from flags | It also serves a `--config` file that holds the network's keys beside the node's own, which the manual allows. Such daemons would not start after an upgrade, and their users would gain nothing |
 | 15. The statistics of comparing censuses | Of its 233 lines, about 120 would come back as a call, its ration, and their client and command. That is an estimate: it was not built. Comparing saved censuses without a daemon, which the runbook does, would end, and so would comparing those of 0.8.2 and 0.9.0 |
 | 16. Knocks | Without them an open and a closed home get the same packets in a small network. In the model, among 40 and 300 prefixes, both are announced and stay `pending`, and among 2,000 the closed one does. So no volunteer could be told within 5 minutes that the port is closed. With knocks all six cases are told right, and no closed home is announced |

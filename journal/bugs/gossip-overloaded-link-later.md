@@ -6,6 +6,6 @@ A host on 100 kbit/s publishes or is sent more than its link can carry, for minu
 
 A host answers requests for 30 s, where plain gossipsub does for 5. On such a link a request waits in a queue, so its answer is often a spare copy that delays newer blocks. With 5 s most of the gap goes, but a home that stalls for 7 s then loses half of 400 blocks. [The figures](../gossip-fetches.md#a-second-reading) have both.
 
-[A second attempt](../gossip-overload.md) tried five more rules. Each trades blocks that are late for blocks that are lost, or gains nothing.
+[Three more designs](../gossip-overload.md) were built and measured. Shorter times trade late blocks for lost ones. Deleting our own fetching gains nothing here, and loses on thin links. Sending one copy at a time cures a slow author, but no full downlink.
 
 `go test ./gossip -run OverManySeeds -runs 24 -v` in `libp2p` shows it. One seed can't.

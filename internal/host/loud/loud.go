@@ -35,10 +35,10 @@ type Sender struct {
 
 // Table counts the packets that were looked at.
 type Table struct {
+	// skip is how many packets come before the next look. It is all that most steps touch.
+	skip int
 	// Secret chooses the packets to look at.
 	Secret rand.ChaCha8
-	// skip is how many packets come before the next look.
-	skip int
 	// open is the tally of the window with that number, and closed that of the one before.
 	number       time.Duration
 	open, closed tally

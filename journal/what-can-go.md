@@ -141,3 +141,35 @@ So an operator who ignores `status` loses a third of the rounds. But the roll ca
 | A rename stalls for a minute | The verdict waits for it | The verdict comes after 4 s |
 
 What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).
+
+### 7. Each client's share of the ration: kept
+
+An overloaded node keeps an account for each caller, a table of when each has first and last asked, and a rule that forgives debts. We tried one bucket, which a caller may overdraw the further, the longer it has had no poll (52acd273). It saved 65 lines, and lost.
+
+| Rule, in the farm of `overload_test.go` | A modest client's polls beside a greedy one, of 60 | Good polls a second at 2 and 4 times the limit |
+|---|---|---|
+| One bucket alone | 25 | Not run |
+| The bucket counted in time, with an overdraft of half the wait | 41 | 18 and 20 |
+| The same, with 60 queries for each second of the wait | 35 | 16 and 19 |
+| The bucket counted in queries: 50, and 80 more for each second of the wait | 60 | 29 and 31 |
+
+A debt that is counted in time does not shrink when the ration rises again, so the node idled after each cut. The last rule's depth trades polls for fairness. With 12 slow hosts, at twice the limit:
+
+| Depth | Good polls a second | Attackers' share of the votes (the test allows 12.34%) |
+|---|---|---|
+| The old accounts, 60 each | 59 | 12.3% |
+| 60 | 57 | 12.5% |
+| 50 | 53 | 12.0% |
+| 20 | 45 | 11.8% |
+
+So callers with CPU to spare would make a tenth fewer polls among overloaded peers. And with the overdraft ending at a wait of 1 s, one of two schedules of large rounds got none of 40 polls. With 2 s they shared, but the depths of 40 and 60 each failed the farm by a hair. The accounts do all of it.
+
+### Kept
+
+| | Why it earns its place |
+|---|---|
+| 1. Fetching past changes of keys | Once every peer has started afresh from a later file, nobody else holds the change that a late node needs. That node would go on taking files from a replaced key, which may be a thief's, and that is a wrong answer. The one rule that avoids it puts every past change into each file, and a file may have 8 KiB. A node that refuses when peers state a rotation that it can't follow only trades that for a halt. Neither was built |
+| 5. Understudies | The simple rule was built: a host that answers on standby in a full prefix loses its place. Quick fakes win the race for that place, and **2 of 16 nodes** sample the voter beside them (`TestQuickFakesThatClaimStandbyKeepNoNeighbourOut`). That breaks the promise that every node is sampled |
+| 10. The file that is made up from flags | It also serves a `--config` file that holds the network's keys beside the node's own, which the manual allows. Such daemons would not start after an upgrade, and their users would gain nothing |
+| 15. The statistics of comparing censuses | Of its 233 lines, about 120 would come back as a call, its ration, and their client and command. That is an estimate: it was not built. Comparing saved censuses without a daemon, which the runbook does, would end, and so would comparing those of 0.8.2 and 0.9.0 |
+| 16. Knocks | Without them an open and a closed home get the same packets in a small network. In the model, among 40 and 300 prefixes, both are announced and stay `pending`, and among 2,000 the closed one does. So no volunteer could be told within 5 minutes that the port is closed. With knocks all six cases are told right, and no closed home is announced |

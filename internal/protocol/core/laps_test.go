@@ -3,13 +3,18 @@ package core
 import (
 	"flag"
 	"fmt"
+	"net/netip"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/quota"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
@@ -25,6 +30,7 @@ var (
 	lapOpen   = flag.Int("laps.open", 0, "how many rounds the caller has open")
 	lapPace   = flag.Int("laps.pace", 80, "the caller's samples a second")
 	lapFloor  = flag.Int("laps.floor", 80, "the floor under which traders attack, in percent")
+	lapMap    = flag.String("laps.map", "", "give the prefixes the ASes of random addresses in this map, which leaves the margins meaningless")
 	lapClouds = flag.Int("laps.clouds", 0, "put the attackers in so many capped ASes: 5 that are all theirs, or more that they share")
 )
 
@@ -47,10 +53,55 @@ type trial struct {
 	owed, first int
 	flipped     time.Duration
 	cfg         Config
+	// counts, if set, has what the prefixes up to each count for under a map.
+	counts []float64
+	// cuts has how many prefixes make up each loss there.
+	cuts map[float64]int
 }
 
 func newTrial(t *testing.T, size int, seed uint64) *trial {
-	return newCloudyTrial(t, size, *lapClouds, seed)
+	r := newCloudyTrial(t, size, *lapClouds, seed)
+	if *lapMap != "" {
+		r.useMap(*lapMap)
+	}
+	return r
+}
+
+// useMap gives the attackers a tenth of the prefixes as counted.
+func (r *trial) useMap(file string) {
+	m, err := asmap.Load(file)
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	r.cuts = map[float64]int{}
+	var systems []uint32
+	spans := map[uint32]float64{}
+	for i := range 2 * lastPrefix {
+		systems = append(systems, m.Lookup(prefix.V4(1<<24+r.random.Uint32N(223<<24), 1).Addr()))
+		spans[systems[i]] += float64(oneIf(i < r.size && systems[i] != 0))
+	}
+	r.cfg.Rules.AS = func(a netip.Addr) uint32 { return systems[indexOf(prefix.From(netip.AddrPortFrom(a, 1)))] }
+	// The cap follows the floor, which follows the count.
+	for range 10 {
+		r.counts = []float64{0}
+		for i, as := range systems[:r.size] {
+			r.counts = append(r.counts, r.counts[i]+min(1, quota.Cap(float64(r.floor))/spans[as]))
+		}
+		r.floor = RightFloor(int(r.counts[r.size]))
+	}
+	r.hostile, _ = slices.BinarySearch(r.counts, r.counts[r.size]/10-0.5)
+}
+
+// counted returns the count without the first n honest prefixes, whose ASes give their caps to the rest.
+func (r *trial) counted(n int) (count float64) {
+	spans := map[uint32]float64{}
+	for i := range r.size {
+		spans[r.cfg.Rules.AS(r.host(i).Addr())] += float64(oneIf(i < r.hostile || i >= r.hostile+n))
+	}
+	for as, span := range spans {
+		count += choose(as == 0, span, min(span, quota.Cap(float64(r.floor))))
+	}
+	return count
 }
 
 func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
@@ -95,6 +146,12 @@ func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
 // cut hides so many percent of the network, from the honest prefixes outside the clouds.
 func (r *trial) cut(percent float64) {
 	n := int(percent / 100 * float64(r.size))
+	if r.counts != nil {
+		if _, known := r.cuts[percent]; !known {
+			r.cuts[percent] = sort.Search(r.size, func(n int) bool { return r.counted(n) <= r.counts[r.size]*(1-percent/100) })
+		}
+		n = r.cuts[percent]
+	}
 	r.lost = n
 	first := max(r.cloudy, r.hostile)
 	if r.cloudy > r.hostile {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/host/driver"
 	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/process"
 	"github.com/tessellate/peersample/internal/protocol/core"
 	"github.com/tessellate/peersample/internal/protocol/poll"
 	"github.com/tessellate/peersample/internal/protocol/wire"
@@ -43,8 +42,7 @@ var (
 )
 
 // ErrTooManyPolls refuses a poll while the rounds of a node's open polls have 8,192 peers together.
-// A query that is given up keeps its place for a round trip, and polls that are shorter than that may leave only 2,048.
-// However many were given up, each [Client] may still hold an even share of 6,144 places, up to 2,048.
+// A query that is given up keeps its place for a round trip. A daemon shares the places among processes.
 var ErrTooManyPolls = poll.ErrBusy
 
 // ErrOverloaded refuses a poll at once, while the node or many of its peers are short of CPU. Its clients then share
@@ -189,10 +187,12 @@ type openPoll struct {
 }
 
 // startPoll completes asked, which says how the caller is to hear of the poll. The result overwrites buffer, if that has the capacity.
-func (c *Client) startPoll(ctx context.Context, user *driver.User, buffer []Vote, request PollRequest, asked poll.Request) (*openPoll, error) {
+func (c *Client) startPoll(user *driver.User, buffer []Vote, request PollRequest, asked poll.Request) (*openPoll, error) {
 	asked.Query, asked.Quorum = bytes.Clone(request.Query), request.Quorum
 	asked.Timeout = cmp.Or(request.Timeout, DefaultPollTimeout)
-	asked.Owner = poll.Owner{Process: process.Name(ctx), Client: c, First: !c.hasPolled.Swap(true)}
+	if asked.Owner = user; c.anonymous {
+		asked.Owner = c
+	}
 	n, p := c.node, new(openPoll)
 	wall := n.config.WallClock()
 	var err error

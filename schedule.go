@@ -178,7 +178,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 				return PollEvent{}, err
 			}
 			waited = waited || s.node.driver.Now()-s.awaited > s.schedule.Interval
-			if err := s.startDue(ctx, waited); err != nil {
+			if err := s.startDue(waited); err != nil {
 				return PollEvent{}, err
 			}
 		}
@@ -210,7 +210,7 @@ func (s *scheduler) behind() bool {
 
 // startDue starts the poll of the present interval, unless it has been started. If the reader
 // has been waiting, it is the node that has missed any before it, and the last few are made up for.
-func (s *scheduler) startDue(ctx context.Context, waited bool) error {
+func (s *scheduler) startDue(waited bool) error {
 	present := uint64((s.node.driver.Now()-s.began)/s.schedule.Interval) + 1
 	if present == s.started {
 		return nil
@@ -223,7 +223,7 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 	}
 	first := present - min(present-s.started-1, late)
 	for number := first; number <= present; number++ {
-		p := s.start(ctx, number)
+		p := s.start(number)
 		if errors.Is(p.refusal, ErrClosed) {
 			return p.refusal
 		}
@@ -241,7 +241,7 @@ func (s *scheduler) startDue(ctx context.Context, waited bool) error {
 	return s.node.driver.SetAlarm(s.changed, s.began+time.Duration(present)*s.schedule.Interval)
 }
 
-func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
+func (s *scheduler) start(number uint64) *scheduledPoll {
 	request := s.schedule.PollRequest
 	if s.schedule.NextQuery != nil {
 		called := s.node.driver.Now()
@@ -254,7 +254,7 @@ func (s *scheduler) start(ctx context.Context, number uint64) *scheduledPoll {
 		if last := len(s.spare) - 1; last >= 0 {
 			buffer, s.spare = s.spare[last], s.spare[:last]
 		}
-		p.openPoll, p.refusal = s.client.startPoll(ctx, s.user, buffer, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
+		p.openPoll, p.refusal = s.client.startPoll(s.user, buffer, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
 	return p
 }

@@ -56,7 +56,7 @@ func (c *Client) pollNow(ctx context.Context, request PollRequest, show func(Pol
 	}
 	n, changed, eager := c.node, clock.NewSignal(), show != nil
 	sign, began := n.driver.LastSign(), n.driver.Now()
-	p, err := c.startPoll(ctx, c.caller(&c.polls), nil, request, poll.Request{Eager: eager, Urgent: eager || request.Quorum > 0, Changed: changed.Raise})
+	p, err := c.startPoll(c.caller(&c.polls), nil, request, poll.Request{Eager: eager, Urgent: eager || request.Quorum > 0, Changed: changed.Raise})
 	if err != nil {
 		return PollResult{}, err
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/host/fresh"
 	"github.com/tessellate/peersample/internal/host/missed"
-	"github.com/tessellate/peersample/internal/host/process"
 )
 
 // readerSlack is how long a reader may take nothing from its socket before its polls stop.
@@ -25,13 +24,13 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 	caller := s.users.of(callOf(ctx).name)
 	var event peersample.PollEvent
 	var staleAt time.Duration
-	err := s.withPollPlace(ctx, caller, m, func(ctx context.Context, request peersample.PollRequest) (err error) {
+	err := s.withPollPlace(ctx, caller, m, func(request peersample.PollRequest) (_ []peersample.Vote, err error) {
 		staleAt = fresh.PollEnd(s.now(), request.Timeout)
 		caller.open.Add(1)
 		if event.PollResult, err = caller.Poll(ctx, request); err != nil {
 			caller.open.Add(-1)
 		}
-		return err
+		return event.Votes, err
 	})
 	if err != nil {
 		return nil, err
@@ -45,7 +44,7 @@ func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse
 
 // withPollPlace runs a poll within the limits on open ones, and gives any error of the node its code.
 // It refuses what finds no place soon, since a poll in a long queue would outlast its caller's patience.
-func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollRequest, poll func(context.Context, peersample.PollRequest) error) error {
+func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollRequest, poll func(peersample.PollRequest) ([]peersample.Vote, error)) error {
 	c := callOf(ctx)
 	request := apiconv.DecodePollRequest(m)
 	if err := request.Validate(); err != nil {
@@ -59,8 +58,12 @@ func (s *service) withPollPlace(ctx context.Context, caller *caller, m *pb.PollR
 		if s.rooms.polled.take(&c.occupant, request.Count) {
 			request.Open = max(request.Open, int(caller.open.Load()))
 			request.Missed = caller.dropped.Take()
-			err = poll(process.WithName(ctx, c.conn.process), request)
+			var votes []peersample.Vote
+			votes, err = poll(request)
 			s.rooms.polled.leave(&c.occupant)
+			if err == nil || ctx.Err() != nil { // or else the node has refused it
+				c.keepAbandoned(request.Count, votes)
+			}
 		}
 		// The call keeps its place, which bounds those that wait.
 		if errors.Is(err, peersample.ErrOverloaded) && s.spin.holds(s.now()) {
@@ -145,5 +148,5 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 		stream.share.await(ctx)
 		return *query.Load()
 	}
-	return stream.run(process.WithName(ctx, c.conn.process), s.users.of(c.name))
+	return stream.run(ctx, s.users.of(c.name))
 }

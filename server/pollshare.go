@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/protocol/poll"
 )
 
 // mostOpen is more polls than any schedule has open.
@@ -22,25 +23,41 @@ type pollShare struct {
 // await returns once another poll may start, or ctx has ended. So a process that asks for too much gets fewer polls.
 func (s *pollShare) await(ctx context.Context) {
 	// A poll ends at its timeout, whether or not the stream is there to see it.
-	polled, poll := s.call.rooms.polled, &occupant{conn: s.call.conn, stay: s.timeout}
-	if !polled.take(poll, s.peers) && !polled.await(ctx, poll, s.peers) {
+	polled, own := s.call.rooms.polled, &occupant{conn: s.call.conn, stay: max(s.timeout, poll.AbandonedTime)}
+	if !polled.take(own, s.peers) && !polled.await(ctx, own, s.peers) {
 		return
 	}
 	// Polls whose results were dropped have no outcome. The oldest of so many has long timed out.
-	s.open = append(s.open[max(0, len(s.open)-mostOpen):], poll)
+	s.open = append(s.open[max(0, len(s.open)-mostOpen):], own)
 }
 
-// settle gives back the places of the oldest poll.
-func (s *pollShare) settle() {
+// settle gives back the places of the oldest poll, which has had these votes or was refused.
+func (s *pollShare) settle(votes []peersample.Vote) {
 	if len(s.open) > 0 {
 		s.call.rooms.polled.leave(s.open[0])
 		s.open = s.open[1:]
 	}
+	s.call.keepAbandoned(len(votes), votes)
 }
 
 // settleAll follows the end of a schedule.
 func (s *pollShare) settleAll() {
 	for len(s.open) > 0 {
-		s.settle()
+		s.settle(nil)
+		s.call.keepAbandoned(s.peers, nil)
+	}
+}
+
+// keepAbandoned follows a poll of so many peers. The node keeps the places of its unanswered queries for a while,
+// so the caller's process does too. A hasty one could otherwise use up the node's, and leave others none.
+func (c *call) keepAbandoned(peers int, votes []peersample.Vote) {
+	for i := range votes {
+		if votes[i].Err == nil {
+			peers--
+		}
+	}
+	if peers > 0 {
+		c.rooms.polled.endStays()
+		c.rooms.polled.take(&occupant{conn: c.conn, stay: poll.AbandonedTime}, peers)
 	}
 }

@@ -77,7 +77,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 		}
 		event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
 		if event.Arrived == nil {
-			s.share.settle()
+			s.share.settle(event.Votes)
 		}
 		inTime := func() bool { return true }
 		if large {

@@ -20,14 +20,15 @@ func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, sen
 	c := callOf(ctx)
 	caller := s.users.of(c.name)
 	var unsent error
-	err := s.withPollPlace(ctx, caller, m.GetPoll(), func(ctx context.Context, request peersample.PollRequest) error {
+	err := s.withPollPlace(ctx, caller, m.GetPoll(), func(request peersample.PollRequest) (votes []peersample.Vote, _ error) {
 		staleAt := fresh.PollEnd(s.now(), request.Timeout)
 		caller.open.Add(1)
 		defer caller.open.Add(-1)
 		for event, err := range caller.Votes(ctx, request) {
 			if err != nil {
-				return err
+				return nil, err
 			}
+			votes = event.Votes
 			if unsent = s.prepareReply(ctx, event, staleAt, caller); unsent != nil {
 				break
 			}
@@ -36,7 +37,7 @@ func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, sen
 				break
 			}
 		}
-		return nil
+		return votes, nil
 	})
 	if err != nil {
 		return err

@@ -170,6 +170,7 @@ func TestOpenPollsAreBoundedAndLeaveNothingBehind(t *testing.T) {
 	}
 	caller.Cancel(w.now, first)
 	w.finish()
+	caller.fits(w.now+AbandonedTime, 0)
 	if *caller.asked != (unsettled{}) || len(caller.open)+caller.places != 0 || first.Done() || caller.Counters.Dropped != 1 {
 		t.Errorf("once cancelled the poll is held, or has counted a reply: %+v", caller.Counters)
 	}
@@ -258,12 +259,9 @@ func TestACallerOnAPoorLinkGetsItsVotesIfItWaitsLongEnough(t *testing.T) {
 
 func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 	const callers, beat = 240, 10 * time.Millisecond
-	for name, c := range map[string]struct {
-		timeout time.Duration
-		most    int
-	}{"timed out": {beat, mostAbandoned + callers*20}, "cancelled": {time.Second, maxPlaces}} {
+	for name, timeout := range map[string]time.Duration{"timed out": beat, "cancelled": time.Second} {
 		w := newInternet(t, 300*time.Millisecond, 0)
-		request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: c.timeout, Changed: func() {}}
+		request := Request{Peers: w.caller.sampled(w.peers[:20]...), Places: 20, Timeout: timeout, Changed: func() {}}
 		sent := w.capture()
 		for end := w.now + longestPatience - 2*GatherTime; w.now < end; {
 			var open []*Poll
@@ -278,11 +276,8 @@ func TestPollsThatEndBeforeTheirRepliesCanComeAreBounded(t *testing.T) {
 				w.caller.Cancel(w.now, p)
 			}
 		}
-		if len(*sent) > c.most {
+		if len(*sent) > maxPlaces || len(*sent) < maxPlaces-20 {
 			t.Errorf("%s: %d queries were sent within a round trip", name, len(*sent))
-		}
-		if err := w.caller.HasRoom(w.now, Request{Places: 20, Timeout: testTimeout}); err != nil && c.timeout == beat {
-			t.Errorf("%s: a poll that waits for its replies is refused: %v", name, err)
 		}
 		if err := w.caller.HasRoom(w.now+longestPatience, Request{Places: maxPlaces, Timeout: beat}); err != nil {
 			t.Errorf("%s: a round trip later: %v", name, err)

@@ -190,9 +190,7 @@ type openPoll struct {
 func (c *Client) startPoll(user *driver.User, buffer []Vote, request PollRequest, asked poll.Request) (*openPoll, error) {
 	asked.Query, asked.Quorum = bytes.Clone(request.Query), request.Quorum
 	asked.Timeout = cmp.Or(request.Timeout, DefaultPollTimeout)
-	if asked.Owner = user; c.anonymous {
-		asked.Owner = c
-	}
+	asked.Owner.Client = c
 	n, p := c.node, new(openPoll)
 	wall := n.config.WallClock()
 	var err error

@@ -45,7 +45,7 @@ func TestManyHastyProcessesLeaveRoomForAVoterWhoseLastPollHadNoReplies(t *testin
 				s, network := &service{rooms: newRooms()}, new(silentNetwork)
 				ask := func(process string, count int) error {
 					c := &call{rooms: &s.rooms, multiplexed: true, occupant: occupant{conn: &conn{process: process}}}
-					return s.withPollPlace(context.WithValue(t.Context(), callKey{}, c), new(caller), &pb.PollRequest{Round: &pb.SampleRequest{Count: uint32(count)}}, network.poll)
+					return s.withPollPlace(context.WithValue(t.Context(), callKey{}, c), new(caller), &pb.PollRequest{Count: int32(count)}, network.poll)
 				}
 				var calls sync.WaitGroup
 				defer calls.Wait()

@@ -82,6 +82,9 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 	return started, d.usePolls(func(p *polls, now core.Instant) error {
 		d.miss(round.User, round.Missed)
 		round.User.missStalePolls(now)
+		if u := round.User; u != nil && !u.Nameless {
+			request.Owner.User = u
+		}
 		// A refused poll must not use up a round, or those that follow would not be independent.
 		request.Places = round.Count
 		if err := p.HasRoom(now, request); err != nil {

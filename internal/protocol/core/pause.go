@@ -45,7 +45,8 @@ const (
 )
 
 func (c *Core) noteRepeats(repeats uint64) {
-	if repeats < manyRepeats {
+	// Dead hosts cause as many at a churn of 3% a minute. But what a policer drops piles up, until it outnumbers the step's winners.
+	if repeats < manyRepeats || c.serving && 2*int(repeats) < 3*c.past.won {
 		return
 	}
 	c.lossyUntil = c.x.Now() + lossyTime

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// Loops that keep taking new names, as processes, clients or users, compete with a steady voter.
+// Loops that keep taking new names, as clients or users, compete with a steady voter.
 func TestEverNewCallersNeitherPassTheRationNorStarveASteadyOne(t *testing.T) {
 	const span, step = 2 * time.Minute, 50 * time.Millisecond
 	for seed := range uint64(90) {
@@ -27,9 +27,9 @@ func TestEverNewCallersNeitherPassTheRationNorStarveASteadyOne(t *testing.T) {
 		for ; w.now < began+span; w.now += step {
 			for _, loop := range random.Perm(loops + 1) {
 				if name := fmt.Sprint(loop, w.now/life); loop < loops {
-					ask([]Owner{{Process: name}, {Client: name}, {User: name}}[seed%3])
+					ask([]Owner{{Client: name}, {User: name}}[seed%2])
 				} else {
-					steady += ask(Owner{Process: "voter"})
+					steady += ask(Owner{Client: "voter"})
 				}
 			}
 		}

@@ -2,7 +2,7 @@ package machine
 
 import (
 	"fmt"
-	"os"
+	"iter"
 	"strings"
 	"time"
 
@@ -24,13 +24,11 @@ func (p *Process) Queue() *Queue {
 // Waited returns the most that one thread has waited since the last call. A wait counts, whole, when it ends.
 // It is zero for a process that is gone, and on a kernel that keeps no count.
 func (q *Queue) Waited() (longest time.Duration) {
-	threads, _ := os.ReadDir(q.tasks)
-	waited := make(map[string]time.Duration, len(threads))
-	for _, thread := range threads {
+	waited := make(map[string]time.Duration, len(q.waited))
+	for thread, stat := range q.read("schedstat") {
 		var ran, total time.Duration
-		stat, _ := os.ReadFile(q.tasks + thread.Name() + "/schedstat")
-		if _, err := fmt.Sscan(string(stat), &ran, &total); err == nil {
-			waited[thread.Name()], longest = total, max(longest, total-q.waited[thread.Name()])
+		if _, err := fmt.Sscan(stat, &ran, &total); err == nil {
+			waited[thread], longest = total, max(longest, total-q.waited[thread])
 		}
 	}
 	q.waited = waited
@@ -59,16 +57,33 @@ func cpuTime(pid, kind int) time.Duration {
 
 // States returns a letter for each thread, as ps(1) has them, and how long they have run in all. Any goroutine may call it.
 func (q *Queue) States() (states string, ran time.Duration) {
-	threads, _ := os.ReadDir(q.tasks)
-	for _, thread := range threads {
-		stat, _ := os.ReadFile(q.tasks + thread.Name() + "/stat") // a thread that is gone counts for nothing
-		if _, rest, _ := strings.Cut(string(stat), ") "); rest != "" {
+	for _, stat := range q.read("stat") {
+		if _, rest, _ := strings.Cut(stat, ") "); rest != "" {
 			states += rest[:1]
 		}
-		var own time.Duration
-		stat, _ = os.ReadFile(q.tasks + thread.Name() + "/schedstat")
-		_, _ = fmt.Sscan(string(stat), &own)
-		ran += own
 	}
-	return states, ran
+	return states, cpuTime(q.pid, exact)
+}
+
+// read yields each thread's name, and the start of one of its files.
+// It runs most when the cores are full, and package os would take three times as many system calls.
+func (q *Queue) read(file string) iter.Seq2[string, string] {
+	return func(yield func(thread, start string) bool) {
+		dir, err := unix.Open(q.tasks, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return
+		}
+		defer unix.Close(dir)
+		var buffer [2048]byte
+		n, _ := unix.ReadDirent(dir, buffer[:])
+		_, _, threads := unix.ParseDirent(buffer[:max(n, 0)], -1, nil)
+		for _, thread := range threads {
+			if fd, err := unix.Openat(dir, thread+"/"+file, unix.O_RDONLY|unix.O_CLOEXEC, 0); err == nil {
+				n, _ = unix.Read(fd, buffer[:64])
+				if _ = unix.Close(fd); !yield(thread, string(buffer[:max(n, 0)])) {
+					return
+				}
+			}
+		}
+	}
 }

@@ -28,7 +28,8 @@ const (
 	niceStep, mostWeight = 1.25, 4
 )
 
-const timerSlack = 2 * time.Millisecond
+// The kernel may put off the lab's timers by timerSlack, and those of a node that stands back by nodeSlack.
+const timerSlack, nodeSlack = 2 * time.Millisecond, 20 * time.Millisecond
 
 // nice returns how far a node stands back, if so many share each core.
 func (s *nodeSpec) nice(perCore int) int32 {
@@ -60,6 +61,9 @@ func (s *childSpec) standBack(nice int32) error {
 	if given.Policy == unix.SCHED_IDLE {
 		return nil // there is nothing lower
 	}
+	if s.Node != nil {
+		setSlack(nodeSlack)
+	}
 	lower := unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(19, given.Nice+nice)}
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
@@ -71,9 +75,11 @@ func (s *childSpec) standBack(nice int32) error {
 }
 
 // calmTimers lets the kernel put off the Go runtime's monitor thread, which else
-// wakes every 20 µs while a process works. Children inherit that. The sleep
+// wakes every 20 µs while a process works, or waits for a core. Children inherit that. The sleep
 // between a node's steps is not affected.
-func calmTimers() {
+func calmTimers() { setSlack(timerSlack) }
+
+func setSlack(slack time.Duration) {
 	// A build with cgo refuses, and is only a little dearer for it.
-	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(slack), 0)
 }

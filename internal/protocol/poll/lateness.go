@@ -31,12 +31,14 @@ type lateness struct {
 	// late and overloaded say what the last step was. One was last overloaded at overloadedAt, and before that at earlierAt.
 	late, overloaded        bool
 	overloadedAt, earlierAt time.Duration
+	// One was last overloaded by a whole usualGap at behindAt.
+	behindAt time.Duration
 	// thawedUntil ends the time for catching up.
 	thawedUntil time.Duration
 }
 
 func newLateness(now time.Duration) lateness {
-	return lateness{due: Never, began: Never, overloadedAt: now - calmTime, earlierAt: now - calmTime, thawedUntil: now}
+	return lateness{due: Never, began: Never, overloadedAt: now - calmTime, earlierAt: now - calmTime, behindAt: now - calmTime, thawedUntil: now}
 }
 
 // BeginStep says that the node is about to read its packets, and when it meant to.
@@ -67,7 +69,9 @@ func (l *lateness) countOverload(now time.Duration) {
 	if now >= l.thawedUntil {
 		l.earlierAt = l.overloadedAt
 	}
-	l.overloadedAt = now
+	if l.overloadedAt = now; now-min(now, l.due) > usualGap {
+		l.behindAt = now
+	}
 }
 
 func (l *lateness) froze(now time.Duration) bool {

@@ -20,7 +20,8 @@ const (
 // host runs a node in steps, as the driver does, on a processor of its own.
 type host struct {
 	*node
-	cost time.Duration
+	// It waits for its core before each step.
+	cost, waits time.Duration
 	// socket has the packets for it by when they arrive, in units of a millisecond.
 	socket map[time.Duration][]datagram
 	read   time.Duration
@@ -70,7 +71,7 @@ func (h *host) step(due, until time.Duration) {
 	}
 	h.EndStep(h.clock)
 	if next := max(began+GatherTime, h.clock); next < until {
-		h.world.after(next-began, func() { h.step(next, until) })
+		h.world.after(next-began+h.waits, func() { h.step(next, until) })
 	}
 }
 
@@ -193,6 +194,21 @@ func TestOverloadCostsOnlyTheExcessPolls(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Their polls are not what keeps the core from them.
+func TestNodesThatWaitForTheirCoreKeepTheUsualPace(t *testing.T) {
+	const span = 20 * time.Second
+	for waits, least := range map[time.Duration]float64{60 * time.Millisecond: 1, 200 * time.Millisecond: 1, 300 * time.Millisecond: 0.5} {
+		f := newFarm(t, 0, span+2*time.Second)
+		for _, h := range f.hosts[farmAttackers:] {
+			h.waits = waits
+		}
+		o := f.ask(f.hosts[farmAttackers:], nil, 4, 0, span)
+		if f.finish(); o.asked-o.refused < least*o.asked || (o.refused == 0) != (least == 1) || least == 1 && o.good < 0.95*o.asked {
+			t.Errorf("with waits of %v: %+v", waits, *o)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ const (
 	// After hasteAfter without strain it doubles twice a second, and after calmTime it ends.
 	hasteAfter, hasteGain, calmTime = 4 * time.Second, 1.6, 8 * time.Second
 	// It is at least leastRation queries a second, and ownShare of the node's replies, so that no flood can take it all.
-	leastRation, ownShare = 20, 0.25
+	leastRation, ownShare = 48, 0.25
 	// Peers alone can't take a node under the usualPace. But a review comes too late for a sudden load, so while its steps are late again and again it asks no faster.
 	usualPace = 80
 	// However large the rounds, a poll is owed once in usualGap, or in longestGap if the node itself is short of CPU. It may come owedEarly,
@@ -200,17 +200,18 @@ func (c *Core) reviewRation(now time.Duration) {
 	}
 	// Strain only grows, and how much there is does not matter until there is a ration.
 	for len(r.waiting) > 0 && (r.waiting[0].open == 0 || r.rate == 0 && r.waiting[0].room() < 0) {
-		r.review(r.waiting[0], c.shortOfCPU(now))
+		r.review(r.waiting[0], c.steps.behindAt >= now-longestReview)
 		r.waiting = slices.Delete(r.waiting, 0, 1)
 	}
 }
 
-// review sets the rate by how a cohort has fared.
-func (r *ration) review(polls *cohort, shortOfCPU bool) {
+// review sets the rate by how a cohort has fared. Only a node that has just been behind by a whole usualGap goes under
+// the usualPace. Shorter waits for a core cost no vote, and fewer polls would hardly shorten them.
+func (r *ration) review(polls *cohort, behind bool) {
 	span, calm := polls.until-polls.from, polls.until-r.strainedAt
 	room := polls.room()
 	used, seconds := float64(polls.queries)/span.Seconds(), min(span, longestReview).Seconds()
-	if r.least = max(leastRation, ownShare*float64(polls.replies)/span.Seconds()); !shortOfCPU {
+	if r.least = max(leastRation, ownShare*float64(polls.replies)/span.Seconds()); !behind {
 		r.least = max(r.least, usualPace)
 	}
 	switch {

@@ -9,3 +9,27 @@ This section was written before the run.
 **Does a real one-core host carry 100 daemons with room to spare, and where does its time go?** That decides whether 50,000 daemons need 500 hosts or 1,000. One machine of 32 cores has shown what a core carries on loopback. It can't show the tunnel, the hypervisor's theft and the slower processors, which [broke Steady at 100 a host](full-size-on-hosts.md#the-question-for-1000-hosts) in all three earlier runs. Sixteen is the fewest that relay along rows and columns as the large run will.
 
 The run is `host tessellate --nodes 1600 --seed 830201 --gather 250ms --relay`, with MTU 1,500 and the two preparations in the lab's manual. It should take 14 minutes, or 4 core-hours. *Room to spare* means that every promise holds on sound hosts, and that the median host's busiest 10 s stay under 75%, since a larger network's starts are dearer.
+
+## The answer: no room
+
+The run was of 82a74b80, and took 3.2 core-hours. All 16 hosts were sound. **The median host was 60% busy over the run, but 98% in its busiest 10 s, and Steady and Recovers broke on the slower ones.**
+
+| Seconds to serve | Nodes | Half | 90% | Last | Long tail |
+|---|---|---|---|---|---|
+| Cold start | 1,588 | 20.6 | 26.3 | 80.9 | 54.6 |
+| Restart with a good disk | 8 | 4.5 | 5.5 | 5.5 | 0 |
+| Heal | 1,594 | 7.6 | 13.0 | 25.1 | 12.1 |
+| Later join | 398 | 8.9 | 14.1 | 64.4 | 50.3 |
+
+| Until serving | Computing | Kernel | Wait for a core | Disk | Asleep | Host busy | CPU | Packets in |
+|---|---|---|---|---|---|---|---|---|
+| Cold start, up to 90% | 0.42% | 0.15% | 21% | 0 | 79% | 83% | 116 ms | 10,300 |
+| Its last three | 0.50% | 0.14% | 42 to 57% | 0 | 42 to 58% | 94% | 490 ms | 29,500 |
+| Heal, up to 90% | 0.44% | 0.09% | 40% | 0 | 60% | 88% | 44 ms | 5,100 |
+| Later join, up to 90% | 0.71% | 0.24% | 9% | 0 | 90% | 65% | 90 ms | 3,300 |
+
+**The last were last because overload fed on itself.** All 21 nodes that took over 60 s were on three hosts. They stood in the run queue for half of the time, and yet used four times the CPU of the others. Eight more stopped after they had begun to serve. The cut's first 5 s and the heal each filled the core too.
+
+### Three unverified samples
+
+One of those starved nodes was judged to have returned an honest peer without a handshake. We read the whole path for a torn or stale seat, and found none. Then 680 daemons on four overloaded cores showed the judge's gap. Each wait of a request counts from its actual try, so a starved node keeps a request open for over 30 s, by when the judge has forgotten it. The node rightly takes no proof from the late answer, but it keeps the key. The judge then knew no key for the next short answer. That happened 27 times, each after such a forgotten challenge, though none of those peers was sampled. So that this caused the three is inferred. The judge now learns the key from a late answer too.

@@ -12,9 +12,9 @@ import (
 
 const (
 	// floodSpread is how long the flood takes to match a burst of honest gossip.
-	floodSpread       = 2 * time.Second
-	recruitsPerSecond = 10
-	maxCallers        = 512
+	floodSpread = 2 * time.Second
+	// The flood comes from the latest usualCallers to have fetched a cookie, of whom recruitsPerSecond are new.
+	usualCallers, recruitsPerSecond = 512, 10
 )
 
 // FloodKind is a flag that says what a flood sends. Empty is the mix of lab/adversary, which is the cheapest to receive.
@@ -57,15 +57,17 @@ var pushFlags = [...]wire.Flags{
 }
 
 func (w *world) enlist(fake prefix.Host, cookie uint64) {
-	w.callers = append(w.callers[max(0, len(w.callers)-maxCallers):], caller{fake, cookie})
+	w.callers = append(w.callers[max(0, len(w.callers)-int(usualCallers*w.crowd())):], caller{fake, cookie})
 }
+
+func (w *world) crowd() float64 { return max(w.FloodCrowd, 1) }
 
 func (w *world) flood(elapsed time.Duration) {
 	if w.FloodRatio == 0 || w.ageing {
 		w.owed = 0
 		return
 	}
-	for range w.times(recruitsPerSecond * elapsed.Seconds()) {
+	for range w.times(recruitsPerSecond * w.crowd() * elapsed.Seconds()) {
 		w.ask(caller{host: w.fake()}, request{kind: wire.Ping})
 	}
 	if len(w.callers) == 0 {

@@ -48,6 +48,8 @@ type Options struct {
 	// FloodRatio is hostile gossip as a multiple of the honest.
 	Challenges, Pulls, FloodRatio float64
 	FloodKind                     FloodKind
+	// FloodCrowd, if over 1, has the flood come from so many times as many addresses, which each fetch a cookie.
+	FloodCrowd float64
 	// Service, if set, gives the port and key that the node at an IP publishes.
 	Service func(netip.Addr) (uint16, []byte)
 	// Seated, if set, is told of each honest node that has verified the daemon, and of its cookie.
@@ -76,6 +78,7 @@ func (o *Options) AddFlags(flags *flag.FlagSet) {
 	flags.Float64Var(&o.Pulls, "pulls", 1, "honest pulls each second, each followed by a push")
 	flags.Float64Var(&o.FloodRatio, "flood", 100, "hostile gossip as a multiple of the honest")
 	flags.Var(&o.FloodKind, "kind", "what the flood sends: mix, which is the lab's, ping, challenge or share")
+	flags.Float64Var(&o.FloodCrowd, "crowd", 1, "the flood comes from so many times 512 addresses, and fetches as many times 10 cookies a second")
 	flags.DurationVar(&o.Life, "life", o.Life, "how long an honest node stays, on average, in a network as uneven as Ethereum's; with 0, all stay in an even one")
 	flags.DurationVar(&o.Trace, "trace", 0, "log how a daemon's peers have proved their keys, in each such `span` of its life")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the network's choices")

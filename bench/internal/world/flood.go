@@ -23,7 +23,6 @@ type FloodKind string
 // The kinds of flood.
 const (
 	Mix        FloodKind = "mix"
-	Adapted    FloodKind = "adapted"
 	Pings      FloodKind = "ping"
 	Challenges FloodKind = "challenge"
 	// Shares are challenges that each offer a fresh share and a fresh chain. In a Mirror, all nodes have always had that flood.
@@ -34,7 +33,7 @@ func (k *FloodKind) String() string { return string(*k) }
 
 // Set implements flag.Value.
 func (k *FloodKind) Set(text string) error {
-	if *k = FloodKind(text); *k != Mix && *k != Adapted && *k != Pings && *k != Challenges && *k != Shares {
+	if *k = FloodKind(text); *k != Mix && *k != Pings && *k != Challenges && *k != Shares {
 		return errors.New("want mix, ping, challenge or share")
 	}
 	return nil
@@ -95,9 +94,6 @@ func (w *world) flood(elapsed time.Duration) {
 func (w *world) sendMix(c caller) {
 	mix := w.random.IntN(32)
 	p := wire.Packet{Kind: wire.Push, Flags: pushFlags[w.random.IntN(len(pushFlags))], Cookie: c.cookie, Host: c.host}
-	if w.FloodKind == Adapted {
-		w.stock[17], p.Cookie = wire.Asked, p.Cookie<<8>>8|wire.Asked<<56
-	}
 	switch {
 	case mix == 0:
 		w.post(c.host, w.stock[:wire.PingSize])

@@ -58,9 +58,6 @@ type loop struct {
 
 func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	capacity := leastCapacity
-	if t, ok := d.transport.(interface{ Filter() error }); ok {
-		_ = t.Filter()
-	}
 	if t, ok := d.transport.(interface{ Capacity() int }); ok {
 		capacity = max(capacity, t.Capacity())
 	}

@@ -128,9 +128,6 @@ func (x *Exchange) Ask(ask Request) {
 		return
 	}
 	r := request{Request: ask, nonce: x.newNonce(), sent: x.now, due: x.now + waits[0], tries: 1}
-	if r.Kind == wire.Pull {
-		r.nonce[0] = wire.Asked
-	}
 	if r.Kind == wire.Challenge {
 		r.Flags |= wire.WantsFacts
 		x.chooseProof(&r)

@@ -32,9 +32,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/sign"
 )
 
-// Asked starts the nonce of a Pull, and the cookie of an Answer that says Wanted. A secret one would be known to any attacker that had either.
-const Asked = 0xa5
-
 // Version is the first byte of every packet.
 const Version = 1
 

@@ -122,7 +122,7 @@ func chain(signer sign.Signer, answer wire.Packet) (anchored, ask, linked wire.P
 	anchor, _ := sealer.Link(&answer, links[0], responder)
 	link, _ := sealer.Link(&answer, links[1], responder)
 	anchored, linked = answer, answer
-	anchored.Flags, anchored.Nonce, anchored.Path = answer.Flags|wire.Anchored, wire.Nonce(links[0]), anchor[:]
+	anchored.Anchored, anchored.Nonce, anchored.Path = true, wire.Nonce(links[0]), anchor[:]
 	anchored.Signature = signer.Sign(transcript(&anchored))
 	linked.Short, linked.Nonce, linked.Tag = true, answer.Nonce.Short(), wire.Tag(link)
 	return anchored, wire.Packet{Kind: wire.Challenge, Flags: wire.Chained, Short: true, Nonce: answer.Nonce, Host: responder, Ticket: wire.Ticket(links[1])}, linked
@@ -299,7 +299,7 @@ func TestProtocolSizes(t *testing.T) {
 	for name, bit := range map[string]wire.Flags{
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
-		"Sector": wire.Sector, "Anchored": wire.Anchored, "Chained": wire.Chained, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
+		"Sector": wire.Sector, "Chained": wire.Chained, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
 		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))

@@ -44,7 +44,7 @@ func (g *Agent) prove(now time.Duration, fake prefix.Host, signer sign.Signer, c
 	default:
 		if g.replay.chained != 0 {
 			anchor, _ := g.sealer(now, fake).Link(answer, seal.Link(challenge.Nonce), fake)
-			answer.Flags, answer.Path = answer.Flags|wire.Anchored, anchor[:]
+			answer.Anchored, answer.Path = true, anchor[:]
 		}
 		answer.Signature = signer.Sign(network.AppendTranscript(g.buf[:0], answer, fake))
 		return

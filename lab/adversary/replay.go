@@ -45,7 +45,7 @@ type replayer struct {
 // that answer should wait.
 func (g *Agent) cheat(fake, victim prefix.Host, answer *wire.Packet, out Outbox) time.Duration {
 	old := wire.Packet{
-		Kind: wire.Answer, Flags: answer.Flags & wire.Anchored, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
+		Kind: wire.Answer, Anchored: answer.Anchored, Nonce: answer.Nonce, Cookie: answer.Cookie, Host: answer.Host, Path: answer.Path,
 		Key: g.replay.key, Signature: g.replay.signature, Short: answer.Short, Tag: g.replay.tag,
 	}
 	g.replay.key, g.replay.signature, g.replay.tag = answer.Key, answer.Signature, answer.Tag

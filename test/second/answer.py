@@ -6,10 +6,11 @@ from dataclasses import dataclass
 from nacl import bindings
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey
-from wire import ANCHORED, Host, Packet, cut, split
+from wire import Host, Packet, cut, split
 
 ORDER = 2**252 + 27742317777372353535851937790883648493
 LENGTH_MARK = 0x80
+ANCHOR_MARK = 193
 IDENTITY = (1).to_bytes(32, "little")
 add = bindings.crypto_core_ed25519_add
 
@@ -61,7 +62,8 @@ def sign(
         digest, leaf_of(nonce, anchor), target, flags, port, service_key
     )
     signature = key.sign(message).signature
-    rest = port.to_bytes(2) + bytes([len(service_key) | LENGTH_MARK]) + service_key
+    mark = ANCHOR_MARK if anchor else LENGTH_MARK
+    rest = port.to_bytes(2) + bytes([len(service_key) + mark]) + service_key
     return nonce + caller.encode() + bytes(key.verify_key) + signature + rest + anchor
 
 
@@ -70,8 +72,9 @@ def read(digest: bytes, packet: Packet, target: Host) -> tuple[Answer, bytes]:
     body = packet.body
     observed, key = Host.decode(body[16:34]), body[34:66]
     port = int.from_bytes(body[130:132])
-    service_key, rest = cut(body[133:], body[132] ^ LENGTH_MARK)
-    anchor = rest[:16] if packet.flags & ANCHORED else b""
+    mark = LENGTH_MARK if body[132] < ANCHOR_MARK else ANCHOR_MARK
+    service_key, rest = cut(body[133:], (body[132] - mark) % 256)
+    anchor = rest[:16] if mark == ANCHOR_MARK else b""
     root, path = leaf_of(packet.nonce, anchor), split(rest[len(anchor) :], 16)
     for sibling in path:
         root = short_hash(min(root, sibling) + max(root, sibling))

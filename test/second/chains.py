@@ -29,7 +29,7 @@ def link_for(
     if theirs[0] > LINKS:
         raise ValueError("no chain is so long")
     nonce = down(theirs, 0, target)
-    said = answer.transcript(digest, nonce, target, flags & 0x0E, port, service_key)
+    said = answer.transcript(digest, nonce, target, flags & 0x0F, port, service_key)
     last = bytes([LINKS]) + seal.secret_of(key, digest, said)[1:]
     return down(last, theirs[0], target)
 
@@ -39,8 +39,8 @@ def verify(
 ) -> None:
     """Raise ValueError unless a short Answer has that link of a signed one's chain."""
     link, port = packet.body[16:32], int.from_bytes(packet.body[32:34])
-    said = packet.flags & 0x0E, port, boxes.cut_host(packet.body[34:])[1]
-    if said != (flags & 0x0E, signed.service_port, signed.service_key):
+    said = packet.flags & 0x0F, port, boxes.cut_host(packet.body[34:])[1]
+    if said != (flags & 0x0F, signed.service_port, signed.service_key):
         raise ValueError("another statement")
     if link[0] != number or down(link, 0, target) != signed.anchor:
         raise ValueError("a wrong link")

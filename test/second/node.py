@@ -118,9 +118,6 @@ class Node(asyncio.DatagramProtocol):
                 report("proved", caller, by="link" if link else "tag")
             return
         anchor = link if len(self.service[1]) <= 48 else b""
-        if anchor:
-            flags |= wire.ANCHORED
-            said = flags, *self.service
         body = answer.sign(self.key, self.digest, theirs, caller, target, *said, anchor)
         signed = Packet(Kind.ANSWER, flags, cookie, body)
         sent = boxes.take_up(self.key, self.digest, challenge, signed)

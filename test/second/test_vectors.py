@@ -91,7 +91,7 @@ class Vectors(unittest.TestCase):
     def test_chains(self) -> None:
         key, said = (
             SigningKey(bytes(32)),
-            (wire.SEALS | wire.ANCHORED, 9651, b"\xca\xfe"),
+            (wire.SEALS, 9651, b"\xca\xfe"),
         )
         theirs = [chains.down(b"\2" + b"\xdd" * 15, n, RESPONDER) for n in (0, 1)]
         anchor, link = (

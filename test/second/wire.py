@@ -8,7 +8,6 @@ from ipaddress import IPv4Address, IPv6Address, ip_address
 from typing import NamedTuple
 
 LONG = 0x01
-ANCHORED = 0x01
 CHAINED = 0x02
 NOT_SERVING = 0x02
 ANNOUNCE = 0x08

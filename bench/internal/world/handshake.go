@@ -149,7 +149,7 @@ func (w *world) answer(at prefix.Host, challenge *wire.Packet, packet []byte) ([
 		if given = signed; chained && len(nonces) > 1 && w.takesUp(at, ofChains) {
 			anchor, _ := keys.Link(&answer, seal.Link(challenge.Nonce), at)
 			w.tree.Build(nonces[:len(nonces)/2], slices.Repeat([]wire.Nonce{wire.Nonce(anchor)}, len(nonces)/2)...)
-			answer.Flags, given = answer.Flags|wire.Anchored, withAnchor
+			given = withAnchor
 		} else {
 			w.tree.Build(nonces)
 		}

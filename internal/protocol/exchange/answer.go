@@ -27,6 +27,8 @@ type batch struct {
 type statement struct {
 	target, local prefix.Host
 	flags         wire.Flags
+	// anchored says that each starts a chain.
+	anchored bool
 }
 
 // Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
@@ -35,14 +37,14 @@ func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Fl
 	if flags&wire.Wanted != 0 {
 		x.announced.renew(x.CookieFor(from))
 	}
-	s := statement{p.Host, local, flags}
+	s := statement{target: p.Host, local: local, flags: flags}
 	if x.answerUnsigned(from, &s, p) {
 		return
 	}
 	room := wire.Leaves(x.ServiceKey)
 	anchor, anchored := x.anchorFor(&s, p)
 	if anchored {
-		s.flags, room = s.flags|wire.Anchored, room/2
+		s.anchored, room = true, room/2
 	}
 	b := x.batchOf(s)
 	b.callers[b.count], b.leaves[b.count], b.facts[b.count], b.anchors[b.count] = from, p.Nonce, x.factsFor(p), anchor
@@ -75,7 +77,7 @@ func (x *Exchange) answerAll() {
 
 func (x *Exchange) answerBatch(b *batch) {
 	tree, answer := &x.answerer.tree, x.newAnswer(&b.statement)
-	if b.flags&wire.Anchored != 0 {
+	if b.anchored {
 		tree.Build(b.leaves[:b.count], b.anchors[:b.count]...)
 	} else {
 		tree.Build(b.leaves[:b.count])

@@ -138,7 +138,7 @@ func TestAnAnchorCountsOnlyUnderThePeersSignature(t *testing.T) {
 	asker.receive(forged)
 	// A neighbour's leaf is signed too, and that neighbour has chosen it.
 	plain := altered(t, challenge, func(p *wire.Packet) { p.Flags &^= wire.Chained })
-	asker.receive(altered(t, peer.receive(plain, altered(t, plain, func(p *wire.Packet) { p.Nonce[1]++ }))[0], func(p *wire.Packet) { p.Flags |= wire.Anchored }))
+	asker.receive(altered(t, peer.receive(plain, altered(t, plain, func(p *wire.Packet) { p.Nonce[1]++ }))[0], func(p *wire.Packet) { p.Anchored = true }))
 	if asker.receive(answer, forged); got.reply == nil || asker.Counters.BadSignatures != 2 {
 		t.Fatalf("got %+v", got.reply)
 	}
@@ -171,6 +171,20 @@ func TestChallengesWithAndWithoutChainsAreAnsweredInAnyOrder(t *testing.T) {
 					t.Fatalf("caller %d of %b, beside a service key of %d bytes", i, chained, serviceKey)
 				}
 			}
+		}
+	}
+}
+
+// A voter of release 0.8 sets the flag 0x01, and a later release may set any.
+func TestNoFlagOfASignedAnswerIsTakenForAnAnchor(t *testing.T) {
+	for flags := range 256 {
+		asker, peer, stranger := sampler(keeper(1, 1)), former(2, 2), newEnd(3)
+		peer.flags = wire.Flags(flags)
+		got := asker.challenge(peer)
+		stranger.challenge(peer)
+		answers := peer.receive(append(asker.take(), stranger.take()...)...)
+		if asker.receive(answers...); len(parse(t, answers[0]).Path) == 0 || got.reply == nil || meet(t, asker, peer, 1) != "s" {
+			t.Fatalf("with the flags %#x: %+v", flags, got.reply)
 		}
 	}
 }

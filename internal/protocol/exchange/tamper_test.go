@@ -52,7 +52,7 @@ func tamper(t *testing.T, proof int, ofChallenge, ofAnswer []byte) {
 
 	r := got.reply
 	// The peer says Wanted to any challenge that does. A link leaves out the flags that say nothing of the peer itself.
-	unproved := wire.Wanted | wire.Anchored
+	unproved := wire.Wanted
 	if proof == len(proofs)-1 {
 		unproved |= wire.HasFile | wire.SameFile | wire.Warning
 	}

@@ -21,7 +21,7 @@ import (
 const Links = 8
 
 // passingFlags differ from one Answer to the next, so no link proves them. Whoever could change them could also answer with a key of its own.
-const passingFlags = wire.Anchored | wire.Wanted | wire.HasFile | wire.SameFile | wire.Warning
+const passingFlags = wire.Wanted | wire.HasFile | wire.SameFile | wire.Warning
 
 // Link is its number (1), and 15 bytes of a hash.
 type Link [16]byte

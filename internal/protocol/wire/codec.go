@@ -20,8 +20,19 @@ var (
 // markSize bytes of the network's digest are in every header, from markAt on.
 const markAt, markSize = 2, 6
 
-// lengthMark is added to the length of the service key in an Answer.
-const lengthMark = 0x80
+// lengthMark is added to the length of the service key in an Answer, or else anchorMark. No flag could say that: release 0.8 sets all eight.
+const lengthMark, anchorMark = 0x80, 0x80 + MaxServiceKey + 1
+
+func markOf(anchored bool) byte {
+	if anchored {
+		return anchorMark
+	}
+	return lengthMark
+}
+
+func readLength(b byte) (length int, anchored bool) {
+	return int(b - markOf(b >= anchorMark)), b >= anchorMark
+}
 
 var zeros [MaxPacket]byte
 
@@ -70,7 +81,7 @@ func (n *Network) AppendMarshal(b []byte, p *Packet) []byte {
 		b = append(b, p.Key[:]...)
 		b = append(b, p.Signature[:]...)
 		b = order.AppendUint16(b, p.ServicePort)
-		b = append(b, byte(len(p.ServiceKey))|lengthMark)
+		b = append(b, byte(len(p.ServiceKey))+markOf(p.Anchored))
 		return append(append(b, p.ServiceKey...), p.Path...)
 	case Peers:
 		return append(b, p.Tips...)
@@ -118,8 +129,9 @@ func (n *Network) Parse(b []byte, p *Packet) error {
 		p.Host, body = readHost(body), body[hostSize:]
 		body = body[copy(p.Key[:], body):]
 		body = body[copy(p.Signature[:], body):]
-		end := serviceHeadSize + int(body[serviceHeadSize-1]^lengthMark)
-		p.ServicePort, p.ServiceKey, p.Path = order.Uint16(body), body[serviceHeadSize:end], body[end:]
+		length, anchored := readLength(body[serviceHeadSize-1])
+		end := serviceHeadSize + length
+		p.Anchored, p.ServicePort, p.ServiceKey, p.Path = anchored, order.Uint16(body), body[serviceHeadSize:end], body[end:]
 	case Peers:
 		p.Tips = body
 	default:
@@ -149,8 +161,9 @@ func wellSized(kind Kind, b []byte) bool {
 		if len(b) < AnswerSize || len(b) > ChallengeSize {
 			return false
 		}
-		path := len(b) - AnswerSize - int(b[AnswerSize-1]^lengthMark)
-		return path >= 0 && path%nonceSize == 0
+		length, anchored := readLength(b[AnswerSize-1])
+		path := len(b) - AnswerSize - length
+		return (path > 0 || path == 0 && !anchored) && path%nonceSize == 0
 	case Pull:
 		// Even a brief one pays for the Cookie that it may get. A crawl's lists are not rationed at first, so it pays for those.
 		return len(b) == PullSize || len(b) == PingSize && Flags(b[8])&Crawl == 0

@@ -79,7 +79,7 @@ func (t *Tree) Build(leaves []Nonce, anchors ...Nonce) {
 // Address makes p the Answer to the nth leaf. Its path is good until the next call.
 func (t *Tree) Address(p *Packet, nth int) {
 	p.Nonce, p.Path = t.leaves[nth], t.path[:0]
-	if len(t.anchors) > 0 {
+	if p.Anchored = len(t.anchors) > 0; p.Anchored {
 		p.Path = append(p.Path, t.anchors[nth][:]...)
 	}
 	for level, width := 0, len(t.leaves); width > 1; level, width = level+1, (width+1)/2 {
@@ -91,7 +91,7 @@ func (t *Tree) Address(p *Packet, nth int) {
 
 // Anchor returns that of a long Answer, if it has one.
 func (p *Packet) Anchor() (_ Nonce, ok bool) {
-	if p.Flags&Anchored == 0 || len(p.Path) == 0 {
+	if !p.Anchored || p.Short {
 		return Nonce{}, false
 	}
 	return Nonce(p.Path), true

@@ -12,7 +12,7 @@
 //	Challenge  hash(16) target(18) nonce(16) offer, zeros, terms(8) edition(20), 214 bytes in all
 //	Answer     nonce(16) observed(18) key(32) signature(64) service port(2) length(1)
 //	           service key(0..64), then hashes(16) to the end; 214 bytes at most.
-//	           The length has 128 added. Its header may hold Facts
+//	           The length has 128 added, or 193 if the first hash is an anchor. Its header may hold Facts
 //	Pull       nonce(16) zeros, to 1,200 bytes in all; a brief one to 51
 //	Peers      nonce(16) count(1) count x [address(4) port(2)], then hosts(18) to the end;
 //	           a packed part may come before the count; see AppendList
@@ -107,9 +107,6 @@ const (
 
 	// Chained (Challenge): the nonce of a long one, or the ticket of a short one, is a link of a hash chain.
 	Chained Flags = 0x02
-	// Anchored (long Answer, signed): its path starts with the link 0 of the sender's own chain.
-	Anchored Flags = 0x01
-
 	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10
 	// HasFile (Answer, signed): the sender's network file names publishers too.
@@ -172,8 +169,10 @@ type Packet struct {
 	ServicePort uint16
 	ServiceKey  []byte
 	// Path leads from the leaf to the root that is signed.
-	Path  []byte
-	Facts Facts
+	Path []byte
+	// Anchored says that the Path starts with the link 0 of the sender's chain.
+	Anchored bool
+	Facts    Facts
 
 	// Tips is the encoded address list of a Peers packet; see AppendTips.
 	Tips Tips

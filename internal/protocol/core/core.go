@@ -116,10 +116,9 @@ func (c *Core) Advance(now Instant, out Outbox) {
 
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
-	c.view.Await(c.learn.Awaited())
 	stock := c.view.Stock()
-	if c.freeze.Checking() {
-		stock.From = now // a first view's draws may be from before a freeze
+	if c.freeze.Checking() || c.learn.Awaited().Lists {
+		stock.From = now // a first view's draws may be from before a freeze, or miss what lists will bring
 	}
 	if begins, proofFrom := c.gate.Advance(now, c.memory.Population(), c.x.Slow(), stock); begins {
 		c.view.Begin(proofFrom)
@@ -133,10 +132,11 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	}
 	c.notePast()
 	c.shedDead(now)
-	c.uncover(now)
+	c.noteDoubt(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
-	c.learn.Advance(learn.Need{Prefixes: required, Size: c.gate.Size.Stated(), Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked()})
+	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Serving: c.gate.Serving(now), Choked: c.gate.Choked(), Emptied: c.view.Outcomes().Full >= leastHidden})
+	c.view.Await(c.learn.Awaited())
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2

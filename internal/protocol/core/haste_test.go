@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
@@ -138,37 +137,64 @@ func TestPeersWhoStateALargerSizeStopAHastyStart(t *testing.T) {
 	first.wantAtMost(t, 14)
 }
 
-// shortlisted returns the attackers' share of newcomers' first views. Their seeds name them all, nine tenths of the
-// network, and so many dead prefixes. Honest lists come late.
-func shortlisted(t *testing.T, dead int) (first share) {
-	for seed := range uint64(250) {
-		s := newSiege(t, 300, seed)
-		s.runsAlready()
-		honest := s.honest
-		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
-			return honest(i, request, reply) + 1500*time.Millisecond*time.Duration(oneIf(request.Kind == wire.Pull))
+// Hostile seeds and keepers name all attackers and nine tenths of the network, and honest lists come late. Attackers would
+// have 11.1% of such a memory. The share of 250 first views has a standard error of 0.1 points.
+func TestNoHostileListGivesAttackersMoreOfAFirstView(t *testing.T) {
+	t.Parallel()
+	for name, rest := range map[string]func(s *siege, i int) prefix.Host{
+		"left out":       func(*siege, int) prefix.Host { return prefix.Host{} },
+		"empty prefixes": func(s *siege, i int) prefix.Host { return s.host(i + s.prefixes) },
+		"dead hosts":     func(s *siege, i int) prefix.Host { return beside(s.host(i), 9) },
+	} {
+		for _, c := range []struct {
+			prefixes int
+			late     time.Duration
+		}{{300, 1500 * time.Millisecond}, {1500, 0}, {1500, 2250 * time.Millisecond}} {
+			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
+				t.Parallel()
+				var first share
+				for seed := range uint64(250) {
+					s := newSiege(t, c.prefixes, seed)
+					s.runsAlready()
+					s.shortlist(c.late, rest)
+					s.boot(Config{})
+					s.passUntil(true, 40*time.Second)
+					got := s.pass(10 * time.Second)
+					first = share{first.hostile + got.hostile, first.all + got.all}
+				}
+				first.wantAtMost(t, 10.4)
+			})
 		}
-		s.answerLying(func(i int) prefix.Host {
-			return hostIf(i < s.prefixes*9/10 || i >= s.prefixes && i < s.prefixes+dead, s.host(i))
-		})
-		s.boot(Config{})
-		s.passUntil(true, 30*time.Second)
-		first.addView(s.victim, s.isHostile)
 	}
-	return first
 }
 
-// The share has a standard error of 0.11 points, and is 11.1% in nine tenths of the network.
-func TestShortListsGiveAttackersNoMoreOfAFirstView(t *testing.T) {
-	t.Parallel()
-	shortlisted(t, 0).wantAtMost(t, 10.4)
-}
-
-func TestPaddedListsGiveAttackersMoreOfAFirstView(t *testing.T) {
-	t.Parallel()
-	first := shortlisted(t, 24)
-	first.wantAtMost(t, 12.5)
-	knownbug.Shows(t, "padded-lists-bias-a-first-view", first.percent() > 10.4, "%.1f%% are hostile", first.percent())
+// shortlist has attackers give honest lists, but for what rest says in place of the last tenth of the network. Honest ones come late.
+func (s *siege) shortlist(late time.Duration, rest func(s *siege, i int) prefix.Host) {
+	honest := s.honest
+	s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+		return honest(i, request, reply) + late*time.Duration(oneIf(request.Kind == wire.Pull))
+	}
+	s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
+		if request.Kind == wire.Pull {
+			s.fillHonestList(indexOf(fake), request, reply)
+		}
+		if honest(indexOf(fake), request, reply); request.Kind != wire.Pull {
+			return 0
+		}
+		var hosts []prefix.Host
+		for n, host := range reply.Tips.AppendHosts(nil) {
+			if i := indexOf(host); i >= s.prefixes*9/10 {
+				host = rest(s, i)
+			} else if request.Flags&wire.Sector == 0 && s.prefixes > 1000 {
+				host = s.host((n + int(s.salt)) % s.hostile) // the keepers to come
+			}
+			if !host.IsZero() {
+				hosts = append(hosts, host)
+			}
+		}
+		reply.Tips, _ = wire.AppendList(nil, hosts, wire.TipRoom, true)
+		return 0
+	}
 }
 
 // No node can know of a freeze before its peers have answered, which takes a serving one about 2 s.

@@ -12,12 +12,18 @@ import (
 // after which the peer would repeat it.
 const Rest = 3 * Step
 
+// startStep is the step of a node's first seconds, in which each of five round trips in a row ends with a wait for one.
+const startStep = Step / 3
+
 // Pause returns how long the driver may wait for the next call of Advance. Joining is a chain of
 // round trips, so a node rests only once it has served. It then rests through a cut and its heal
 // too: that makes a heal a second longer but a tenth cheaper, and all the nodes of a host heal at once.
 func (c *Core) Pause() time.Duration {
 	if c.freeze.Checking() {
 		return checkStep
+	}
+	if c.learn.Starting() {
+		return startStep
 	}
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()
 	// A rest's worth of hasty draws is more than a thin link's queue holds.

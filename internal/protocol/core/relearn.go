@@ -19,15 +19,13 @@ const (
 	relearnGap   = 2 * time.Minute
 	// A cut can look just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
 	hiddenAfter = 15 * time.Second
-	// But a cut takes whole prefixes. It need not wait if those that answer have just lost clearlyThinned of their hosts.
-	clearlyThinned = 1.0 / 3
-	// The hosts that a renewal is finding look like that too, and a fresh start would throw them away. It then takes mostlyThinned.
-	mostlyThinned = 1.0 / 2
+	// But a cut takes whole prefixes. It need not wait if clearlyThinned of the answers come from a host that was not asked first.
+	clearlyThinned = 0.4
 	// A reply shows for linkWorks that the fault is not the node's own.
 	linkWorks = 2 * time.Second
 	// After longAbsence without a reply, any of its hosts may have been replaced.
 	longAbsence = 2 * time.Minute
-	// Under leastHidden of what it needs, they are not why it refuses.
+	// The dead are worth a search once they may hide leastHidden of the draws.
 	leastHidden = 1.0 / 20
 	// Attackers can feign the signs, and news in lists. So that they can't keep a halted network from its censuses,
 	// a fresh start casts doubt on the count for at most longestJoin, and nothing does after longestDoubt of a halt.
@@ -36,9 +34,6 @@ const (
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
 func (c *Core) shedDead(now Instant) {
-	if c.learn.Spoiled() {
-		c.relearn(now, 0)
-	}
 	m := &c.gate.Meter
 	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
@@ -81,24 +76,12 @@ func (c *Core) relearn(now Instant, winners int) {
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	least := clearlyThinned
-	if c.learn.Rereading() {
-		least = mostlyThinned
-	}
-	return c.gate.CutOff() && c.view.Thinned() >= least && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+	o := c.view.Outcomes()
+	return c.gate.CutOff() && o.Detours > clearlyThinned*o.Answered && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
-// uncover looks for the hosts that leavers have kept from a place.
-func (c *Core) uncover(now Instant) {
-	if haste := c.view.Thinning(); haste || c.view.Emptied() {
-		c.learn.Renew(haste)
-	} else if c.serving && c.past.relearned != 0 && c.view.StillEmptied() {
-		c.learn.RenewAgain()
-	}
-	if c.past.renewing && !c.learn.Renewing() && (c.learn.RenewedForCrowd() || !c.view.Emptied() && c.view.StillEmptied()) {
-		c.view.Accustom()
-	}
-	c.past.renewing = c.learn.Renewing()
+// noteDoubt notes when the dead may last have hidden live prefixes.
+func (c *Core) noteDoubt(now Instant) {
 	relearning := c.learn.Uncovering() || now < c.past.rejoined && c.learn.Joining()
 	if relearning && (c.serving || now < c.changed+longestDoubt) {
 		c.past.relearned = now
@@ -108,11 +91,9 @@ func (c *Core) uncover(now Instant) {
 // deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
 // shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
 func (c *Core) deadMayHide() bool {
-	o, needed := c.view.Outcomes(), c.gate.Needed()
-	least := leastHidden * needed
 	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
 	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
-	return lacks && (c.past.wasAway || o.Capped >= least)
+	return lacks && (c.past.wasAway || c.view.Outcomes().Capped >= leastHidden)
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

@@ -8,7 +8,6 @@ func (c *Core) Status(now Instant) Status {
 	s := Status{
 		Since:          c.changed,
 		Relearned:      c.past.relearned,
-		Unheard:        c.learn.Unheard(),
 		Standing:       c.self.Standing(),
 		Offered:        c.self.Offered(),
 		Verified:       c.view.Distinct(now, c.view.Slots()),

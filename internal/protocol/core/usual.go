@@ -21,8 +21,6 @@ type past struct {
 	rejoined, relearned Instant
 	// won counts the winners since the node last served.
 	won int
-	// renewing is what the learner said at the last step.
-	renewing bool
 }
 
 const bothFamilies = prefix.IPv4 | prefix.IPv6

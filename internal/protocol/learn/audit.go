@@ -19,46 +19,32 @@ const (
 type spotCheck struct {
 	pings, forgiven int
 	tries           exchange.Tries
-	// counted, if set, hears the number of answers so far, also after the verdict.
-	counted func(answers int)
-}
-
-// verdict is how an audit ended.
-type verdict struct {
-	passed bool
-	// answered are the peers that let it pass, and news counts what the memory then gained.
-	answered []exchange.Contact
-	news     int
 }
 
 // audit is the only way by which hearsay enters the memory. It remembers all the
 // hosts if a random few of them answer, and calls done once.
 //
 // An attacker wants to fill the memory with dead addresses, so that draws are wasted.
-func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)) {
-	if len(hosts) == 0 {
-		done(verdict{passed: true})
+func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(passed bool)) {
+	if len(hosts) == 0 || check.pings == 0 {
+		l.admit(hosts)
+		done(true)
 		return
 	}
 	sample := l.pick(hosts, check.pings)
-	var answered []exchange.Contact
-	silent := 0
+	answered, silent := 0, 0
 	judge := func(peer *exchange.Contact) {
 		if peer == nil {
 			silent++
 			if silent == check.forgiven+1 {
 				l.x.Counters.RejectedReplies++
-				done(verdict{})
+				done(false)
 			}
 			return
 		}
-		answered = append(answered, *peer)
-		if len(answered) == len(sample)-check.forgiven {
-			news := l.admit(hosts)
-			done(verdict{passed: true, answered: answered, news: news})
-		}
-		if check.counted != nil {
-			check.counted(len(answered))
+		if answered++; answered == len(sample)-check.forgiven {
+			l.admit(hosts)
+			done(true)
 		}
 	}
 	for _, host := range sample {
@@ -67,9 +53,8 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(verdict)
 	}
 }
 
-// admit remembers hosts, and counts the news among them. Another list may have brought
-// them meanwhile, so attackers who all name the same hosts get the credit once.
-func (l *Learner) admit(hosts []prefix.Host) (news int) {
+// admit remembers hosts.
+func (l *Learner) admit(hosts []prefix.Host) {
 	if len(l.sectors) > 1 && !l.need.Met {
 		// In the order of the list, its sender would choose each sector's latest host.
 		l.pick(hosts, len(hosts))
@@ -77,12 +62,7 @@ func (l *Learner) admit(hosts []prefix.Host) (news int) {
 	for _, host := range hosts {
 		key := l.x.Rules.Of(host)
 		novelty := l.memory.Hear(key, host)
-		if l.isNews(novelty) {
-			news++
-		}
-		if novelty == memory.NewPrefix {
-			l.noteNewPrefix(host)
-		}
+		l.noteGain(host, novelty)
 		if novelty == memory.FreePlace {
 			l.crawl.moved++
 		}
@@ -90,7 +70,6 @@ func (l *Learner) admit(hosts []prefix.Host) (news int) {
 			l.confirm(host)
 		}
 	}
-	return news
 }
 
 // pick returns up to count random hosts, and reorders the others.

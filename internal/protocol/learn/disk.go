@@ -12,8 +12,6 @@ const (
 	// A disk is taken whole if all but a quarter of diskPings hosts answer. With more dead
 	// than that, a proof from it would take longer than learning the network afresh.
 	diskPings = 64
-	// Unless all but one in freshOdds answer, the node also crawls for the hosts that have replaced the others.
-	freshOdds = 12
 	// The further hosts of its prefixes matter less, and get fewer pings.
 	furtherPings = 16
 	// A disk that has failed is audited again after diskRetry. Those who answer are
@@ -29,19 +27,14 @@ type disk struct {
 	// due is the time of the next audit, unless the disk has been taken.
 	due   time.Duration
 	taken bool
-	// doubted says that it has been taken, but is not known to be fresh.
-	doubted bool
 	// setAside says that it is never to be taken.
 	setAside bool
-	// trusted says that it is taken while its audit runs, and spoiled that it has then failed.
-	trusted, spoiled bool
+	// fresh says that it needs no audit.
+	fresh bool
 }
 
-// TrustDisk has the saved hosts taken at once, since they are no older than a paused node's memory.
-func (l *Learner) TrustDisk() { l.disk.trusted = true }
-
-// Spoiled reports whether they have failed their audit all the same, in a node that has yet to serve.
-func (l *Learner) Spoiled() bool { return l.disk.spoiled && !l.need.Met && !l.hasServed }
+// TrustDisk has the saved hosts taken as the memory, since they are no older than a paused node's.
+func (l *Learner) TrustDisk() { l.disk.fresh = true }
 
 // SetDiskAside has the saved hosts used only as ways in, since too many are known to be dead.
 func (l *Learner) SetDiskAside() { l.disk.setAside = true }
@@ -100,22 +93,11 @@ func (l *Learner) readDisk() {
 		return
 	}
 	firsts := l.usable(d.firsts)
-	check := checkOf(diskPings, len(firsts))
-	check.counted = func(answers int) {
-		if d.doubted && answers >= check.pings-check.pings/freshOdds {
-			d.doubted = false
-			l.crawl.end(l.x.Now())
-		}
-	}
-	if d.trusted {
-		d.taken, d.doubted = true, true
-		l.admit(firsts)
-	}
-	l.audit(firsts, check, func(v verdict) {
-		if d.spoiled = d.trusted && !v.passed; v.passed && len(firsts) > 0 {
-			d.taken, d.doubted = true, true
+	l.audit(firsts, d.checkOf(diskPings, len(firsts)), func(passed bool) {
+		if d.taken = d.taken || passed && len(firsts) > 0; d.taken {
+			l.payFor(mostReadings)
 			further := l.usable(d.further)
-			l.audit(further, checkOf(furtherPings, len(further)), func(verdict) {})
+			l.audit(further, d.checkOf(furtherPings, len(further)), func(bool) {})
 		}
 	})
 }
@@ -133,7 +115,10 @@ func (l *Learner) usable(saved []prefix.Host) []prefix.Host {
 }
 
 // checkOf returns the spot check for so many saved hosts.
-func checkOf(pings, hosts int) spotCheck {
+func (d *disk) checkOf(pings, hosts int) spotCheck {
+	if d.fresh {
+		return spotCheck{}
+	}
 	pings = min(pings, hosts)
 	return spotCheck{pings: pings, forgiven: pings / 4}
 }

@@ -114,6 +114,13 @@ func (l *Learner) confirm(host prefix.Host) {
 	}
 }
 
+// Missed notes a draw that no host has answered.
+func (l *Learner) Missed(host prefix.Host) {
+	if l.inOwnSector(host) {
+		l.keeper.noteChanges(1)
+	}
+}
+
 // noteChanges hastens the round, for so many hosts that have come or gone.
 func (k *keeper) noteChanges(count int) {
 	k.haste = min(k.haste+time.Duration(count)*hasteTime, roundTime)

@@ -7,10 +7,8 @@ import "time"
 // any other sector's, also measure the network.
 
 const (
-	// The network is large enough once lists have together shown it to be ripeSurplus floors over nearSize. That takes one
-	// list where it runs, and about nine where it has lost a quarter. A liar can only bring about a second sweep.
-	nearSize    = 0.9
-	ripeSurplus = 0.25
+	// The network is large enough once the node's own sector shows nearSize floors.
+	nearSize = 0.95
 	// Nothing is gained by knowing the sector soon while it is small. At the floor, matePace pulls
 	// a second are added to gossip, and bring a newcomer to all its sector in about 5 s.
 	matePace = 1.5
@@ -27,8 +25,7 @@ const (
 
 // launch tells whether it is too soon to sweep.
 type launch struct {
-	began   time.Duration
-	surplus float64
+	began time.Duration
 	// credit is how many pulls are due on top of gossip.
 	credit float64
 	// waits is the answer, and over is set once that can't be yes again.
@@ -37,7 +34,7 @@ type launch struct {
 
 func (l *Learner) followLaunch() {
 	c := &l.launch
-	c.over = c.over || c.surplus >= ripeSurplus || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-c.began >= longestLaunch
+	c.over = c.over || l.timesFloor(len(l.keeper.kept)) >= nearSize || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-c.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
 }
 
@@ -52,10 +49,10 @@ func (l *Learner) waitingPace() float64 {
 // keepUp pulls for a node that waits, given the time since its last step.
 func (l *Learner) keepUp(elapsed time.Duration) {
 	c, size := &l.launch, l.timesFloor(len(l.keeper.kept))
-	if !c.waits {
+	if !c.waits && (!l.awaited.Lists || l.keeper.sectors == 0) {
 		return
 	}
-	for c.credit += matePace * size * size * elapsed.Seconds(); c.credit >= 1; c.credit-- {
+	for c.credit += matePace * min(size*size, 1) * elapsed.Seconds(); c.credit >= 1; c.credit-- {
 		l.pullMate()
 	}
 }

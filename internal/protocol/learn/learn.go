@@ -8,7 +8,7 @@
 // A lie can cost a node time, and never a sample: the gate counts only what answers.
 //
 // So that lists need not overlap, the prefixes are divided into sectors. Each node keeps hearing from
-// one (keeper.go). A newcomer reads one list of each (sweep.go), once the network is large enough (launch.go), or at once if it runs (hurry.go).
+// one (keeper.go). A newcomer reads them all (sweep.go), as fast as it may (crawl.go), once the network is large enough (launch.go).
 package learn
 
 import (
@@ -35,13 +35,13 @@ type Need struct {
 	// Prefixes is the number that the node requires, and Met says that so many answer.
 	Prefixes float64
 	Met      bool
-	// Size is that of the network, if peers have stated it.
-	Size float64
 	// Answering is the share of the remembered prefixes that answer.
 	Answering float64
 	Serving   bool
 	// Choked says that the node has lately filled its own router or link.
 	Choked bool
+	// Emptied says that many full prefixes are silent, as when a crowd has left them.
+	Emptied bool
 }
 
 // Config is what a learner starts from.
@@ -73,16 +73,14 @@ type Learner struct {
 	crawl          crawl
 	sectors        []sector
 	launch         launch
-	hurry          hurry
 	keeper         keeper
 	relay          relay
 	lister         lister
 	silent         silent
 	renewal        renewal
-	coverage       coverage
-	silences       map[uint32]silence
-	// crowdLeft is when the latest renewal for a crowd began.
-	crowdLeft time.Duration
+	// reading says that sectors have yet to be read, and awaited what that means for a first view.
+	reading bool
+	awaited view.Awaited
 	// No knock for a seed is returned until calledBack.
 	calledBack time.Duration
 }
@@ -94,11 +92,11 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared, listed: cfg.Listed,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
-		disk: newDisk(x, cfg.Saved), crawl: newCrawl(now), sectors: newSectors(now, 1), launch: launch{began: now}, hurry: hurry{named: now - hurryTime},
-		relay: newRelay(x), lister: newLister(x), renewal: renewal{ends: now - renewalGap}, silences: map[uint32]silence{},
-		crowdLeft: now - renewalGap,
+		disk: newDisk(x, cfg.Saved), crawl: crawl{paced: now, grew: now}, sectors: make([]sector, 1), launch: launch{began: now},
+		relay: newRelay(x), lister: newLister(x), renewal: renewal{began: now - renewalGap, signed: now - renewalGap},
 	}
 	l.silent.hash = l.relay.hash
+	l.readAgain(&l.sectors[0])
 	return l
 }
 
@@ -114,8 +112,8 @@ func (l *Learner) Advance(need Need) {
 	l.followLaunch()
 	l.askSeeds()
 	l.readDisk()
-	l.seekKeepers()
 	l.advanceCrawl()
+	l.followReading()
 	l.advanceRenewal()
 	if now-l.ticked < time.Second {
 		return
@@ -123,6 +121,7 @@ func (l *Learner) Advance(need Need) {
 	// A late step delays the next second's work by what it is late beyond half a second.
 	l.ticked = max(l.ticked+time.Second, now-time.Second/2)
 	l.relay.passSecond(l.memory.Len())
+	l.passSecond()
 	l.gossip()
 	l.recallLost()
 	l.renewSector()
@@ -139,12 +138,8 @@ func (l *Learner) gossip() {
 		return
 	case l.launch.waits:
 		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()
-	case l.inShortCut():
-		// A lead may be from the other side.
+	case l.stuck():
 		pulled = l.x.Random.IntN(2) == 0 && l.pullLead()
-	case l.wantsLongLists() && l.sweeping():
-		// The sectors in turn bring the last prefixes sooner than random ones.
-		pulled = l.askKeeper(0)
 	}
 	if pulled {
 		return
@@ -163,17 +158,8 @@ func (l *Learner) vouch(host prefix.Host) memory.Novelty {
 	l.keep(key, host)
 	l.silent.heard(host)
 	novelty := l.memory.Vouch(key, host)
-	if novelty == memory.NewPrefix {
-		l.noteNewPrefix(host)
-	}
+	l.noteGain(host, novelty)
 	return novelty
-}
-
-func (l *Learner) noteNewPrefix(host prefix.Host) {
-	l.noteLatest(host)
-	if l.settled() {
-		l.appeared(host)
-	}
 }
 
 func (l *Learner) novelty(host prefix.Host) memory.Novelty {
@@ -206,7 +192,7 @@ func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchan
 // had not known is new to the network, so gossip may name it too. The newcomer's own calls
 // would bring it to only three quarters of 50,000 nodes.
 func (l *Learner) passOn(find exchange.Contact) {
-	l.crawl.addLead(find, findWorth)
+	l.crawl.addLead(find)
 	l.lister.found.add(find.Host, l.x.Now())
 	if l.settled() && l.x.Random.IntN(findsPerRelay) == 0 {
 		l.relay.roomy.add(find.Host, l.x.Now())

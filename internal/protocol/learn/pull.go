@@ -24,13 +24,9 @@ const (
 // list is a peer's reply to a pull.
 type list struct {
 	sender prefix.Host
-	// length counts its hosts.
-	length int
 	// caughtUp is the peer's claim that it serves and knows the network.
 	caughtUp bool
 	slow     bool
-	// forCrawl says that the node asked for a crawl's list, or a sector's.
-	forCrawl bool
 	// forKeepers says that it asked for hosts of all sectors.
 	forKeepers bool
 }
@@ -64,11 +60,8 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
 		l.listed(l.familiesOf(hosts))
-		if flags&wire.Sector == 0 { // keepers name the dead for minutes
-			l.noteNamed(hosts)
-		}
-		got := list{sender: peer.Host, length: len(hosts), caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forCrawl: flags&wire.Crawl != 0, forKeepers: flags&(wire.Crawl|wire.Sector) == wire.Crawl}
-		l.take(got, l.sift(peer.Host, hosts), report)
+		got := list{sender: peer.Host, caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forKeepers: flags&(wire.Crawl|wire.Sector) == wire.Crawl}
+		l.take(got, l.sift(hosts), report)
 	}})
 }
 
@@ -98,10 +91,15 @@ func (l *Learner) visit(host prefix.Host, report func(SeedState)) {
 func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.auditOthers(s.others)
 
-	l.passKeeper(got.sender, s.inSector)
 	news := s.news
-	if got.forKeepers && got.caughtUp {
-		l.seekAmong(news)
+	if got.caughtUp {
+		l.payFor(1)
+	}
+	if got.forKeepers && got.caughtUp && !l.hasServed {
+		// Keepers are sought while the audit runs.
+		for _, host := range l.pick(news, len(news)) {
+			l.sectors[l.sectorOf(host)].noteLatest(host)
+		}
 	}
 	check := spotCheck{pings: min(1+len(news)/newsPerPing, mostPings)}
 	check.forgiven = check.pings / forgivingPings
@@ -114,20 +112,22 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 			l.NoteLost(host)
 		}
 	}
-	l.audit(news, check, func(v verdict) {
-		if v.passed {
-			l.noteList(got, s.inSector, v.news)
-			l.coverage.note(got, len(news))
+	state, sector := SeedCatchingUp, &l.sectors[l.sectorOf(got.sender)]
+	if got.caughtUp {
+		state = SeedDone
+	}
+	// The last news is mostly hosts that have left, so it says nothing of the sender, and nobody waits for its audit.
+	if float64(len(news)) <= grownShare*float64(sector.size) {
+		report(state)
+		report = func(SeedState) {}
+	}
+	l.audit(news, check, func(passed bool) {
+		if !passed {
+			state = SeedUnreliable
+		} else if got.caughtUp && !l.isShort(sector) {
+			l.payFor(mostReadings)
 		}
-		l.crawl.follow(l.x.Now(), v, got.length, l.earnedBy(got))
-		switch {
-		case !v.passed:
-			report(SeedUnreliable)
-		case got.caughtUp:
-			report(SeedDone)
-		default:
-			report(SeedCatchingUp)
-		}
+		report(state)
 	})
 }
 
@@ -137,10 +137,10 @@ func (l *Learner) auditOthers(others []prefix.Host) {
 	slices.SortStableFunc(others, func(a, b prefix.Host) int { return cmp.Compare(l.memory.CappedAS(a), l.memory.CappedAS(b)) })
 	for len(others) > 0 {
 		count, as := 1, l.memory.CappedAS(others[0])
-		for count < len(others) && l.memory.CappedAS(others[count]) == as {
+		for count < min(len(others), mostHosts) && l.memory.CappedAS(others[count]) == as {
 			count++
 		}
-		l.audit(others[:count], spotCheck{pings: (count + hostsPerPing - 1) / hostsPerPing}, func(verdict) {})
+		l.audit(others[:count], spotCheck{pings: (count + hostsPerPing - 1) / hostsPerPing}, func(bool) {})
 		others = others[count:]
 	}
 }

@@ -118,7 +118,7 @@ func (l *Learner) Announced(caller exchange.Contact, flags wire.Flags) {
 	if l.isFind(novelty) && !l.need.Serving {
 		l.lister.found.add(host, l.x.Now())
 		if l.stuck() {
-			l.crawl.addLead(caller, findWorth)
+			l.crawl.addLead(caller)
 		}
 	}
 	if novelty == memory.Known {

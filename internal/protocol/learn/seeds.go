@@ -164,7 +164,7 @@ func (l *Learner) askSeed(s *seed) {
 			return
 		}
 		l.pull(*peer, exchange.Insist, report)
-		if l.hurries() && len(l.sectors) > 1 {
+		if l.awaited.Lists && !l.disk.taken && len(l.sectors) > 1 {
 			l.pullFor(*peer, wire.Crawl, exchange.Insist, func(SeedState) {})
 		}
 	})

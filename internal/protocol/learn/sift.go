@@ -20,8 +20,9 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 	if novelty != memory.FreePlace {
 		return novelty == memory.NewPrefix
 	}
-	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes || l.disk.doubted && !l.hasServed
-	return outdated && !l.need.Serving && !l.inShortCut()
+	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes
+	// A first view's draws are mostly open at first, which looks the same.
+	return outdated && l.x.Now() > l.awaited.Read+growthTime && !l.need.Serving && !l.inShortCut()
 }
 
 // Under deadShare, a node has few holders to name in its lists.
@@ -37,8 +38,6 @@ func (l *Learner) isFind(novelty memory.Novelty) bool {
 type sifted struct {
 	// news has one host for each prefix, and others at most mostHosts.
 	news, others []prefix.Host
-	// inSector counts the prefixes of the sender's sector that are known, or among the news.
-	inSector int
 }
 
 // These are the ways in which a list names a prefix. Each kind of entry has its own, from asEntry on.
@@ -49,7 +48,7 @@ const (
 )
 
 // sift sorts the hosts of a list. It writes nothing to the memory.
-func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
+func (l *Learner) sift(listed []prefix.Host) (s sifted) {
 	var (
 		newsRoom, othersRoom [wire.MaxPacked]prefix.Host
 		news, others         = newsRoom[:0], othersRoom[:0]
@@ -57,8 +56,7 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 	)
 	// A prefix counts once as news, and has one entry of each kind in its contests, however often a list names it.
 	// Nor does an address count twice, or a list could aim all of the pings at it, or be sure of entering it.
-	named, addresses, counted := l.newSet(), l.newSet(), l.newSet()
-	replying, sector := l.x.Replying(), l.sectorOf(sender)
+	named, addresses, replying := l.newSet(), l.newSet(), l.x.Replying()
 	// A mark may cost a challenge long afterwards, so a list has no more than an honest one.
 	marked := make([]int, 0, mostMarks)
 	for n := 0; n+1 < len(listed) && len(marked) < mostMarks; n++ {
@@ -72,10 +70,8 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 		switch {
 		case novelty == memory.Known:
 		case !l.x.Admits(host) || l.self.Is(host) || l.rests(host):
-			continue
 		case host.Family()&replying == 0:
 			inSilentFamily = host
-			continue
 		case novelty == memory.Crowded && !l.memory.Outranks(key, host):
 			// It would get no place, and a contest challenges its winner.
 			kind := view.Listed
@@ -91,22 +87,19 @@ func (l *Learner) sift(sender prefix.Host, listed []prefix.Host) (s sifted) {
 			if addresses.add(host.Hi, host.Lo) {
 				others = append(others, host)
 			}
-			if novelty == memory.NewPrefix {
-				// One more prefix of a capped AS adds nothing to the count, and may be made up.
-				continue
-			}
 		case named.add(asNews, uint64(key)):
 			news = append(news, host)
-		}
-		if l.sectorOf(host) == sector && counted.add(0, uint64(key)) {
-			s.inSector++
 		}
 	}
 	// A route is not connectivity. Hosts of a silent family would fail every audit, so one is tried alone.
 	if !inSilentFamily.IsZero() {
 		l.ping(inSilentFamily, exchange.Twice, func(*exchange.Contact) {})
 	}
-	s.news, s.others = slices.Clone(news), slices.Clone(l.pick(others, mostHosts))
+	most := mostHosts
+	if !l.hasServed {
+		most *= 2
+	}
+	s.news, s.others = slices.Clone(news), slices.Clone(l.pick(others, most))
 	return s
 }
 

@@ -1,101 +1,105 @@
 package learn
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/protocol/exchange"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/protocol/view"
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
+
+// Hostile seeds choose a newcomer's first keepers. Those name all attackers and just enough honest hosts for the
+// floor, and dead addresses for the rest. No count of the memory shows that, and no audit of a few hosts. So:
+//
+//	A sector that has grown is read again, from keepers that are drawn from the memory.
+//	A first view waits until nearly all sectors have been.
+//
+// Attackers are at most an eighth of a memory that holds the floor, so the last reading is nearly always honest.
+// A join takes two readings. A restart takes one, and in a launch they go on until the network stops growing.
 
 const (
 	// A network of under leastSectors is not divided. Ten random lists cover it, which is cheaper than keeping a sector.
 	leastSectors = 4
-	// A sector that has been read is left for readTime, or for rereadTime while the node is near its floor.
-	readTime   = 20 * time.Second
-	rereadTime = 6 * time.Second
-	// A ping, a pull and an audit each get stepTime, before another keeper is tried beside that one.
-	stepTime = 1250 * time.Millisecond
-	// An unread sector's latest hosts are pinged at most once in seekTime.
-	seekTime = 500 * time.Millisecond
 	// A sector's list begins with leastSpare hosts of other sectors, which lead there.
-	// If it has no more of those, its sector may not have fitted.
 	leastSpare = 8
+	// A reading asks a keeper for each prefixesPerLane of the sector. It asks at least leastLanes, or soleLanes if there is no other sector.
+	prefixesPerLane, leastLanes, soleLanes = 150, 2, 6
+	// A sector has grown once it has gained grownShare. Each second, fading of its gains are forgotten, so churn never adds up to that.
+	grownShare, fading = 0.04, 0.1
+	// While a sector lacks its share of the floor, a ping gets seekTime before another keeper is tried, and a pull and an audit each get stepTime.
+	seekTime, stepTime = 500 * time.Millisecond, 1250 * time.Millisecond
+	// Such a sector is also read again after rereadTime, if others grow.
+	rereadTime = 6 * time.Second
 	// A search of the memory for a sector's host is expected to meet searchHits of them.
 	searchHits = 8
+
+	// The sectors are read once attackers, who are hostileShare of the keepers, can be expected to hide under mostHidden of the network.
+	hostileShare, mostHidden = 1.0 / 8, 0.03
+	// A first view's draws are from a memory of upToDate of the present one, or more.
+	upToDate = 0.975
+	// A reading is given up after longestReading. A node that is so old has seen a launch out, or is on a poor link, and goes by its floor alone.
+	longestReading = 30 * time.Second
 )
 
-// sector is what the node has lately read of one sector.
-//
-// A crawl that asks one keeper of each sector gets every prefix once: it sweeps. A hostile keeper
-// wants its sector to count as read. But its list must pass the audit, and hold the sector's share
-// of the floor, so it has to name most of the honest hosts.
+// sector is what the node has lately read of one.
 type sector struct {
+	// size counts its prefixes in the memory, and gains those that have lately come.
+	size  int
+	gains float64
 	// latest are hosts of the prefixes that were heard of last, the newest first. Attackers are learned first, and soon have no more.
-	latest [mostLanes]prefix.Host
-	// keepers are such hosts that have answered, and so can be pulled at once. The last were pinged at sought.
-	keepers []exchange.Contact
-	sought  time.Duration
-	// asked is when a keeper was last asked, in any lane.
-	asked time.Duration
-	lanes [mostLanes]lane
-	// named is when a list of the sector last passed, and read when one that left little to find did.
-	named, read time.Duration
+	latest [leastLanes]prefix.Host
+	// The present reading began at grew. It has the lanes, and asked is when a keeper was last asked in one.
+	grew, asked time.Duration
+	lanes       []lane
 }
 
-// lane has the keeper that was last asked in it, and until when that is waited for.
+// lane is one list of a reading.
 type lane struct {
-	keeper prefix.Host
-	busy   time.Duration
-}
-
-func newSectors(now time.Duration, count int) []sector {
-	long := now - readTime
-	return slices.Repeat([]sector{{sought: long, asked: now, named: long, read: long}}, count)
+	// keeper was last asked in it, and is waited for until busy. It has been pulled, or only pinged. It is stale if that was in an earlier reading.
+	keeper        prefix.Host
+	busy          time.Duration
+	pulled, stale bool
+	// read says that its list has come, and its news has been audited.
+	read bool
 }
 
 func (l *Learner) sectorOf(host prefix.Host) int {
 	return wire.SectorOf(&l.x.Rules, host, len(l.sectors))
 }
 
-// divide follows the requirement with the number of sectors.
+// divide follows the requirement with the number of sectors, and the memory with their sizes.
 func (l *Learner) divide() {
-	count := wire.Sectors(int(min(l.need.Prefixes, memory.Capacity)))
+	count, counted := wire.Sectors(int(min(l.need.Prefixes, memory.Capacity))), 0
 	if count < leastSectors {
 		count = 1
 	}
-	if count != len(l.sectors) {
-		l.sectors = newSectors(l.x.Now(), count)
+	for i := range l.sectors {
+		counted += l.sectors[i].size
 	}
-}
-
-// noteList accounts for a list that has passed its audit, and names so many prefixes of its sender's sector.
-func (l *Learner) noteList(got list, inSector, news int) {
-	if len(l.sectors) == 1 || 2*inSector <= got.length {
+	if count == len(l.sectors) && math.Abs(float64(counted-l.memory.Len())) <= grownShare*float64(counted) {
 		return
 	}
-	s, now := &l.sectors[l.sectorOf(got.sender)], l.x.Now()
-	l.launch.surplus += max(l.timesFloor(inSector)-nearSize, 0)
-	whole := l.timesFloor(inSector) >= 1 && got.length-inSector > leastSpare
-	if whole && got.caughtUp && !got.slow {
-		l.sweepAtOnce()
+	if count != len(l.sectors) {
+		l.sectors = make([]sector, count)
+		for i := range l.sectors {
+			if s := &l.sectors[i]; !l.hasServed {
+				l.readAgain(s)
+			}
+		}
 	}
-	// The network may be under its floor, or the sector too large for a list.
-	dry := now-s.named < readTime && news*fastRatio <= got.length
-	if s.named = now; (whole || dry) && !l.tooShort(inSector) {
-		s.read = now
+	for i := range l.sectors {
+		l.sectors[i].size = 0
 	}
-}
-
-// sweeping reports whether peers have lately named their sectors. No node keeps one under
-// a floor that is far too low, whatever attackers pretend.
-func (l *Learner) sweeping() bool {
-	if l.memory.Len() >= keptRoom*len(l.sectors) {
-		return false
+	for cell := range l.memory.Cells() {
+		if host, ok := l.hostIn(memory.Cell(cell)); ok {
+			l.sectors[l.sectorOf(host)].size++
+		}
 	}
-	return slices.ContainsFunc(l.sectors, func(s sector) bool { return l.x.Now()-s.named < readTime })
 }
 
 // timesFloor returns the size of the network as a multiple of its floor, going by that of one sector.
@@ -103,118 +107,168 @@ func (l *Learner) timesFloor(size int) float64 {
 	return float64(size*len(l.sectors)) / max(l.need.Prefixes, 1)
 }
 
-// seekKeepers keeps a keeper at hand for each unread sector. Pings are cheap and lists are not, so
-// a dead host holds no sector up, and the next keeper after a liar takes one round trip less.
-func (l *Learner) seekKeepers() {
-	sweeps := !l.launch.waits && l.crawling() && l.sweeping()
-	if l.need.Met || !sweeps && l.x.Now()-l.hurry.named > seekTime {
+func (l *Learner) isShort(s *sector) bool { return l.timesFloor(s.size) < 1 }
+
+// noteGain accounts for a host that the memory has just taken.
+func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
+	s := &l.sectors[l.sectorOf(host)]
+	if novelty == memory.NewPrefix {
+		if s.size++; l.settled() {
+			l.appeared(host)
+		}
+	}
+	// A cloud has thousands of prefixes that count for nothing.
+	if !l.isNews(novelty) || l.memory.CappedAS(host) != 0 {
 		return
 	}
+	s.noteLatest(host)
+	if s.gains++; s.gains > grownShare*float64(s.size) && (s.gains > fewPrefixes || !l.need.Met) {
+		l.crawl.grew = l.x.Now()
+		l.readAgain(s)
+	}
+}
+
+func (s *sector) noteLatest(host prefix.Host) { s.latest = [leastLanes]prefix.Host{host, s.latest[0]} }
+
+// readAgain begins a reading. Hosts of a short sector come in a stream, so the keepers that have been asked there keep their time.
+func (l *Learner) readAgain(s *sector) {
+	lanes := max(s.size/prefixesPerLane, leastLanes, soleLanes/len(l.sectors))
+	s.gains, s.grew, s.lanes = 0, l.x.Now(), append(s.lanes, make([]lane, max(lanes-len(s.lanes), 0))...)[:lanes]
+	for i := range s.lanes {
+		if in := &s.lanes[i]; l.isShort(s) && !in.read {
+			in.stale = true
+		} else {
+			*in = lane{}
+		}
+	}
+}
+
+// passSecond forgets old gains, and has short sectors read again while others grow.
+func (l *Learner) passSecond() {
 	for i := range l.sectors {
-		s, now := &l.sectors[i], l.x.Now()
-		if s.latest[0].IsZero() || now-s.read < readTime || now-s.sought < seekTime {
-			continue
-		}
-		for _, host := range s.latest[:l.lanes()] {
-			if !host.IsZero() {
-				l.ping(host, exchange.Twice, s.addKeeper)
-			}
-		}
-		s.latest, s.sought = [mostLanes]prefix.Host{}, now
-	}
-}
-
-func (s *sector) addKeeper(peer *exchange.Contact) {
-	if peer != nil {
-		s.keepers = append(s.keepers[max(len(s.keepers)-mostLanes+1, 0):], *peer)
-	}
-}
-
-// noteLatest offers a host to its sector's search for keepers.
-func (l *Learner) noteLatest(host prefix.Host) {
-	s := &l.sectors[l.sectorOf(host)]
-	s.latest = [mostLanes]prefix.Host{host, s.latest[0]}
-}
-
-// askUnread pulls a keeper of a sector that is still to be read, and reports whether there was one.
-func (l *Learner) askUnread() bool {
-	if l.nearFloor() {
-		return l.askKeeper(rereadTime)
-	}
-	return l.askKeeper(readTime)
-}
-
-// askKeeper pulls a keeper of a sector that has not been read for so long, and reports whether there was one.
-func (l *Learner) askKeeper(unread time.Duration) bool {
-	now := l.x.Now()
-	for {
-		i, found := l.longestWaiting(unread)
-		if !found {
-			return false
-		}
 		s := &l.sectors[i]
-		lane := l.freeLane(s)
-		if last := len(s.keepers) - 1; last >= 0 && now-s.sought < readTime {
-			keeper := s.keepers[last]
-			s.keepers, s.asked = s.keepers[:last], now
-			l.pull(keeper, exchange.Twice, l.await(lane, keeper.Host, stepTime))
-			return true
+		if s.gains *= 1 - fading; l.isShort(s) && l.growing() && !l.need.Met && l.x.Now()-s.grew >= rereadTime {
+			l.readAgain(s)
 		}
-		if host, found := l.hostOf(i); found {
-			s.asked = now
-			l.visit(host, l.await(lane, host, 2*stepTime))
-			return true
-		}
-		// The lists that are on their way may name one.
-		lane.busy = now + seekTime
 	}
 }
 
-// await gives a lane to a keeper for a time, and returns what is to hear of its pull.
-func (l *Learner) await(in *lane, keeper prefix.Host, wait time.Duration) (report func(SeedState)) {
-	*in = lane{keeper, l.x.Now() + wait}
-	return func(state SeedState) {
-		switch {
-		case in.keeper != keeper:
-		case state == SeedCrawling:
-			in.busy = l.x.Now() + stepTime
-		default:
+// freeLane returns one of a sector's in which a keeper is to be asked, or -1.
+func (l *Learner) freeLane(s *sector) int {
+	if l.x.Now()-s.grew >= longestReading || s.size == 0 && s.latest[0].IsZero() {
+		return -1
+	}
+	return slices.IndexFunc(s.lanes, func(in lane) bool { return !in.read && (in.keeper.IsZero() || in.busy <= l.x.Now()) })
+}
+
+// askKeeper asks one in the sector that has waited longest, and reports whether any has a free lane.
+func (l *Learner) askKeeper() bool {
+	// It starts at a random sector, or all nodes of a launch would ask the same keepers at once.
+	best, start := -1, l.x.Random.IntN(len(l.sectors))
+	for n := range l.sectors {
+		if i := (start + n) % len(l.sectors); (best < 0 || l.sectors[i].asked < l.sectors[best].asked) && l.freeLane(&l.sectors[i]) >= 0 {
+			best = i
+		}
+	}
+	if best < 0 {
+		return false
+	}
+	s, now := &l.sectors[best], l.x.Now()
+	nth, keeper := l.freeLane(s), s.latest[0]
+	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) || keeper.IsZero() {
+		keeper = l.drawKeeper(best)
+	}
+	if s.asked, s.lanes[nth] = now, (lane{keeper: keeper, busy: now + l.patience(s, seekTime)}); keeper.IsZero() {
+		return true
+	}
+	l.ping(keeper, exchange.Twice, func(peer *exchange.Contact) {
+		switch in := s.lane(nth); {
+		case peer != nil && (in.keeper == keeper || l.isShort(s) && !in.pulled):
+			l.pullKeeper(s, nth, *peer)
+			return
+		case in.keeper == keeper:
 			in.busy = l.x.Now()
 		}
-	}
+		l.crawl.credit++
+	})
+	return true
 }
 
-// freeLane returns one in which no keeper is waited for, or nil.
-func (l *Learner) freeLane(s *sector) *lane {
-	for i := range l.lanes() {
-		if s.lanes[i].busy <= l.x.Now() {
-			return &s.lanes[i]
-		}
+// patience returns how long a keeper is waited for. Attackers answer first, so one that was drawn has until its requests end.
+func (l *Learner) patience(s *sector, whileShort time.Duration) time.Duration {
+	if l.isShort(s) {
+		return whileShort
 	}
-	return nil
+	return longestReading
 }
 
-// longestWaiting starts at a random sector, or all nodes of a launch would ask the same keepers at once.
-func (l *Learner) longestWaiting(unread time.Duration) (best int, found bool) {
-	start := l.x.Random.IntN(len(l.sectors))
-	for n := range l.sectors {
-		i := (start + n) % len(l.sectors)
-		s, now := &l.sectors[i], l.x.Now()
-		seeking := len(s.keepers) == 0 && now-s.sought < stepTime
-		if l.freeLane(s) != nil && !seeking && now-s.read >= unread && (!found || s.asked < l.sectors[best].asked) {
-			best, found = i, true
-		}
+// lane returns the nth, or a spare one if the sector has since shrunk.
+func (s *sector) lane(nth int) *lane {
+	if nth >= len(s.lanes) {
+		return &lane{pulled: true}
 	}
-	return best, found
+	return &s.lanes[nth]
 }
 
-// hostOf returns a random host of a sector.
-func (l *Learner) hostOf(i int) (prefix.Host, bool) {
-	for range min(searchHits*len(l.sectors), l.memory.Cells()) {
-		host, ok := l.hostIn(memory.Cell(l.x.Random.IntN(l.memory.Cells())))
-		if ok && l.sectorOf(host) == i {
-			return host, true
+func (l *Learner) pullKeeper(s *sector, nth int, keeper exchange.Contact) {
+	*s.lane(nth) = lane{keeper: keeper.Host, busy: l.x.Now() + l.patience(s, stepTime), pulled: true, stale: s.lane(nth).stale}
+	l.pull(keeper, exchange.Twice, func(state SeedState) {
+		switch in := s.lane(nth); {
+		case in.keeper != keeper.Host:
+		case state == SeedCrawling:
+			in.busy = l.x.Now() + l.patience(s, stepTime)
+		default:
+			in.busy, in.read = l.x.Now(), !in.stale && state != SeedSilent
+		}
+	})
+}
+
+// drawKeeper returns a host of a sector, with the chance that it has in a draw, or zero.
+func (l *Learner) drawKeeper(sector int) prefix.Host {
+	var places [memory.Places]prefix.Host
+	for range searchHits * len(l.sectors) * min(l.memory.Cells(), 1) {
+		_, hosts := l.memory.Draw(memory.Cell(l.x.Random.IntN(l.memory.Cells())), l.x.Random.Uint64(), places[:0])
+		if len(hosts) > 0 && l.sectorOf(hosts[0]) == sector {
+			return hosts[l.x.Random.IntN(len(hosts))]
 		}
 	}
-	return prefix.Host{}, false
+	return prefix.Host{}
 }
+
+// hidden returns about what share of the network attackers may be hiding, going by the lists that have passed, and by
+// those that have been asked for. A sector may lack all but its share of the floor, and what it lacks is hidden if all its keepers are hostile.
+func (l *Learner) hidden() (now, soon float64) {
+	for i := range l.sectors {
+		s, read, asked := &l.sectors[i], 0.0, 0.0
+		for _, in := range s.lanes {
+			if in.read {
+				read++
+			}
+			if in.read || !in.stale && in.busy > l.x.Now() && !l.isShort(s) {
+				asked++
+			}
+		}
+		if len(s.lanes) > 0 && l.x.Now()-s.grew < longestReading {
+			lack, each := (1-reach.FloorShare*min(l.timesFloor(s.size), 1))/float64(len(l.sectors)), leastLanes/float64(len(s.lanes))
+			now, soon = now+lack*math.Pow(hostileShare, each*read), soon+lack*math.Pow(hostileShare, each*asked)
+		}
+	}
+	return now, soon
+}
+
+// followReading says which draws a first view may have.
+func (l *Learner) followReading() {
+	now, soon := l.hidden()
+	l.reading = now >= mostHidden
+	if l.hasServed || l.x.Now()-l.launch.began >= longestReading {
+		l.awaited = view.Awaited{Read: l.awaited.Read}
+		return
+	}
+	if l.reading {
+		l.awaited.Read = l.x.Now()
+	}
+	l.awaited.Lists, l.awaited.Long, l.awaited.Prefixes = l.reading, soon >= mostHidden, upToDate*l.memory.Population()
+}
+
+// Awaited returns what a first view waits for.
+func (l *Learner) Awaited() view.Awaited { return l.awaited }

@@ -92,7 +92,7 @@ func (g *Gate) Shown(age time.Duration) time.Duration {
 	m := &g.Meter
 	var run tally
 	until := m.first()
-	for t := until; t <= m.newest-int64(age/tick) && g.Size.Stated() > 0; t++ {
+	for t := until; t <= m.newest-int64(age/tick); t++ {
 		run = run.plus(*m.at(t), 1)
 		if run.live() >= ampleFloors*g.Needed() || run.live() >= g.Needed() && t <= m.newest-int64((age+time.Second)/tick) {
 			until = t + 1

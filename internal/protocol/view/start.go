@@ -1,8 +1,11 @@
 package view
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/protocol/memory"
+	"github.com/tessellate/peersample/internal/protocol/prefix"
 	"github.com/tessellate/peersample/internal/protocol/reach"
 )
 
@@ -36,24 +39,53 @@ const (
 	// savings are the tries that, beside the usual ones, draw two views in haste. A node starts
 	// with them all. One that begins to hope too soon spends the first while it learns the rest.
 	savings = float64(2 * (standingSlots - standingDraws*fillTime/time.Second))
+	// A host that the memory gains up to lateHost after a draw can still answer for it.
+	lateHost = 2 * time.Second
 	// idleDraws are enough to notice a heal within two seconds.
 	idleDraws = 10
 )
 
 // Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime, Sized: v.gate.Size.Stated() > 0}
-	if v.hooks.Witnessed != nil {
-		stock.From = v.hooks.Witnessed()
+	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime, Sized: true}
+	if stock.Least = v.awaited.Prefixes; !v.awaited.Lists {
+		stock.From = v.awaited.Read - lateHost
 	}
-	if stock.Sized {
-		stock.Least = v.early.awaited
+	if v.hooks.Witnessed != nil {
+		stock.From = max(stock.From, v.hooks.Witnessed())
 	}
 	return stock
 }
 
-// Await says how many prefixes the memory is soon to hold. A first view waits for those.
-func (v *View) Await(prefixes float64) { v.early.awaited = prefixes }
+// Awaited is what a first view waits for.
+type Awaited struct {
+	// Lists says that some have yet to come, and Long that they will take longer than its draws. That was last so at Read.
+	Lists, Long bool
+	Read        time.Duration
+	// Prefixes is the smallest memory that its draws may be from.
+	Prefixes float64
+}
+
+// Await sets that.
+func (v *View) Await(a Awaited) { v.awaited = a }
+
+// askLateHosts gives the draws that have had no answer the hosts that lists have named since. Liars may have named the first ones.
+func (v *View) askLateHosts() {
+	now := v.x.Now()
+	for i, s := range v.slots[:standingSlots] {
+		if s.search == nil || s.search.attempt == nil || now < s.drawn+hedge || s.search.attempt.asked < s.search.attempt.count {
+			continue
+		}
+		a := s.search.attempt
+		var places [memory.Places]prefix.Host
+		for _, host := range v.memory.AppendHosts(places[:0], v.x.Rules.Of(a.hosts[0])) {
+			if int(a.count) < len(a.hosts) && !slices.Contains(a.hosts[:], host) && v.x.Rules.SameAS(host, a.hosts[0]) {
+				a.hosts[a.count], v.alarms[i] = host, now
+				a.count++
+			}
+		}
+	}
+}
 
 func (v *View) hastens() bool { return v.gate.Hopeful() && !v.gate.Open() }
 
@@ -79,6 +111,9 @@ func (v *View) paces() (made, earned float64) {
 		// Fewer draws would say too little beside the witnesses.
 		return hastyDraws, hastyDraws
 	}
+	if v.gate.Hopeful() && v.awaited.Long {
+		return usual, usual
+	}
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
@@ -97,7 +132,7 @@ func (v *View) paces() (made, earned float64) {
 func (v *View) sprint(seconds float64) float64 {
 	s := &v.early
 	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
-	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && v.memory.Population() >= s.awaited
+	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && !v.awaited.Long
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
 	longest := blindSprint
@@ -123,6 +158,10 @@ func (v *View) drawForProof(seconds float64) {
 	}
 	// Once the slots are full of winners that wait for their seats, more draws only replace those. But only draws notice a freeze.
 	made, earned := v.paces()
+	if v.awaited.Lists {
+		// These draws may all be in vain.
+		v.tries, v.early.sprinted = savings, 0
+	}
 	full, sprinted := free < seconds*float64(standingDraws), 0.0
 	if full {
 		made = min(made, float64(standingDraws))

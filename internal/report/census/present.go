@@ -19,11 +19,6 @@ const (
 	// A run under shortestRun draws says too little of its own error.
 	shortestRun = 40
 
-	// Whole lists name about gossipNames seated peers a second. After its youth, a node has heard of nearly every prefix from those.
-	gossipNames, youth = 80, Window + time.Minute
-	// mostUnheard gives a count an error as large as itself.
-	mostUnheard = 0.5
-
 	// ampleDraws for each prefix miss one in 3,000, and sureDraws one in a million.
 	ampleDraws, sureDraws = 8, 14
 	// A count is exact once the chance that it has overlooked a prefix is this small.
@@ -65,32 +60,6 @@ func (p present) afterRelearning(node *core.Status, now core.Instant) present {
 	}
 	p.start, p.liveError, p.counted, p.doubted = node.Relearned, max(p.liveError, node.Remembered-p.live), false, true
 	return p
-}
-
-// whileYoung widens the error by the prefixes that a newcomer's draws could not find. Its memory has since grown to known, and
-// it has yet to hear of a share. Attackers write some of the lists that tell it so, so at least as many are left as its gains would mean with whole lists.
-func (p present) whileYoung(age time.Duration, known, unheard float64) present {
-	if age > youth && unheard == 0 || p.counted || len(p.winners) < shortestRun {
-		return p
-	}
-	middle, last, all := p.winners[len(p.winners)/2], p.winners[len(p.winners)-1], sum(p.winners)
-	whole := known / (1 - min(unheard, mostUnheard))
-	if age <= youth {
-		pace := float64(last.population-middle.population) / max(last.began-middle.began, time.Second).Seconds()
-		whole = max(whole, float64(last.population)*(1+min(max(pace, 0)/gossipNames, 1)))
-	}
-	p.liveError += round(float64(p.live) * max(whole/all.mean()-1, 0))
-	return p
-}
-
-// latestPopulation returns that of the latest answered draw, settled or not.
-func latestPopulation(draws []draw) float64 {
-	for _, d := range slices.Backward(draws) {
-		if d.answered() {
-			return float64(d.population)
-		}
-	}
-	return 0
 }
 
 // afterCut drops a count that the node has since disproved. It needs fewer draws to find a cut than a census does.

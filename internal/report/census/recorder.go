@@ -48,8 +48,6 @@ type Recorder struct {
 	claims         limit.Ring[claim]
 	lately, inHour arrivals
 	trend          trend
-	// joined is when its first answered draw began.
-	joined core.Instant
 
 	largest   holding
 	largestAt core.Instant
@@ -91,7 +89,6 @@ func (r *Recorder) Drawn(began core.Instant, host prefix.Host, population float6
 		d.as = r.lookup(host.Addr())
 	}
 	d.lately, d.inHour = r.lately.novelty(began, d.prefix), r.inHour.novelty(began, d.prefix)
-	r.joined = cmp.Or(r.joined, began)
 	r.draws.Add(d)
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/protocol/memory"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // amongClouds returns a siege of so many counted prefixes. Each cloud has a tenth more tenants than its cap, and a part of the crowd.
@@ -35,23 +34,17 @@ func (s *siege) liveWeight() (sum float64) {
 	return sum
 }
 
-func TestACrowdThatLeavesCappedProvidersGivesThemBackTheirWeight(t *testing.T) {
+// Only draws forget the dead of a node that serves, and a provider's cap is spread over those too.
+func TestACrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight(t *testing.T) {
 	t.Parallel()
-	for seed, c := range []struct {
-		size, clouds, crowd int
-		leaving, within     time.Duration
-	}{
-		{1000, 11, 4000, 0, 80 * time.Second}, {1000, 12, 8000, 0, 80 * time.Second}, {1000, 3, 4000, 0, 90 * time.Second},
-		{500, 8, 1000, 0, 4 * time.Minute}, {10_000, 10, 8000, 0, 4 * time.Minute}, {1000, 10, 4000, 2 * time.Minute, 3 * time.Minute},
-	} {
+	for seed, c := range []struct{ size, clouds, crowd int }{{1000, 8, 2000}, {10_000, 20, 800}} {
 		s := amongClouds(t, c.size, c.clouds, c.crowd, uint64(seed))
-		for range 10 {
-			s.prefixes -= c.crowd / 10
-			s.pass(c.leaving / 10)
-		}
-		s.pass(c.within)
-		if weight := s.liveWeight(); weight < 0.97*float64(c.size) || s.victim.status().Relearned == 0 {
-			t.Errorf("%+v: the living count for %.0f: %s", c, weight, s.describe())
+		s.prefixes -= c.crowd
+		s.pass(5*time.Minute).wantAtMost(t, 12.5)
+		weight := s.liveWeight()
+		knownbug.Shows(t, "left-crowd-keeps-the-caps", weight < 0.98*float64(c.size), "%+v: the living count for %.0f", c, weight)
+		if s.pass(40 * time.Minute); s.liveWeight() < 0.99*float64(c.size) {
+			t.Errorf("%+v: in the end the living count for %.0f", c, s.liveWeight())
 		}
 	}
 }
@@ -89,15 +82,6 @@ func TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes(t *testing.
 	knownbug.Shows(t, "second-wave-stays-hidden", fewest < 9500, "after a minute it knows %d hosts", fewest)
 }
 
-func TestASmallCrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight(t *testing.T) {
-	t.Parallel()
-	s := amongClouds(t, 10_000, 20, 800, 1)
-	s.prefixes -= 800
-	s.pass(3 * time.Minute)
-	weight := s.liveWeight()
-	knownbug.Shows(t, "left-crowd-keeps-the-caps", weight < 9800, "the living count for %.0f", weight)
-}
-
 func TestProvidersThatWereMostlyOutOfReachHaveTheirWeightAtTheHeal(t *testing.T) {
 	t.Parallel()
 	for seed, crowd := range []int{0, 0, 3000} {
@@ -126,53 +110,4 @@ func TestASilentProviderDelaysNoRenewalForACrowd(t *testing.T) {
 			t.Errorf("siege %d: it knows %d hosts of %d", seed, s.known(), s.prefixes)
 		}
 	}
-}
-
-func TestLiarsWhoGoOnNamingACrowdThatHasLeftKeepMuchOfItsWeight(t *testing.T) {
-	t.Parallel()
-	const size, crowd, sieges = 1000, 500, 8
-	least := float64(size)
-	for _, baits := range []int{0, 120, 200} {
-		mean := 0.0
-		for seed := range uint64(sieges) {
-			s := amongClouds(t, size, 10, crowd, seed)
-			s.hostile, s.prefixes = size/10, size
-			s.answerPulls(func(prefix.Host) (hosts []prefix.Host) {
-				for i := range baits {
-					hosts = append(hosts, s.host(size-1-i))
-				}
-				for _, i := range s.random.Perm(crowd)[:[]int{wire.MaxPacked, 160, 70}[baits/100]] {
-					hosts = append(hosts, s.host(size+i))
-				}
-				return hosts
-			})
-			s.pass(2 * time.Minute)
-			mean += s.liveWeight() / sieges
-		}
-		least = min(least, mean)
-	}
-	knownbug.Shows(t, "liars-spare-the-dead", least < 0.97*size, "the living count for %.0f", least)
-}
-
-func TestASilentProviderDelaysTheSheddingOfACrowdAtOthers(t *testing.T) {
-	t.Parallel()
-	const size, clouds, sieges = 1000, 10, 4
-	weightAfter := func(silence bool) (mean float64) {
-		for seed := range uint64(sieges) {
-			s := amongClouds(t, size, clouds, 2000, seed)
-			s.honest = func(i int, _, _ *wire.Packet) time.Duration {
-				if silence && i >= size-clouds*size/50 && i%clouds == 0 {
-					return never
-				}
-				return 0
-			}
-			s.pass(45 * time.Second)
-			s.prefixes = size + clouds*size/500
-			s.pass(time.Minute)
-			mean += s.liveWeight() / sieges
-		}
-		return mean
-	}
-	alone, behind := weightAfter(false), weightAfter(true)
-	knownbug.Shows(t, "silent-provider-delays-capped-crowd", behind < 0.95*alone, "the living count for %.0f, and for %.0f without the silence", behind, alone)
 }

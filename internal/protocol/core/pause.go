@@ -12,7 +12,7 @@ import (
 // after which the peer would repeat it.
 const Rest = 3 * Step
 
-// startStep is the step of a node's first seconds, in which each of five round trips in a row ends with a wait for one.
+// startStep is the step of a node's first seconds, in which each of five round trips in a row ends with a wait for one. It takes an idle host.
 const startStep = Step / 3
 
 // Pause returns how long the driver may wait for the next call of Advance. Joining is a chain of
@@ -22,7 +22,7 @@ func (c *Core) Pause() time.Duration {
 	if c.freeze.Checking() {
 		return checkStep
 	}
-	if c.learn.Starting() {
+	if c.learn.Starting() && c.x.Spare() == 1 {
 		return startStep
 	}
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()

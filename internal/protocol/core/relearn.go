@@ -76,8 +76,7 @@ func (c *Core) relearn(now Instant, winners int) {
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	o := c.view.Outcomes()
-	return c.gate.CutOff() && o.Detours > clearlyThinned*o.Answered && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+	return c.gate.CutOff() && c.view.Outcomes().Detours >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
 // noteDoubt notes when the dead may last have hidden live prefixes.

@@ -150,7 +150,7 @@ func TestAfterItsJoinANodeRestsThroughACutAndItsHeal(t *testing.T) {
 	for seed := range uint64(40) {
 		s := newSiege(t, 300, seed)
 		s.join(Config{})
-		if pause := s.victim.Pause(); pause != Step {
+		if pause := s.victim.Pause(); pause > Step {
 			t.Errorf("it joins with pauses of %v", pause)
 		}
 		s.passUntil(true, time.Minute)

@@ -23,6 +23,7 @@ func (s *siege) answerOnBeat(period time.Duration) {
 }
 
 // A seat's times show in when it is first dealt and when it ends. The clients all take the whole view.
+// The winners of a first view sit early, which TestHasteBuysAttackersNeitherSamplesNorRounds judges.
 func TestNoSeatMovesWithItsAnswer(t *testing.T) {
 	t.Parallel()
 	for _, lag := range []time.Duration{0, 2 * time.Second} {
@@ -46,7 +47,7 @@ func TestNoSeatMovesWithItsAnswer(t *testing.T) {
 						sums[s.isHostile(p.Host)] = [3]float64{sum[0] + (s.now - p.Challenged).Seconds(), sum[1] + (p.Until - p.Challenged).Seconds(), sum[2] + 1}
 					}
 					seen[*p] = true
-					if age := s.now - p.Challenged; age < 3500*time.Millisecond {
+					if age := s.now - p.Challenged; age < 3500*time.Millisecond && view != "first" {
 						t.Fatalf("lag %v, %s view: a peer is dealt %v after its challenge, while others may still answer", lag, view, age)
 					}
 				}

@@ -12,6 +12,7 @@ import (
 
 func TestListIsTakenWholeForAFewPings(t *testing.T) {
 	r, list := newRig(t), hosts(0, 300, 0)
+	r.readNoSector()
 	state := r.tell(list)
 	if state != SeedDone || r.known(list) != len(list) || len(r.pinged) > 2*mostPings {
 		t.Errorf("it ends %v, knowing %d hosts after %d pings", state, r.known(list), len(r.pinged))
@@ -88,6 +89,7 @@ func TestListAddsOnlyAFewHostsToKnownPrefixes(t *testing.T) {
 	for _, c := range []struct{ listed, added, pings int }{{24, 24, 1}, {25, 25, 2}, {300, 96, 4}} {
 		r, list := newRig(t), hosts(0, c.listed, 0)
 		r.prove(hosts(0, c.listed, 1))
+		r.readNoSector()
 		r.tell(list)
 		if r.known(list) != c.added || len(r.pinged) != c.pings {
 			t.Errorf("%+v: it has added %d for %d pings", c, r.known(list), len(r.pinged))
@@ -98,6 +100,7 @@ func TestListAddsOnlyAFewHostsToKnownPrefixes(t *testing.T) {
 func TestListAimsOnlyOnePingAtAnAddress(t *testing.T) {
 	r := newRig(t)
 	r.prove(hosts(0, 1, 0))
+	r.readNoSector()
 	var list []prefix.Host
 	for port := range uint16(100) {
 		target := host(0, 1)

@@ -12,8 +12,6 @@ const (
 	fewPrefixes = 8
 	// The memory is growing for growthTime after a sector has grown, which is a few round trips.
 	growthTime = 3 * time.Second
-	// A node asks for long lists until none has grown for longListTime, since short ones seldom show that more is missing.
-	longListTime = 10 * time.Second
 	// After staleTime without enough prefixes, in a split or asleep, a node reads the sectors that grow.
 	staleTime = 2 * time.Minute
 	// It does so sooner if lists bring new hosts for movedShare of the prefixes that it needs.
@@ -23,7 +21,7 @@ const (
 	sweepTime, leastPace, spareTime = 4 * time.Second, 3, 2 * time.Second
 	// A join under attack may take mostReadings.
 	mostReadings = 4
-	// One that is not has its lists after startTime.
+	// Otherwise the lists have come after startTime.
 	startTime = 4 * time.Second
 	// maxLeads finds are kept.
 	maxLeads = 16
@@ -64,22 +62,17 @@ func (l *Learner) pullLead() bool {
 }
 
 // Learning reports whether the node is reading, or has long been cut off.
-func (l *Learner) Learning() bool {
-	return l.crawling() || l.hasServed && l.x.Now()-l.crawl.served > staleTime
-}
+func (l *Learner) Learning() bool { return l.crawling() || l.stale() }
+
+func (l *Learner) stale() bool { return l.hasServed && l.x.Now()-l.crawl.served > staleTime }
 
 // Starting reports whether it is in the first seconds of its first reading.
-func (l *Learner) Starting() bool { return !l.hasServed && l.x.Now()-l.launch.began < startTime }
+func (l *Learner) Starting() bool { return !l.hasServed && l.x.Now()-l.began < startTime }
 
 // Joining reports whether the node has yet to serve, and still finds prefixes.
 func (l *Learner) Joining() bool { return !l.hasServed && l.crawling() }
 
 func (l *Learner) growing() bool { return l.x.Now()-l.crawl.grew < growthTime }
-
-// wantsLongLists reports whether the node still lacks enough prefixes to prefer them to relayed callers.
-func (l *Learner) wantsLongLists() bool {
-	return !l.need.Met || l.x.Now()-l.crawl.grew < longListTime
-}
 
 // crawling reports whether it is reading sectors that have just grown.
 func (l *Learner) crawling() bool { return l.reading && l.growing() && !l.inShortCut() }
@@ -87,7 +80,7 @@ func (l *Learner) crawling() bool { return l.reading && l.growing() && !l.inShor
 // inShortCut reports whether the node has lately stopped serving. Its memory is then
 // as good as it was, and what it lacks is out of reach, so a crawl would only cost.
 func (l *Learner) inShortCut() bool {
-	return l.hasServed && !l.need.Serving && l.x.Now()-l.crawl.served <= staleTime && l.crawl.moved < max(movedShare*l.need.Prefixes, mostHosts)
+	return l.hasServed && !l.need.Serving && !l.stale() && l.crawl.moved < max(movedShare*l.need.Prefixes, mostHosts)
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
@@ -105,14 +98,21 @@ func (l *Learner) payFor(readings float64) {
 	}
 }
 
+// earn accounts for a list that has passed, from a keeper that has caught up. Where a sector takes many lists, news pays for the next.
+func (l *Learner) earn(s *sector, news int) {
+	if !l.isShort(s) {
+		l.payFor(mostReadings)
+	}
+	if news > fewPrefixes {
+		l.crawl.credit += leastLanes
+	}
+}
+
 func (l *Learner) advanceCrawl() {
 	c := &l.crawl
 	elapsed := min(l.x.Now()-c.paced, spareTime)
 	c.paced = l.x.Now()
 	l.keepUp(elapsed)
-	if l.need.Serving {
-		c.served, c.moved = l.x.Now(), 0
-	}
 	if l.inShortCut() || l.need.Serving && l.need.Choked {
 		c.credit = 0
 		return

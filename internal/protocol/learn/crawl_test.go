@@ -23,7 +23,7 @@ func TestCrawlOfAStartingNetworkKeepsAPaceThatFollowsItsSize(t *testing.T) {
 		r.flags, r.needs.Prefixes = wire.CatchingUp, float64(prefixes)
 		r.amid(prefixes, 0)
 		r.pass(2 * time.Second)
-		want := 4 * prefixes / prefixesPerPull
+		want := leastLanes * wire.Sectors(prefixes)
 		if pulls := r.pullsIn(4 * time.Second); pulls < want-1 || pulls > want*3/2 {
 			t.Errorf("among %d prefixes it pulls %d times in 4 s, want about %d", prefixes, pulls, want)
 		}
@@ -35,46 +35,64 @@ func TestCrawlOfARunningNetworkIsQuickAndThenEnds(t *testing.T) {
 	r.needs.Prefixes = 9600
 	r.amid(12_000, 0)
 	r.pass(4 * time.Second)
-	if r.memory.Len() < 11_000 || !r.Learning() {
-		t.Errorf("it knows %d prefixes; learning: %v", r.memory.Len(), r.Learning())
+	if r.memory.Len() < 11_640 || r.Awaited().Lists {
+		t.Errorf("it knows %d prefixes, and awaits %+v", r.memory.Len(), r.Awaited())
 	}
 	r.needs.Met, r.needs.Serving = true, true
-	r.pass(dryTime + time.Second)
+	r.pass(growthTime + time.Second)
 	if pulls := r.pullsIn(time.Minute); pulls > 0 || r.Learning() {
 		t.Errorf("it pulls %d more; learning: %v", pulls, r.Learning())
 	}
 }
 
-// Few of a list's hosts are new while a network starts, and the node needs them all.
-func TestTrickleOfNewsKeepsThePaceOnlyUntilTheNodeServesWithRoomToSpare(t *testing.T) {
-	for _, c := range []struct {
-		serving, keepsPace bool
-		known              int
-	}{{false, true, 11_500}, {true, true, 8000}, {true, false, 11_500}} {
-		r, next, serving := newRig(t), c.known, c.serving
-		r.needs.Prefixes, r.needs.Met, r.needs.Serving = 9600, true, serving
-		r.prove(hosts(0, c.known, 0))
-		r.SetSeeds([]prefix.Host{host(0, 0)})
-		r.list = func(prefix.Host) []prefix.Host {
-			next += 20
-			return append(hosts(0, 300, 0), hosts(next, 20, 0)...)
+// A launch of 6,000 prefixes gains 120 a second, and churn brings 3.
+func TestAFirstViewWaitsWhileTheNetworkGrowsAndNoLongerThanAReadingMayTake(t *testing.T) {
+	for each, waits := range map[int]bool{3: false, 120: true} {
+		k := newKeepers(t, keptNetwork-30*each)
+		k.flags = wire.CatchingUp
+		waited := 0
+		for second := range int(longestReading / time.Second) {
+			k.started += each
+			if k.pass(time.Second); second >= 20 && k.Awaited().Lists {
+				waited++
+			}
 		}
-		r.pass(4 * time.Second)
-		if pulls := r.pullsIn(3 * time.Second); pulls > 30 != c.keepsPace || r.Learning() {
-			t.Errorf("%+v: it pulls %d times in 3 s; learning: %v", c, pulls, r.Learning())
+		if waited > 5 != waits {
+			t.Errorf("with %d more a second, it waits in %d of its last 10 s", each, waited)
+		}
+		if k.pass(time.Second); k.Awaited().Lists {
+			t.Errorf("with %d more a second, it still waits", each)
 		}
 	}
 }
 
-func TestStuckNodeFollowsItsCallersSlowly(t *testing.T) {
+func TestChurnMakesANodeThatServesReadNoSector(t *testing.T) {
+	k := newKeepers(t, keptNetwork)
+	k.pullsUntilKnown(99, 5*time.Second)
+	k.settle()
+	before := len(k.pulled)
+	for range 600 {
+		k.takeList(hosts(k.started, 3, 0))
+		k.started += 3
+		k.pass(time.Second)
+	}
+	if pulls := len(k.pulled) - before; pulls > 1 || k.memory.Len() < k.started*99/100 {
+		t.Errorf("it pulls %d times in 10 minutes, and knows %d prefixes", pulls, k.memory.Len())
+	}
+}
+
+func TestStuckNodeFollowsItsCallersAtThePaceOfALaunchAndThenRests(t *testing.T) {
 	r := newRig(t)
 	r.needs.Prefixes = 9600
 	r.pass(10 * time.Second)
 	for _, caller := range hosts(0, 100, 0) {
 		r.Announced(exchange.Contact{Host: caller}, 0)
 	}
-	if pulls := r.pullsIn(10 * time.Second); pulls < 10 || pulls > 30 {
+	if pulls := r.pullsIn(10 * time.Second); pulls < 10 || pulls > int(r.lanes())+10 {
 		t.Errorf("it pulls %d times in 10 s", pulls)
+	}
+	if pulls := r.pullsIn(time.Minute); pulls > maxLeads {
+		t.Errorf("it then pulls %d times in a minute", pulls)
 	}
 }
 
@@ -96,21 +114,17 @@ func TestAttackersDoNotKeepTheCrawlToThemselves(t *testing.T) {
 	}
 }
 
-func TestNodeThatWasLongCutOffLooksForNewsBeforeItServes(t *testing.T) {
+func TestNodeThatIsLongCutOffSaysThatItIsLearningUntilItServes(t *testing.T) {
 	for cut, want := range map[time.Duration]bool{staleTime / 2: false, 2 * staleTime: true} {
 		r := newRig(t)
 		r.settle()
 		r.needs.Met, r.needs.Serving = false, false
 		r.pass(cut)
-		// The gate asks before the learner hears of the proof.
-		before := r.Learning()
-		r.needs.Met = true
-		r.pass(time.Second)
-		if before != want || r.Learning() != want {
-			t.Errorf("after %v learning is %v, and then %v", cut, before, r.Learning())
+		if r.Learning() != want {
+			t.Errorf("after %v learning is %v", cut, r.Learning())
 		}
-		r.pass(dryTime)
-		if r.Learning() {
+		r.needs.Met, r.needs.Serving = true, true
+		if r.pass(time.Second); r.Learning() {
 			t.Errorf("after %v it goes on learning without news", cut)
 		}
 	}
@@ -143,18 +157,6 @@ func TestNewHostsAreNewsOnlyToAnOutdatedMemory(t *testing.T) {
 	}
 }
 
-func TestLeadsOfTheListThatBroughtMostArePulledFirst(t *testing.T) {
-	r, rich := newRig(t), hosts(0, 300, 0)
-	r.hearAReply()
-	for _, news := range [][]prefix.Host{rich, hosts(1000, 40, 0)} {
-		r.takeList(news)
-	}
-	r.pass(5 * time.Second)
-	if len(r.pulled) < 3 || slices.ContainsFunc(r.pulled, func(h prefix.Host) bool { return !slices.Contains(rich, h) }) {
-		t.Errorf("it pulls %v", r.pulled)
-	}
-}
-
 func TestPaceFollowsTheMemoryWhenTheFloorIsFarTooLow(t *testing.T) {
 	r := newRig(t)
 	r.flags, r.needs.Prefixes = wire.CatchingUp, 8
@@ -162,28 +164,5 @@ func TestPaceFollowsTheMemoryWhenTheFloorIsFarTooLow(t *testing.T) {
 	r.pass(15 * time.Second)
 	if r.memory.Len() < 8000 {
 		t.Errorf("it knows %d prefixes", r.memory.Len())
-	}
-}
-
-// asksForLongList reports whether the learner's next pull would.
-func (r *rig) asksForLongList() bool {
-	r.flying = nil
-	r.pull(exchange.Contact{Host: host(0, 0)}, exchange.Twice, func(SeedState) {})
-	var p wire.Packet
-	return testWire.Parse(r.flying[0].packet, &p) == nil && p.Flags&wire.Crawl != 0
-}
-
-func TestNodeThatServesAsksForLongListsUntilTheyHaveLongBeenBarren(t *testing.T) {
-	r := newRig(t)
-	r.settle()
-	asks := []bool{r.asksForLongList()}
-	r.pass(step)
-	r.takeList(hosts(100, 20, 0))
-	for _, wait := range []time.Duration{time.Second, 8 * time.Second, 3 * time.Second} {
-		r.pass(wait)
-		asks = append(asks, r.asksForLongList())
-	}
-	if !slices.Equal(asks, []bool{false, true, true, false}) {
-		t.Errorf("before the news, and 1, 9 and 12 s after: %v", asks)
 	}
 }

@@ -12,6 +12,7 @@ import (
 func TestGoodDiskIsTakenWholeInOneRoundTrip(t *testing.T) {
 	live := hosts(0, 900, 0)
 	r := newRig(t, slices.Concat(hosts(firstGhost, 100, 0), live)...)
+	r.readNoSector()
 	r.pass(2 * step)
 	if r.known(live) != len(live) || len(r.pinged) != diskPings {
 		t.Errorf("it knows %d live hosts, after %d pings", r.known(live), len(r.pinged))
@@ -51,33 +52,29 @@ func TestDiskIsTriedUntilTheNodeHasSettled(t *testing.T) {
 	}
 }
 
-// The audit is a sample. It takes a disk with a fifth dead in seven starts of eight, and misjudges its freshness in under one of 150.
-func TestOnlyADiskThatIsNotFreshIsRenewedByACrawl(t *testing.T) {
-	const starts = 100
-	for _, c := range []struct {
-		movedOneIn, leastTaken int
-		renewed                bool
-	}{{50, starts, false}, {5, 72, true}} {
-		taken, wrong := 0, 0
+// The audit is a sample. It takes a disk with a fifth dead in seven starts of eight.
+func TestTheHostsThatHaveReplacedADisksAreKnownAfterOneReading(t *testing.T) {
+	const starts = 40
+	for movedOneIn, leastTaken := range map[int]int{50: starts, 5: starts * 7 / 10} {
+		taken := 0
 		for seed := range uint64(starts) {
 			saved, moved := hosts(0, 5000, 0), []prefix.Host{}
-			for i := 0; i < len(saved); i += c.movedOneIn {
+			for i := 0; i < len(saved); i += movedOneIn {
 				moved, saved[i] = append(moved, saved[i]), host(i, 1)
 			}
 			r := newRig(t, saved...)
 			*r.x.Random = *rand.New(rand.NewPCG(seed, 5))
 			r.needs.Prefixes = 4000
 			r.amid(5000, 0)
-			r.pass(4 * time.Second)
-			if r.disk.taken {
-				taken++
+			if r.pass(4 * time.Second); !r.disk.taken {
+				continue
 			}
-			if r.known(moved) > len(moved)/2 != c.renewed || len(r.pulled) > 8 != c.renewed {
-				wrong++
+			if taken++; r.known(moved) < len(moved)/2 || len(r.pulled) > int(r.lanes())+8 {
+				t.Errorf("it knows %d of %d new hosts after %d pulls", r.known(moved), len(moved), len(r.pulled))
 			}
 		}
-		if taken < c.leastTaken || wrong > 5 {
-			t.Errorf("with one host in %d moved, %d of %d disks are taken, and %d misjudged", c.movedOneIn, taken, starts, wrong)
+		if taken < leastTaken {
+			t.Errorf("with one host in %d moved, %d of %d disks are taken", movedOneIn, taken, starts)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -126,6 +127,9 @@ func (r *rig) settle() {
 	r.pass(settleTime + time.Second)
 }
 
+// readNoSector keeps the learner from asking keepers, so that its other pings can be counted.
+func (r *rig) readNoSector() { r.crawl.credit = math.Inf(-1) }
+
 // tell has the learner pull one list, and waits until its audits are over.
 func (r *rig) tell(list []prefix.Host) (last SeedState) {
 	r.pass(step)
@@ -143,7 +147,7 @@ func (r *rig) tell(list []prefix.Host) (last SeedState) {
 
 // takeList hands the learner a list that it has not asked for.
 func (r *rig) takeList(hosts []prefix.Host) {
-	r.take(list{length: len(hosts)}, r.sift(prefix.Host{}, hosts), func(SeedState) {})
+	r.take(list{}, r.sift(hosts), func(SeedState) {})
 }
 
 // amid gives the learner a seed in a network whose lists are uniform.

@@ -8,7 +8,7 @@ import "time"
 
 const (
 	// The network is large enough once the node's own sector shows nearSize floors.
-	nearSize = 0.95
+	nearSize = 0.9
 	// Nothing is gained by knowing the sector soon while it is small. At the floor, matePace pulls
 	// a second are added to gossip, and bring a newcomer to all its sector in about 5 s.
 	matePace = 1.5
@@ -25,7 +25,6 @@ const (
 
 // launch tells whether it is too soon to sweep.
 type launch struct {
-	began time.Duration
 	// credit is how many pulls are due on top of gossip.
 	credit float64
 	// waits is the answer, and over is set once that can't be yes again.
@@ -34,7 +33,7 @@ type launch struct {
 
 func (l *Learner) followLaunch() {
 	c := &l.launch
-	c.over = c.over || l.timesFloor(len(l.keeper.kept)) >= nearSize || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-c.began >= longestLaunch
+	c.over = c.over || l.timesFloor(len(l.keeper.kept)) >= nearSize || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-l.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
 }
 

@@ -38,6 +38,8 @@ type Need struct {
 	// Answering is the share of the remembered prefixes that answer.
 	Answering float64
 	Serving   bool
+	// Hopeful says that the latest draws look like a proof.
+	Hopeful bool
 	// Choked says that the node has lately filled its own router or link.
 	Choked bool
 	// Emptied says that many full prefixes are silent, as when a crowd has left them.
@@ -78,6 +80,8 @@ type Learner struct {
 	lister         lister
 	silent         silent
 	renewal        renewal
+	// began is when the present start did.
+	began time.Duration
 	// reading says that sectors have yet to be read, and awaited what that means for a first view.
 	reading bool
 	awaited view.Awaited
@@ -92,11 +96,12 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		x: x, memory: memory, view: v, self: self, appeared: cfg.Appeared, listed: cfg.Listed,
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
-		disk: newDisk(x, cfg.Saved), crawl: crawl{paced: now, grew: now}, sectors: make([]sector, 1), launch: launch{began: now},
+		disk: newDisk(x, cfg.Saved), crawl: crawl{paced: now, grew: now}, sectors: make([]sector, 1), began: now,
 		relay: newRelay(x), lister: newLister(x), renewal: renewal{began: now - renewalGap, signed: now - renewalGap},
 	}
 	l.silent.hash = l.relay.hash
 	l.readAgain(&l.sectors[0])
+	l.awaited.Read = now
 	return l
 }
 
@@ -106,7 +111,9 @@ func (l *Learner) Advance(need Need) {
 	if need.Serving && !l.need.Serving {
 		l.served, l.hasServed = now, true
 	}
-	l.need = need
+	if l.need = need; need.Serving {
+		l.crawl.served, l.crawl.moved = now, 0
+	}
 	l.divide()
 	l.followSector()
 	l.followLaunch()

@@ -35,8 +35,7 @@ type list struct {
 // SeedCrawling if a list comes, and in any case one other state.
 func (l *Learner) pull(peer exchange.Contact, tries exchange.Tries, report func(SeedState)) {
 	var flags wire.Flags
-	// After the crawl, gossip brings the last prefixes six times as fast with a crawl's lists.
-	if l.wantsLongLists() {
+	if !l.need.Met {
 		flags = wire.Crawl | wire.Sector
 	}
 	l.pullFor(peer, flags, tries, report)
@@ -124,8 +123,8 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.audit(news, check, func(passed bool) {
 		if !passed {
 			state = SeedUnreliable
-		} else if got.caughtUp && !l.isShort(sector) {
-			l.payFor(mostReadings)
+		} else if got.caughtUp {
+			l.earn(sector, len(news))
 		}
 		report(state)
 	})
@@ -137,7 +136,7 @@ func (l *Learner) auditOthers(others []prefix.Host) {
 	slices.SortStableFunc(others, func(a, b prefix.Host) int { return cmp.Compare(l.memory.CappedAS(a), l.memory.CappedAS(b)) })
 	for len(others) > 0 {
 		count, as := 1, l.memory.CappedAS(others[0])
-		for count < min(len(others), mostHosts) && l.memory.CappedAS(others[count]) == as {
+		for count < len(others) && l.memory.CappedAS(others[count]) == as {
 			count++
 		}
 		l.audit(others[:count], spotCheck{pings: (count + hostsPerPing - 1) / hostsPerPing}, func(bool) {})

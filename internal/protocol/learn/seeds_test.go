@@ -30,6 +30,7 @@ func TestSeedIsAskedOftenOnlyWhileTheNodeLacksPrefixes(t *testing.T) {
 	for met, want := range map[bool]int{false: int(4 * time.Minute / needyRetry), true: 1} {
 		r := newRig(t)
 		r.needs.Met = met
+		r.readNoSector()
 		r.SetSeeds([]prefix.Host{host(0, 0)})
 		r.pass(4 * time.Minute)
 		if len(r.pinged) < want || len(r.pinged) > want+1 {

@@ -12,7 +12,8 @@ import (
 )
 
 // A memory is outdated when under outdatedShare of its prefixes answer. A healthy one has five sixths or more.
-const outdatedShare = 0.8
+// So many of a first view's draws are still open that it then takes movedAway.
+const outdatedShare, movedAway = 0.8, 0.5
 
 // isNews reports whether a host of this novelty is worth crawling for. After a long
 // split a node knows enough prefixes, but by hosts that have since left.
@@ -20,9 +21,8 @@ func (l *Learner) isNews(novelty memory.Novelty) bool {
 	if novelty != memory.FreePlace {
 		return novelty == memory.NewPrefix
 	}
-	outdated := l.need.Answering < outdatedShare && l.memory.Population() >= l.need.Prefixes
-	// A first view's draws are mostly open at first, which looks the same.
-	return outdated && l.x.Now() > l.awaited.Read+growthTime && !l.need.Serving && !l.inShortCut()
+	outdated := l.need.Answering < movedAway || l.need.Answering < outdatedShare && l.x.Now() > l.awaited.Read+growthTime
+	return outdated && l.memory.Population() >= l.need.Prefixes && !l.need.Serving && !l.inShortCut()
 }
 
 // Under deadShare, a node has few holders to name in its lists.
@@ -95,11 +95,7 @@ func (l *Learner) sift(listed []prefix.Host) (s sifted) {
 	if !inSilentFamily.IsZero() {
 		l.ping(inSilentFamily, exchange.Twice, func(*exchange.Contact) {})
 	}
-	most := mostHosts
-	if !l.hasServed {
-		most *= 2
-	}
-	s.news, s.others = slices.Clone(news), slices.Clone(l.pick(others, most))
+	s.news, s.others = slices.Clone(news), slices.Clone(l.pick(others, mostHosts))
 	return s
 }
 

@@ -60,7 +60,7 @@ type sector struct {
 
 // lane is one list of a reading.
 type lane struct {
-	// keeper was last asked in it, and is waited for until busy. It has been pulled, or only pinged. It is stale if that was in an earlier reading.
+	// keeper was last asked in it, and is waited for until busy. It has been pulled, or only pinged. It is stale if that was in an earlier reading, or it has been given up.
 	keeper        prefix.Host
 	busy          time.Duration
 	pulled, stale bool
@@ -107,7 +107,10 @@ func (l *Learner) timesFloor(size int) float64 {
 	return float64(size*len(l.sectors)) / max(l.need.Prefixes, 1)
 }
 
-func (l *Learner) isShort(s *sector) bool { return l.timesFloor(s.size) < 1 }
+// isShort reports whether a sector is no fair source of keepers yet, or holds mostly the dead.
+func (l *Learner) isShort(s *sector) bool {
+	return l.timesFloor(s.size) < 1 || l.need.Answering < movedAway
+}
 
 // noteGain accounts for a host that the memory has just taken.
 func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
@@ -133,12 +136,12 @@ func (s *sector) noteLatest(host prefix.Host) { s.latest = [leastLanes]prefix.Ho
 // readAgain begins a reading. Hosts of a short sector come in a stream, so the keepers that have been asked there keep their time.
 func (l *Learner) readAgain(s *sector) {
 	lanes := max(s.size/prefixesPerLane, leastLanes, soleLanes/len(l.sectors))
-	s.gains, s.grew, s.lanes = 0, l.x.Now(), append(s.lanes, make([]lane, max(lanes-len(s.lanes), 0))...)[:lanes]
+	s.gains, s.grew, s.lanes = 0, l.x.Now(), append(s.lanes, slices.Repeat([]lane{{busy: l.x.Now()}}, max(lanes-len(s.lanes), 0))...)[:lanes]
 	for i := range s.lanes {
 		if in := &s.lanes[i]; l.isShort(s) && !in.read {
 			in.stale = true
 		} else {
-			*in = lane{}
+			*in = lane{busy: s.grew}
 		}
 	}
 }
@@ -158,7 +161,7 @@ func (l *Learner) freeLane(s *sector) int {
 	if l.x.Now()-s.grew >= longestReading || s.size == 0 && s.latest[0].IsZero() {
 		return -1
 	}
-	return slices.IndexFunc(s.lanes, func(in lane) bool { return !in.read && (in.keeper.IsZero() || in.busy <= l.x.Now()) })
+	return slices.IndexFunc(s.lanes, func(in lane) bool { return !in.read && in.busy <= l.x.Now() })
 }
 
 // askKeeper asks one in the sector that has waited longest, and reports whether any has a free lane.
@@ -175,23 +178,28 @@ func (l *Learner) askKeeper() bool {
 	}
 	s, now := &l.sectors[best], l.x.Now()
 	nth, keeper := l.freeLane(s), s.latest[0]
-	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) || keeper.IsZero() {
+	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) || keeper.IsZero() || s.has(keeper) {
 		keeper = l.drawKeeper(best)
 	}
-	if s.asked, s.lanes[nth] = now, (lane{keeper: keeper, busy: now + l.patience(s, seekTime)}); keeper.IsZero() {
+	if s.asked = now; keeper.IsZero() {
+		s.lanes[nth].busy, s.lanes[nth].stale = now+seekTime, true
+		l.crawl.credit++
 		return true
 	}
+	s.lanes[nth] = lane{keeper: keeper, busy: now + l.patience(s, seekTime)}
 	l.ping(keeper, exchange.Twice, func(peer *exchange.Contact) {
 		switch in := s.lane(nth); {
 		case peer != nil && (in.keeper == keeper || l.isShort(s) && !in.pulled):
 			l.pullKeeper(s, nth, *peer)
-			return
 		case in.keeper == keeper:
 			in.busy = l.x.Now()
 		}
-		l.crawl.credit++
 	})
 	return true
+}
+
+func (s *sector) has(keeper prefix.Host) bool {
+	return slices.ContainsFunc(s.lanes, func(in lane) bool { return in.keeper == keeper })
 }
 
 // patience returns how long a keeper is waited for. Attackers answer first, so one that was drawn has until its requests end.
@@ -211,8 +219,8 @@ func (s *sector) lane(nth int) *lane {
 }
 
 func (l *Learner) pullKeeper(s *sector, nth int, keeper exchange.Contact) {
-	*s.lane(nth) = lane{keeper: keeper.Host, busy: l.x.Now() + l.patience(s, stepTime), pulled: true, stale: s.lane(nth).stale}
-	l.pull(keeper, exchange.Twice, func(state SeedState) {
+	*s.lane(nth) = lane{keeper: keeper.Host, busy: l.x.Now() + l.patience(s, stepTime), pulled: true}
+	l.pullFor(keeper, wire.Crawl|wire.Sector, exchange.Twice, func(state SeedState) {
 		switch in := s.lane(nth); {
 		case in.keeper != keeper.Host:
 		case state == SeedCrawling:
@@ -223,13 +231,13 @@ func (l *Learner) pullKeeper(s *sector, nth int, keeper exchange.Contact) {
 	})
 }
 
-// drawKeeper returns a host of a sector, with the chance that it has in a draw, or zero.
+// drawKeeper returns the first host of a prefix of a sector, with the chance that this has in a draw, or zero.
 func (l *Learner) drawKeeper(sector int) prefix.Host {
 	var places [memory.Places]prefix.Host
 	for range searchHits * len(l.sectors) * min(l.memory.Cells(), 1) {
 		_, hosts := l.memory.Draw(memory.Cell(l.x.Random.IntN(l.memory.Cells())), l.x.Random.Uint64(), places[:0])
-		if len(hosts) > 0 && l.sectorOf(hosts[0]) == sector {
-			return hosts[l.x.Random.IntN(len(hosts))]
+		if len(hosts) > 0 && l.sectorOf(hosts[0]) == sector && !l.sectors[sector].has(hosts[0]) {
+			return hosts[0]
 		}
 	}
 	return prefix.Host{}
@@ -256,18 +264,21 @@ func (l *Learner) hidden() (now, soon float64) {
 	return now, soon
 }
 
-// followReading says which draws a first view may have.
+// followReading says which draws a first view may have. So it does for the view that ends a long cut, in which the network may have grown.
 func (l *Learner) followReading() {
-	now, soon := l.hidden()
-	l.reading = now >= mostHidden
-	if l.hasServed || l.x.Now()-l.launch.began >= longestReading {
-		l.awaited = view.Awaited{Read: l.awaited.Read}
+	now, stale := l.x.Now(), l.stale()
+	hidden, soon := l.hidden()
+	if l.reading = hidden >= mostHidden; stale && !l.need.Hopeful {
+		l.began = now
+	}
+	if l.awaited = (view.Awaited{Read: l.awaited.Read}); l.hasServed && !stale || now-l.began >= longestReading {
 		return
 	}
 	if l.reading {
-		l.awaited.Read = l.x.Now()
+		l.awaited.Read = now
 	}
-	l.awaited.Lists, l.awaited.Long, l.awaited.Prefixes = l.reading, soon >= mostHidden, upToDate*l.memory.Population()
+	l.awaited.Lists = l.reading || stale && now-l.began < startTime
+	l.awaited.Long, l.awaited.Prefixes = soon >= mostHidden, upToDate*l.memory.Population()
 }
 
 // Awaited returns what a first view waits for.

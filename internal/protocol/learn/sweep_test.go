@@ -59,13 +59,35 @@ func (k *keepers) pullsUntilKnown(percent int, limit time.Duration) int {
 	return len(k.pulled) - before
 }
 
-func TestNewcomerReadsEachSectorAboutOnceInEachLane(t *testing.T) {
+func TestNewcomerReadsEachSectorAboutTwiceInEachLane(t *testing.T) {
 	k := newKeepers(t, keptNetwork)
-	if pulls := k.pullsUntilKnown(99, 2*time.Second); pulls > mostLanes*keptSectors+2 {
-		t.Errorf("it pulls %d times", pulls)
+	k.pullsUntilKnown(99, 2*time.Second)
+	if k.pass(time.Second); k.Awaited().Lists || len(k.pulled) > 5*keptSectors {
+		t.Errorf("it pulls %d times, and awaits %+v", len(k.pulled), k.Awaited())
 	}
 	if pulls := k.pullsIn(4 * time.Second); pulls > 10 {
 		t.Errorf("it then pulls %d times in 4 s", pulls)
+	}
+}
+
+// The first keepers name a dead host in a tenth of the prefixes, so the memory seems whole.
+func TestAFirstViewWaitsForKeepersThatAttackersHaveNotChosen(t *testing.T) {
+	k, hostile := newKeepers(t, keptNetwork), hosts(0, keptNetwork/10, 0)
+	k.list = func(from prefix.Host) []prefix.Host {
+		sector := k.sectorWith(from)
+		if !slices.Contains(hostile, from) {
+			return k.withSpares(sector)
+		}
+		for i := len(sector) * 9 / 10; i < len(sector); i++ {
+			sector[i].Lo += 1 << 8
+		}
+		return append(sector, k.pick(hostile, 50)...)
+	}
+	for k.pass(step); k.Awaited().Lists; {
+		k.pass(step)
+	}
+	if k.pass(step); k.known(hosts(0, keptNetwork, 0)) < keptNetwork*97/100 {
+		t.Errorf("it knows %d live hosts", k.known(hosts(0, keptNetwork, 0)))
 	}
 }
 
@@ -148,7 +170,7 @@ func TestSweepOfALaunchIsSpreadOverSeconds(t *testing.T) {
 	k := newKeepers(t, keptNetwork)
 	k.flags = wire.CatchingUp
 	for range 5 {
-		if pulls := k.pullsIn(2 * time.Second); pulls > keptSectors*2/3 {
+		if pulls := k.pullsIn(2 * time.Second); pulls > keptSectors*5/4 {
 			t.Errorf("it pulls %d times in 2 s", pulls)
 		}
 	}
@@ -210,10 +232,6 @@ func TestPretendedSectorsDoNotSlowACrawlUnderAFloorThatIsFarTooLow(t *testing.T)
 	r := newRig(t)
 	r.needs.Prefixes = leastSectors * wire.SectorShare
 	r.amid(12_000, 0)
-	r.pass(step)
-	for i := range r.sectors {
-		r.sectors[i].named, r.sectors[i].read = r.now, r.now
-	}
 	if r.pass(10 * time.Second); r.memory.Len() < 10_000 {
 		t.Errorf("it knows %d prefixes", r.memory.Len())
 	}

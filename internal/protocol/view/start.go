@@ -158,7 +158,7 @@ func (v *View) drawForProof(seconds float64) {
 	}
 	// Once the slots are full of winners that wait for their seats, more draws only replace those. But only draws notice a freeze.
 	made, earned := v.paces()
-	if v.awaited.Lists {
+	if v.awaited.Read == v.x.Now() {
 		// These draws may all be in vain.
 		v.tries, v.early.sprinted = savings, 0
 	}

@@ -90,7 +90,6 @@ func New(cfg Config, now Instant) *Core {
 
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
-		VotesAtHome:   func() bool { return c.self.VotesAtHome() },
 		Witnessed:     func() Instant { return c.freeze.Covered() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{
@@ -109,7 +108,7 @@ func New(cfg Config, now Instant) *Core {
 func (c *Core) Advance(now Instant, out Outbox) {
 	c.x.Begin(now, out)
 	challenges := c.x.Counters.Challenges
-	c.x.SetUse(exchange.Use{Prefixes: max(c.memory.Len(), int(c.gate.Size.Required())), Votes: c.polls != nil || c.NetworkVotes(), Serving: c.serving})
+	c.x.SetVotes(c.polls != nil || c.NetworkVotes())
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
@@ -140,7 +139,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
-	c.self.SetSmallRouter(c.view.RouterTooSmall())
 	c.self.Advance(c.memory.Len(), fair)
 	if met {
 		c.self.ForgetWithdrawn()

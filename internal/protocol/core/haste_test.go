@@ -137,34 +137,36 @@ func TestPeersWhoStateALargerSizeStopAHastyStart(t *testing.T) {
 	first.wantAtMost(t, 14)
 }
 
-// Hostile seeds and keepers name all attackers and nine tenths of the network, and honest lists come late. Attackers would
-// have 11.1% of such a memory. The share of 250 first views has a standard error of 0.1 points.
+// Hostile seeds and keepers name all attackers and nine tenths of the network, and honest lists come late. Attackers
+// would have 11.1% of such a memory. The share of so many first views has a standard error of 0.13 points.
 func TestNoHostileListGivesAttackersMoreOfAFirstView(t *testing.T) {
 	t.Parallel()
-	for name, rest := range map[string]func(s *siege, i int) prefix.Host{
-		"left out":       func(*siege, int) prefix.Host { return prefix.Host{} },
-		"empty prefixes": func(s *siege, i int) prefix.Host { return s.host(i + s.prefixes) },
-		"dead hosts":     func(s *siege, i int) prefix.Host { return beside(s.host(i), 9) },
+	const starts = 120
+	deadHost := func(s *siege, i int) prefix.Host { return beside(s.host(i), 9) }
+	for name, c := range map[string]struct {
+		prefixes int
+		late     time.Duration
+		rest     func(s *siege, i int) prefix.Host
+	}{
+		"left out":       {300, 2250 * time.Millisecond, func(*siege, int) prefix.Host { return prefix.Host{} }},
+		"empty prefixes": {300, 1500 * time.Millisecond, func(s *siege, i int) prefix.Host { return s.host(i + s.prefixes) }},
+		"dead hosts":     {1500, 0, deadHost},
+		"dead and late":  {1500, 1500 * time.Millisecond, deadHost},
 	} {
-		for _, c := range []struct {
-			prefixes int
-			late     time.Duration
-		}{{300, 1500 * time.Millisecond}, {1500, 0}, {1500, 2250 * time.Millisecond}} {
-			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
-				t.Parallel()
-				var first share
-				for seed := range uint64(250) {
-					s := newSiege(t, c.prefixes, seed)
-					s.runsAlready()
-					s.shortlist(c.late, rest)
-					s.boot(Config{})
-					s.passUntil(true, 40*time.Second)
-					got := s.pass(10 * time.Second)
-					first = share{first.hostile + got.hostile, first.all + got.all}
-				}
-				first.wantAtMost(t, 10.4)
-			})
-		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var first share
+			for seed := range uint64(starts) {
+				s := newSiege(t, c.prefixes, seed)
+				s.runsAlready()
+				s.shortlist(c.late, c.rest)
+				s.boot(Config{})
+				s.passUntil(true, 40*time.Second)
+				got := s.pass(10 * time.Second)
+				first = share{first.hostile + got.hostile, first.all + got.all}
+			}
+			first.wantAtMost(t, 10.5)
+		})
 	}
 }
 

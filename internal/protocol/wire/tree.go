@@ -17,6 +17,8 @@ const (
 	// With a nonce, neither label makes the 32 bytes that an inner node hashes.
 	echoLabel = "peersample nonce 1\x00"
 	leafLabel = "peersample leaf 1\x00"
+	// An anchor is hashed into its leaf. As a node of its own it could be taken for another's leaf, which that one can choose.
+	anchorLabel = "peersample anchor 1\x00"
 )
 
 // Echo returns what follows the header, and so what a Cookie repeats: the nonce, or for a long Challenge its hash.
@@ -35,9 +37,9 @@ func Receipt(cookie uint64) uint64 {
 	return order.Uint64(sum[:])
 }
 
-func labelled(label string, nonce Nonce) Nonce {
+func labelled(label string, nonce Nonce, anchor ...byte) Nonce {
 	var text [sha256.BlockSize]byte
-	sum := sha256.Sum256(append(append(text[:0], label...), nonce[:]...))
+	sum := sha256.Sum256(append(append(append(text[:0], label...), nonce[:]...), anchor...))
 	return Nonce(sum[:])
 }
 
@@ -47,16 +49,20 @@ func Leaves(serviceKey []byte) int { return 1 << ((MaxServiceKey - len(serviceKe
 
 // Tree has the shape of RFC 6962: a node without a sibling moves up as it is.
 type Tree struct {
-	leaves []Nonce
-	levels [maxPath + 1][MaxLeaves]Nonce
-	path   [maxPath * nonceSize]byte
+	leaves, anchors []Nonce
+	levels          [maxPath + 1][MaxLeaves]Nonce
+	path            [maxPath * nonceSize]byte
 }
 
-// Build makes the tree of the nonces of up to Leaves challenges.
-func (t *Tree) Build(leaves []Nonce) {
-	t.leaves = leaves
+// Build makes the tree of the nonces of up to Leaves challenges, or of half as many that each have an anchor.
+func (t *Tree) Build(leaves []Nonce, anchors ...Nonce) {
+	t.leaves, t.anchors = leaves, anchors
 	for i := range leaves {
-		t.levels[0][i] = labelled(leafLabel, leaves[i])
+		if len(anchors) > 0 {
+			t.levels[0][i] = labelled(anchorLabel, leaves[i], anchors[i][:]...)
+		} else {
+			t.levels[0][i] = labelled(leafLabel, leaves[i])
+		}
 	}
 	for level, width := 0, len(leaves); width > 1; level, width = level+1, (width+1)/2 {
 		nodes := &t.levels[level]
@@ -73,6 +79,9 @@ func (t *Tree) Build(leaves []Nonce) {
 // Address makes p the Answer to the nth leaf. Its path is good until the next call.
 func (t *Tree) Address(p *Packet, nth int) {
 	p.Nonce, p.Path = t.leaves[nth], t.path[:0]
+	if len(t.anchors) > 0 {
+		p.Path = append(p.Path, t.anchors[nth][:]...)
+	}
 	for level, width := 0, len(t.leaves); width > 1; level, width = level+1, (width+1)/2 {
 		if sibling := nth>>level ^ 1; sibling < width {
 			p.Path = append(p.Path, t.levels[level][sibling][:]...)
@@ -80,10 +89,21 @@ func (t *Tree) Address(p *Packet, nth int) {
 	}
 }
 
+// Anchor returns that of a long Answer, if it has one.
+func (p *Packet) Anchor() (_ Nonce, ok bool) {
+	if p.Flags&Anchored == 0 || len(p.Path) == 0 {
+		return Nonce{}, false
+	}
+	return Nonce(p.Path), true
+}
+
 // root returns what an Answer's path leads to. A short one has only its nonce.
 func (p *Packet) root() Nonce {
 	if p.Short {
 		return p.Nonce
+	}
+	if anchor, ok := p.Anchor(); ok {
+		return climb(labelled(anchorLabel, p.Nonce, anchor[:]...), p.Path[len(anchor):])
 	}
 	return climb(labelled(leafLabel, p.Nonce), p.Path)
 }

@@ -1,6 +1,6 @@
 # When three quarters of all hosts leave, live prefixes count as lost
 
-Open. A refusal of about 12 s remains, which is the time of a join. A tester of serving saw it once, and one who kept a record of faults repeated it.
+Merged into [a crowd inside the network's own prefixes](crowd-in-same-prefixes-halts.md): either way the node knows no host that stays. A newcomer now [reads four lists of each sector](../reading-twice.md), and the modelled young nodes below no longer refuse. A tester of serving saw it once, and one who kept a record of faults repeated it.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # With a map, a crowd that has left keeps its providers' caps
 
-Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that tenants are sampled less for a time. That is fixed for a crowd that had over about a quarter of a provider's prefixes. Found by a tester who kept a record of faults.
+Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that tenants are sampled less, until draws have forgotten the crowd. The fix below, of 0.8.2, [was taken out](../crowds-that-leave.md). Found by a tester who kept a record of faults.
 
 ## How it showed
 
@@ -16,7 +16,7 @@ If over a quarter of a capped provider's draws keep being silent, a serving node
 
 ## Tests
 
-`TestACrowdThatLeavesCappedProvidersGivesThemBackTheirWeight` and `TestProvidersThatAreOnlyCutOffStayKnownAndCastDoubtOnce`. `TestASmallCrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight` shows what is left.
+`TestACrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight` shows it, and that it ends.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # With a map, liars keep a crowd that has left in the memory
 
-Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that tenants are sampled less, for about 10 minutes. Found by a tester of the core.
+Merged into [a crowd that has left keeps its providers' caps](left-crowd-keeps-the-caps.md), since the mechanism that this was a flaw of [is gone](../crowds-that-leave.md). What follows describes 0.9.0.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # Padded lists give attackers more of a newcomer's first view
 
-Open. Found by [playing the rule for quick joins](../quick-joins.md#hostile-seeds-choose-the-keepers).
+Fixed, by [reading each sector again from keepers that are drawn](../reading-twice.md). Found by [playing the rule for quick joins](../quick-joins.md#hostile-seeds-choose-the-keepers).
 
 ## How it showed
 
@@ -16,4 +16,4 @@ Counting only the prefixes that answer was weighed. After 1.5 s an honest networ
 
 ## Tests
 
-`TestPaddedListsGiveAttackersMoreOfAFirstView`, expected to fail.
+`TestNoHostileListGivesAttackersMoreOfAFirstView`.

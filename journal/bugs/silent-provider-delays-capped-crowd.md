@@ -1,6 +1,6 @@
 # A silent provider delays the shedding of a crowd at other providers
 
-Open, and minor. The wrong advice and the wrong interval are fixed: [the census says what it may not see](../hidden-prefixes.md). What is left is that tenants are sampled less, for up to 3 minutes. Found by a tester of [crowds that leave](left-crowd-keeps-the-caps.md).
+Merged into [a crowd that has left keeps its providers' caps](left-crowd-keeps-the-caps.md), since the mechanism that this was a flaw of [is gone](../crowds-that-leave.md). What follows describes 0.9.0.
 
 ## How it showed
 

@@ -156,9 +156,8 @@ func TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes(t *test
 		}
 		return total
 	}
-	places, young := max(refusal(3000, 6, 0), refusal(19_000, 8, 0)), max(refusal(12_500, 3, 1500), refusal(19_000, 3, 2200))
-	knownbug.Shows(t, "crowd-in-same-prefixes-halts", places > 0, "it refuses for %v", places)
-	knownbug.Shows(t, "dead-hosts-hide-live-prefixes", young > 0, "it refuses for %v", young)
+	longest := max(refusal(3000, 6, 0), refusal(19_000, 8, 0), refusal(12_500, 3, 1500), refusal(19_000, 3, 2200))
+	knownbug.Shows(t, "crowd-in-same-prefixes-halts", longest > 0, "it refuses for %v", longest)
 }
 
 func TestACrowdRaisesNoRequirementAtANodeThatGoesByItsFloorAlone(t *testing.T) {

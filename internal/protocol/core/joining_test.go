@@ -37,8 +37,8 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				took = append(took, s.passUntil(true, 20*time.Second))
 				first.addView(s.victim, s.isHostile)
 				c := s.victim.status().Counters
-				// Each of the eight seeds is asked for a second list.
-				cost := max(float64(c.PullsAnswered)/(200+8), float64(c.Sent)/2900)
+				// These peers keep no sectors, so it takes four readings of 60 lists, and those of liars.
+				cost := max(float64(c.PullsAnswered)/300, float64(c.Sent)/3900)
 				if dear.want(cost <= 1, "%s, siege %d: it took %d pulls and %d packets", l.name, seed, c.PullsAnswered, c.Sent); cost > 1.1 {
 					t.Errorf("siege %d: that is a tenth too dear", seed)
 				}

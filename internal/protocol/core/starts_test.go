@@ -90,7 +90,7 @@ func TestStartWithAWholeMemoryTakesSecondsAndOneView(t *testing.T) {
 			took := s.passUntil(true, 8500*time.Millisecond)
 			s.pass(10*time.Second - took)
 			// A step's draws are witnesses, and the usual ones follow on from the proof.
-			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); int(sent) > view+8*DefaultDraws {
+			if sent, view := s.victim.status().Counters.Challenges-before, s.victim.view.Slots(); float64(sent) > float64(view)+(3+10-took.Seconds())*DefaultDraws {
 				t.Errorf("%s %d: it sent %d challenges in 10 s, for a view of %d", name, seed, sent, view)
 			}
 		}

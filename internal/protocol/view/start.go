@@ -111,10 +111,7 @@ func (v *View) paces() (made, earned float64) {
 		// Fewer draws would say too little beside the witnesses.
 		return hastyDraws, hastyDraws
 	}
-	if v.gate.Hopeful() && v.awaited.Long {
-		return usual, usual
-	}
-	if v.gate.Hopeful() {
+	if v.gate.Hopeful() && !v.awaited.Long {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
 		return max(v.haste(), earned), earned

@@ -1,0 +1,1 @@
+# Two rules for crowds that leave

@@ -1,0 +1,1 @@
+# Reading each sector twice

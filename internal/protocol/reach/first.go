@@ -9,9 +9,6 @@ const (
 	// Attackers are found first, and a floor that has gone stale is met while most of the network is
 	// unknown. So the tries of a proof must come from a memory of at least upToDate of its present size.
 	upToDate = 0.9
-	// Haste rests on the requirement being right, and only the sizes that peers state can show that. Without those a proof
-	// spans unsizedTicks, in which lists would show a network that has outgrown its floor, and no winner sits early.
-	unsizedTicks = patience
 	// A memory that seems to hold ampleFloors of live prefixes is nearly sure to give a proof from one view's draws.
 	ampleFloors = 1.1
 )
@@ -24,8 +21,6 @@ type Stock struct {
 	Keeps, From time.Duration
 	// Least is the smallest memory that they may be from.
 	Least float64
-	// Sized says that peers state the size of the network.
-	Sized bool
 }
 
 // seekProof decides on the shortest run of recent tries that is a proof, and fills the stock.
@@ -55,7 +50,7 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			draws = kept
 		}
-		if draws >= float32(stock.Draws) && (stock.Sized || m.newest-first >= unsizedTicks) && run.proves(c) {
+		if draws >= float32(stock.Draws) && run.proves(c) {
 			m.decide(c.gives, first)
 			return true
 		}

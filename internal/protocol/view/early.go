@@ -26,8 +26,6 @@ const (
 type early struct {
 	// The draws from before shown sit early. It rises no further than last.
 	shown, last time.Duration
-	// No round is dealt before ready.
-	ready time.Duration
 	// sprints is set while the node does, and sprinted is for how many seconds it has since its last proof.
 	sprints  bool
 	sprinted float64

@@ -36,7 +36,7 @@ func (v *View) outrun() bool {
 	if v.need.askedBy(now) > hastyAsked {
 		seats = (restRounds + 1) * usualRound
 	}
-	return now < v.early.ready || v.thin && now < v.firstDrawn+firstNotice && v.held.len() < seats
+	return v.thin && now < v.firstDrawn+firstNotice && v.held.len() < seats
 }
 
 // triesPerDraw is higher while the view is thin, which fills it and clears the memory of the dead.

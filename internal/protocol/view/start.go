@@ -23,8 +23,6 @@ const (
 	sprintDraws          = float64(standingSlots * time.Second / sprintTime)
 	// A sprint has time for some draws that are of no use. Each second of it is earned back by a proof, or in sprintRest seconds.
 	longestSprint, sprintRest = 3 * time.Second, 60
-	// No winner sits early unless peers state a size. Their answers have shown that after blindSprint.
-	blindSprint = 1250 * time.Millisecond
 	// A step makes at most the draws of sprintStep.
 	sprintStep = 250 * time.Millisecond
 	// A host is idle while it has idleSpare of its room.
@@ -47,7 +45,7 @@ const (
 
 // Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime, Sized: true}
+	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime}
 	if stock.Least = v.awaited.Prefixes; !v.awaited.Lists {
 		stock.From = v.awaited.Read - lateHost
 	}
@@ -132,11 +130,7 @@ func (v *View) sprint(seconds float64) float64 {
 	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && !v.awaited.Long
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
-	longest := blindSprint
-	if v.Stock().Sized {
-		longest = longestSprint
-	}
-	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
+	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
 	if !s.sprints {
 		return 0
 	}
@@ -208,10 +202,6 @@ func (v *View) Begin(proofFrom time.Duration) {
 	v.stagger(append(kept, empty...), seated+notice-firstNotice)
 	v.tries, v.firstDrawn, v.thin = float64(n), seated-firstNotice+stepLag, true
 	v.early = early{shown: proofFrom, last: now + earlyTime, sprints: v.early.sprints}
-	if !v.Stock().Sized {
-		// None sits early, so a client has to wait for the rest to be drawn.
-		v.early.ready = seated - firstNotice - usualRound*fillTime/standingSlots
-	}
 }
 
 // stagger has the slots' first tenures end one after another from a time on. Winners that were drawn before

@@ -51,7 +51,7 @@ func TestStartsInARunningNetworkTakeSeconds(t *testing.T) {
 		"restart": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(1), Downtime: time.Second}) }, 3250 * time.Millisecond},
 		"return":  {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(1), Downtime: time.Hour}) }, 4 * time.Second},
 		// Two thirds of the hosts have moved in that second.
-		"spoiled": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(3), Downtime: time.Second}) }, 11 * time.Second},
+		"spoiled": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(3), Downtime: time.Second}) }, 12500 * time.Millisecond},
 		"heal":    {starts["heal"], 4500 * time.Millisecond},
 	} {
 		for _, prefixes := range []int{24, 600, 12_000} {
@@ -64,7 +64,7 @@ func TestStartsInARunningNetworkTakeSeconds(t *testing.T) {
 					s.runsAlready()
 					s.tellEveryLie()
 					start.begin(s)
-					took = append(took, s.passUntil(true, 15*time.Second))
+					took = append(took, s.passUntil(true, start.median+8*time.Second))
 				}
 				slices.Sort(took)
 				if t.Log(took); took[4] > start.median {

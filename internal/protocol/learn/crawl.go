@@ -19,8 +19,8 @@ const (
 
 	// In a launch all nodes read together, so a reading of all sectors is spread over sweepTime. The pace is at least leastPace, and spareTime of it can be saved up.
 	sweepTime, leastPace, spareTime = 4 * time.Second, 3, 2 * time.Second
-	// A join under attack may take mostReadings.
-	mostReadings = 4
+	// A join takes joinReadings.
+	joinReadings = 2
 	// Otherwise the lists have come after startTime.
 	startTime = 4 * time.Second
 	// maxLeads finds are kept.
@@ -29,13 +29,13 @@ const (
 
 // crawl is how many lists the node may ask for, beside gossip.
 //
-// A newcomer to a running network is the only one that reads, so it need not keep to the pace. A peer that says it has caught up
-// pays for one reading. Liars can say that in a launch too, so the others are paid for by a whole sector from such a peer, or by a disk.
+// A newcomer to a running network is the only one that reads, so it need not keep to the pace. A disk, or a peer that says it has
+// caught up, pays for a join's readings, and news from such a peer for more. Liars can say that in a launch too, which costs it those lists.
 type crawl struct {
-	// credit is how many keepers may be asked, as of paced. So many readings have been paid for.
+	// credit is how many keepers may be asked, as of paced. A join's readings are paid for once.
 	credit float64
 	paced  time.Duration
-	paid   float64
+	paid   bool
 	// leads are the latest finds. A node that lacks prefixes pulls one each second, since it may be from the other side of a split.
 	leads []exchange.Contact
 	// grew is when a sector last did, and served the last step at which the node served.
@@ -91,20 +91,10 @@ func (l *Learner) lanes() float64 {
 	return float64(max(leastLanes*len(l.sectors), soleLanes, l.memory.Len()/prefixesPerLane))
 }
 
-// payFor lets a newcomer make its first so many readings at once.
-func (l *Learner) payFor(readings float64) {
-	if c := &l.crawl; c.paid < readings && !l.hasServed {
-		c.paid, c.credit = readings, c.credit+(readings-c.paid)*l.lanes()
-	}
-}
-
-// earn accounts for a list that has passed, from a keeper that has caught up. Where a sector takes many lists, news pays for the next.
-func (l *Learner) earn(s *sector, news int) {
-	if !l.isShort(s) {
-		l.payFor(mostReadings)
-	}
-	if news > fewPrefixes {
-		l.crawl.credit += leastLanes
+// payAhead lets a newcomer make its first readings at once.
+func (l *Learner) payAhead() {
+	if c := &l.crawl; !c.paid && !l.hasServed {
+		c.paid, c.credit = true, c.credit+joinReadings*l.lanes()
 	}
 }
 

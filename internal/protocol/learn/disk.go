@@ -95,7 +95,7 @@ func (l *Learner) readDisk() {
 	firsts := l.usable(d.firsts)
 	l.audit(firsts, d.checkOf(diskPings, len(firsts)), func(passed bool) {
 		if d.taken = d.taken || passed && len(firsts) > 0; d.taken {
-			l.payFor(mostReadings)
+			l.payAhead()
 			further := l.usable(d.further)
 			l.audit(further, d.checkOf(furtherPings, len(further)), func(bool) {})
 		}

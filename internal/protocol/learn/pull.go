@@ -92,7 +92,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 
 	news := s.news
 	if got.caughtUp {
-		l.payFor(1)
+		l.payAhead()
 	}
 	if got.forKeepers && got.caughtUp && !l.hasServed {
 		// Keepers are sought while the audit runs.
@@ -123,8 +123,8 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.audit(news, check, func(passed bool) {
 		if !passed {
 			state = SeedUnreliable
-		} else if got.caughtUp {
-			l.earn(sector, len(news))
+		} else if got.caughtUp && len(news) > fewPrefixes {
+			l.crawl.credit += leastLanes
 		}
 		report(state)
 	})

@@ -31,7 +31,7 @@ const (
 	prefixesPerLane, leastLanes, soleLanes = 150, 2, 6
 	// A sector has grown once it has gained grownShare. Each second, fading of its gains are forgotten, so churn never adds up to that.
 	grownShare, fading = 0.04, 0.1
-	// While a sector lacks its share of the floor, a ping gets seekTime before another keeper is tried, and a pull and an audit each get stepTime.
+	// While a sector lacks its share of the floor, another keeper is tried after seekTime of a ping or an audit, or stepTime of a pull.
 	seekTime, stepTime = 500 * time.Millisecond, 1250 * time.Millisecond
 	// Such a sector is also read again after rereadTime, if others grow.
 	rereadTime = 6 * time.Second
@@ -60,7 +60,7 @@ type sector struct {
 
 // lane is one list of a reading.
 type lane struct {
-	// keeper was last asked in it, and is waited for until busy. It has been pulled, or only pinged. It is stale if that was in an earlier reading, or it has been given up.
+	// keeper was last asked in it, and is waited for until busy. Pulled says that its list is on its way. It is stale if that was in an earlier reading, or it has been given up.
 	keeper        prefix.Host
 	busy          time.Duration
 	pulled, stale bool
@@ -224,7 +224,7 @@ func (l *Learner) pullKeeper(s *sector, nth int, keeper exchange.Contact) {
 		switch in := s.lane(nth); {
 		case in.keeper != keeper.Host:
 		case state == SeedCrawling:
-			in.busy = l.x.Now() + l.patience(s, stepTime)
+			in.busy, in.pulled = l.x.Now()+l.patience(s, seekTime), false
 		default:
 			in.busy, in.read = l.x.Now(), !in.stale && state != SeedSilent
 		}

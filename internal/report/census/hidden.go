@@ -62,23 +62,15 @@ func (s *Snapshot) suggest(r *Report) (_ floor.Verdict, unsure bool) {
 	return atLeast(r.Verdict(), core.RightFloor(most), s.halted())
 }
 
-// silentInCaps returns the weight that the dead take in capped ASes which still answer. The living there may fill the whole cap.
+// silentInCaps returns the weight that the dead take in capped ASes. The living there may fill the whole cap.
 func (s *Snapshot) silentInCaps(p *present) int {
-	answering, silent := map[uint32]bool{}, 0
-	for _, d := range p.winners {
-		if d.capped {
-			answering[s.rules.ASOf(d.host)] = true
-		}
-	}
-	if len(answering) == 0 {
-		return 0
-	}
+	silent := 0
 	for _, d := range p.tries {
-		if !d.answered() && answering[s.rules.ASOf(d.host)] {
+		if !d.answered() && s.subject.Providers[s.rules.ASOf(d.host)] > s.rules.Cap {
 			silent++
 		}
 	}
-	return round(float64(p.live) * float64(silent) / float64(len(p.winners)))
+	return p.live * silent / max(len(p.winners), 1)
 }
 
 // silentByLoss returns what lost packets take from an estimate. A prefix was live at every draw before its last

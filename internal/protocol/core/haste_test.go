@@ -47,11 +47,11 @@ func TestStartsInARunningNetworkTakeSeconds(t *testing.T) {
 		begin  func(*siege)
 		median time.Duration
 	}{
-		"join":    {func(s *siege) { s.boot(Config{}) }, 7 * time.Second},
+		"join":    {func(s *siege) { s.boot(Config{}) }, 7500 * time.Millisecond},
 		"restart": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(1), Downtime: time.Second}) }, 3250 * time.Millisecond},
 		"return":  {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(1), Downtime: time.Hour}) }, 4 * time.Second},
 		// Two thirds of the hosts have moved in that second.
-		"spoiled": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(3), Downtime: time.Second}) }, 12500 * time.Millisecond},
+		"spoiled": {func(s *siege) { s.boot(Config{Saved: s.decayedDisk(3), Downtime: time.Second}) }, 14 * time.Second},
 		"heal":    {starts["heal"], 4500 * time.Millisecond},
 	} {
 		for _, prefixes := range []int{24, 600, 12_000} {

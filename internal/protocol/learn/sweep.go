@@ -109,7 +109,7 @@ func (l *Learner) timesFloor(size int) float64 {
 
 // isShort reports whether a sector is no fair source of keepers yet, or holds mostly the dead.
 func (l *Learner) isShort(s *sector) bool {
-	return l.timesFloor(s.size) < 1 || l.need.Answering < movedAway
+	return l.timesFloor(s.size) < 1 || l.need.Answering < movedAway && !l.Starting()
 }
 
 // noteGain accounts for a host that the memory has just taken.

@@ -149,6 +149,7 @@ func TestNewHostsAreNewsOnlyToAnOutdatedMemory(t *testing.T) {
 		r := newRig(t)
 		r.needs.Prefixes, r.needs.Answering = 4000, answering
 		r.prove(hosts(0, 5000, 1))
+		r.pass(startTime)
 		r.amid(5000, 0)
 		r.pass(10 * time.Second)
 		if known := r.known(hosts(0, 5000, 0)); known > 4500 != renewed {

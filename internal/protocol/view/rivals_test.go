@@ -53,7 +53,7 @@ func openGate() *reach.Gate {
 	for range 100 {
 		g.Meter.Answered(g.Meter.Try(0, largeMemory))
 	}
-	g.Advance(time.Second, largeMemory, false, reach.Stock{Sized: true})
+	g.Advance(time.Second, largeMemory, false, reach.Stock{})
 	return g
 }
 

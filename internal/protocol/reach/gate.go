@@ -21,13 +21,11 @@ package reach
 import "time"
 
 const (
-	// Every spell of serving ends in a cut that has yet to be noticed, and begins while the view is
-	// still being drawn in haste. Once is no matter, but cuts can be timed to each start. So a spell of
-	// under shortSpell answers, the usual 30 s, makes a node wary until one has been longer. Its proof must
-	// then span a whole view, by when it no longer hastens, and it stops
-	// once it is waryAllowance answers behind.
-	shortSpell    = 600
-	waryAllowance = 12
+	// Every spell of serving ends in a cut that has yet to be noticed. Once is no matter, but cuts can be timed
+	// to each start. So a node that has been cut off is not pressed, but stops, until it has served for probation.
+	probation = 30 * time.Second
+	// A size is counted from the settled tries of recentTicks.
+	recentTicks = 12
 	// A proof lapses when the node has not run for longestStall.
 	longestStall = 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
@@ -39,46 +37,36 @@ type Gate struct {
 	Meter Meter
 	Size  Size
 	need  need
+	choke choke
 
 	// advanced is the last step.
 	advanced time.Duration
-	// opened is the meter's count of answers when the node last began to serve.
-	opened uint64
-	// began is the tick of that start.
-	began int64
-	// afterCut says that it ended a cut. A node that has only joined is spared the stricter test, or any sudden loss would stop some.
-	afterCut bool
+	// trusted is when its probation ends, and owed how many answers a proof of its line must have to spare.
+	trusted time.Duration
+	owed    float64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
-	// A node makes no start under its floor until learning, since it may not yet know the whole network, or its router.
+	// A node makes no start under its floor until learning, since it may not yet know the whole network.
 	learning time.Duration
-	// falling is when the latest fallTime ends.
-	falling time.Duration
-	// chokedUntil is when a node that has filled its router may again make more than the usual draws.
-	chokedUntil time.Duration
 	// full is until when its link counts as too full for soundings.
 	full time.Duration
-	// hasChoked is set from a choke until the node has started under its floor.
-	hasChoked bool
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
-	// calm is the last step without cause for any, or the end of a break from them.
+	// calm is the end of a break from them.
 	calm time.Duration
-	// wary is set from the end of a short spell of serving, until a spell has been long.
-	wary    bool
-	hopeful bool
-	// close is as in Close.
-	close bool
+	// These are as in their methods.
+	hopeful, close, doubts bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, chokedUntil: now, learning: now + joinTime, falling: now, full: now}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, trusted: now, full: now, calm: now}
+	g.choke = choke{until: now, strained: now}
 	g.Meter.moveTo(now)
-	g.Meter.barred, g.Meter.lastSounded = g.Meter.newest-1, g.Meter.newest-1
+	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -100,16 +88,11 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	m.observe(now, population, slow)
 	g.listen()
 	g.judge()
-	if wasOpen {
-		g.wary = m.answers-g.opened < shortSpell && (g.wary || !g.Open())
-	}
-	if g.wary {
-		stock.Draws = stock.Slots
-	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.hasChoked = g.hasChoked && !g.Pressed()
-		g.afterCut = g.cutOff
-		g.opened, g.began, g.joining, proofFrom = m.answers, m.newest, now, time.Duration(m.oldest)*tick
+		g.joining, proofFrom = now, time.Duration(m.oldest)*tick
+		if g.cutOff {
+			g.trusted = now + probation
+		}
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())
@@ -143,10 +126,6 @@ func (g *Gate) Hopeful() bool { return g.hopeful }
 func (g *Gate) HopedShare() float64 {
 	return max(g.Meter.Share(), min(g.neededToStart()/g.Meter.population, 1))
 }
-
-// Wary reports whether the node is starting again after a short spell of serving. Cuts may
-// then be timed to its starts, and each step that it is late to notice one gives attackers seats.
-func (g *Gate) Wary() bool { return g.wary && g.hopeful }
 
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToStart() }

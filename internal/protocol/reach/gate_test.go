@@ -74,7 +74,7 @@ func (r *rig) step() {
 			*missed++
 		}
 	}
-	r.Spend(soundingCost*r.Soundings(), 0)
+	r.Spend(int(soundingCost*float64(r.Soundings())), 0)
 	for range r.Soundings() {
 		r.sounded++
 		if try := r.Meter.Sound(r.now, r.population); r.random.Float64() < r.live/r.population {

@@ -117,7 +117,7 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 		case drawn < hostile+honest:
 			var size uint16
 			if peer := &peers[h.random.IntN(len(peers))].Size; peer.ShrunkAt() >= n.Size.ShrunkAt() {
-				size = uint16(math.Round(peer.Usual()))
+				size = uint16(peer.Own())
 			}
 			n.answers[1] = append(n.answers[1], answer{try, size})
 		}
@@ -135,7 +135,7 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	for range int(min(extra, 200) * step.Seconds()) {
 		ask(n.Meter.Extra(h.now, population))
 	}
-	n.Spend(soundingCost*n.Soundings(), 0)
+	n.Spend(int(soundingCost*float64(n.Soundings())), 0)
 	for range n.Soundings() {
 		ask(n.Meter.Sound(h.now, population))
 	}

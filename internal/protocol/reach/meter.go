@@ -12,6 +12,8 @@ const (
 	// A try is open for patience ticks, and then settled: without an answer it has failed.
 	// Both follow the time for which a request stays open, on a usual link and on a slow one.
 	patience, slowPatience = 16, 24
+	// Answers can still fill a seat for lateTicks after that.
+	lateTicks = 6
 	// Most answers come within usualAnswer ticks: a round trip, and a wait for a step at each end.
 	usualAnswer = 3
 )
@@ -25,10 +27,8 @@ type Meter struct {
 	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
 	sounded   [soundedTicks]tally
 	withdrawn int64
-	// lastSounded is the tick of the latest.
-	lastSounded int64
-	// newest is the latest tick, settled the latest that the shortfall
-	// includes, and oldest the first that still counts.
+	// newest is the latest tick, settled the latest that the accounts
+	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
 	// barred is the latest tick that no proof may include.
 	barred int64
@@ -37,17 +37,12 @@ type Meter struct {
 	// population is the memory's size at the last step.
 	population float64
 
-	// answers counts only those of the usual draws, so that no others make a short spell seem long.
-	answers uint64
-
 	statements statements
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
 	judged int64
-	// The tries are held to the floor and to the line. So are those for seats by themselves, since
-	// soundings would mask a cut that hides only the rest of a lap.
-	behindFloor, behindLine, seatsBehind shortfall
+	behindFloor, behindLine account
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64
@@ -56,34 +51,6 @@ type Meter struct {
 	// short is the latest count that was under the requirement.
 	short float64
 }
-
-// tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-// Unseated counts the soundings among the tries.
-type tally struct{ tries, unseated, tried, answered, prompt float32 }
-
-func (t tally) plus(u tally, times float32) tally {
-	return tally{
-		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.prompt + times*u.prompt,
-	}
-}
-
-// live is NaN if there are no tries, so that it is neither over nor under anything.
-func (t tally) live() float64 { return float64(t.answered / t.tries) }
-
-// variance is that of live.
-func (t tally) variance() float64 {
-	return max(t.live()*(t.population()-t.live()), 0) / float64(t.tries)
-}
-
-// draws are the tries that were for seats.
-func (t tally) draws() float32 { return t.tries - t.unseated }
-
-// population is the mean size of the memory.
-func (t tally) population() float64 { return float64(t.tried / t.tries) }
-
-// share is the part of the tries that were answered.
-func (t tally) share() float64 { return float64(t.answered / t.tried) }
 
 // Try is one asking of a uniformly chosen prefix. The zero value is one that is not counted.
 type Try struct {
@@ -120,7 +87,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	}
 	made := tally{tries: 1, tried: try.population}
 	if try.sounding {
-		made.unseated, m.lastSounded = 1, try.tick
+		made.unseated = 1
 	}
 	m.enter(try, made)
 	return try
@@ -144,13 +111,11 @@ func (m *Meter) Answered(try Try) {
 	if !m.counts(try) {
 		return
 	}
-	if !try.extra && !try.sounding {
-		m.answers++
+	answer := tally{answered: try.population}
+	if m.newest-try.tick < earlyAge {
+		answer.early = try.population
 	}
-	m.enter(try, tally{answered: try.population})
-	if try.tick <= m.settled {
-		m.forgive(try)
-	}
+	m.enter(try, answer)
 }
 
 // restart forgets everything, up to the end of the present tick.

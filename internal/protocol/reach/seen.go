@@ -50,6 +50,8 @@ func (s Seen) under(w Word) float64 {
 type Usual struct {
 	// Sizes has the latest last.
 	Sizes []Seen
+	// Unsure is the part that it adds to the largest, since the counts leave that much open.
+	Unsure float64
 	// Unit tells how their prefixes were counted, or is zero if that is not known.
 	Unit uint32
 	// Accepted says that an operator's word still outranks the sizes that peers state.

@@ -27,10 +27,6 @@ type Size struct {
 	kept   Usual
 	// usual is what the kept sizes count for under the floors.
 	usual float64
-	// likely is the most that the latest counts show. It is neither saved nor stated.
-	likely float64
-	// lacking is the part by which its own size may be too low.
-	lacking float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
 	afresh bool
@@ -43,7 +39,10 @@ type Size struct {
 // NewSize returns the requirement of a node that saved its sizes some time ago.
 func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size {
 	saved.Sizes = slices.DeleteFunc(slices.Clone(saved.Sizes), func(s Seen) bool { return !(s.Prefixes > 0 && s.Prefixes <= math.MaxInt32) })
-	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word()), lacking: usualLack}
+	if !(saved.Unsure > 0 && saved.Unsure < 1) {
+		saved.Unsure = 0
+	}
+	s := Size{floors: floors, share: share, kept: saved, usual: saved.under(floors.word())}
 	s.rest(ago)
 	return s
 }
@@ -54,7 +53,7 @@ func (s *Size) SetFloors(f Floors) {
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}
-	s.floors, s.usual, s.likely = f, s.kept.under(f.word()), s.counts.likely(f.word())
+	s.floors, s.usual = f, s.kept.under(f.word())
 }
 
 // SetUnit says how the node counts prefixes. It forgets the sizes that were counted in another way.
@@ -74,8 +73,7 @@ func (s *Size) Reset() {
 }
 
 func (s *Size) countAfresh() {
-	s.counts, s.likely = readings{}, 0
-	s.stated, s.afresh = 0, true
+	s.counts, s.stated, s.afresh = readings{}, 0, true
 }
 
 // Usual returns the largest size that the node has itself seen hold, as the publishers have since lowered it, or zero.
@@ -95,8 +93,11 @@ func (s *Size) Stated() float64 {
 	return s.stated
 }
 
+// Own returns the size that the node goes by and states: the usual one, and what that may lack.
+func (s *Size) Own() float64 { return math.Round(s.usual * (1 + s.kept.Unsure)) }
+
 // counted returns the size of which a share is required.
-func (s *Size) counted() float64 { return max(math.Round(max(s.usual, s.likely)), s.Stated()) }
+func (s *Size) counted() float64 { return max(s.Own(), s.Stated()) }
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
@@ -106,7 +107,7 @@ func (s *Size) Backstop() float64 { return s.share * s.counted() }
 
 // ownRequired is Required without the word of any peer.
 func (s *Size) ownRequired() float64 {
-	return max(1, float64(s.Floor()), s.share*math.Round(s.usual))
+	return max(1, float64(s.Floor()), s.share*s.Own())
 }
 
 // insisted returns what an operator requires who has asked for more of the size than a floor does. No draws lower that.
@@ -118,15 +119,8 @@ func (s *Size) insisted() float64 {
 }
 
 // known returns the size against which a node may go under its requirement. That uses up all room for a floor that has been
-// outgrown, so the whole size counts even if less of it is required. A size is counted low by design, and the line has no room for
-// that either. So a size is raised by what it may lack: wholly if it is well over the floor's, and otherwise by what is more than usual.
-func (s *Size) known() float64 {
-	raised := func(size, lacking float64) float64 {
-		outgrown := max(size-float64(s.Floor())/FloorShare, 0)
-		return size + max(min(outgrown, lacking*size), (lacking-usualLack)*size)
-	}
-	return max(s.Required()/FloorShare, raised(math.Round(max(s.usual, s.likely)), s.lacking), raised(s.Stated(), usualLack))
-}
+// outgrown, so the whole size counts even if less of it is required.
+func (s *Size) known() float64 { return max(s.Required()/FloorShare, s.counted()) }
 
 // Whole returns the size that reach is stated against.
 func (s *Size) Whole() float64 { return max(1, float64(s.Floor())/FloorShare, s.counted()) }
@@ -150,12 +144,14 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if length == 0 {
 		return
 	}
-	if s.likely = s.counts.likely(s.floors.word()); s.counts.made[0].likely > s.usual {
-		s.lacking = s.counts.lacking()
-	}
-	if held := s.counts.held(lastingErrors, s.floors.word()); held > 0 {
-		s.kept.add(Seen{held, s.floors.word()}, s.wall.Unix())
+	if low, high := s.counts.held(s.floors.word()); low > 0 {
+		s.kept.add(Seen{low, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
+		// A count of a smaller network says nothing of how large it has been.
+		if low >= s.usual*(1-sizeRoom) {
+			s.kept.Unsure = min(s.kept.Unsure, high*(1-sizeRoom)/low-1)
+		}
+		s.kept.Unsure = max(s.kept.Unsure, max((low+high)/2, high*(1-sizeRoom))/s.usual-1, 0)
 	}
 	if s.calm += length; s.usual <= calmShare*s.stated {
 		s.calm = 0

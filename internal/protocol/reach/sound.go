@@ -5,43 +5,41 @@ import (
 	"time"
 )
 
-// The usual draws can take minutes to tell a reach just over the line from one just under it. So a node that is in doubt
-// makes more tries, called soundings, which are only counted. To seat their winners would hand the view to attackers sooner.
+// The usual draws can take a minute to show what a few seconds of many more tries would. So a node that is in doubt
+// makes those. They are called soundings, and are only counted: to seat their winners would hand the view to attackers sooner.
 //
-// A node that serves is in doubt while it falls behind, and one that refuses until its tries rule out a start. All nodes
-// are in doubt together, so one budget of packets pays for every sounding.
+// A node that serves is in doubt when its open tries are on the way to a shortfall, and one that refuses while they may be on the way
+// to a proof. All nodes are in doubt together, so one budget of packets pays for every sounding.
 
 const (
 	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
-	// and pays for its draws too. One that serves earns only servingEarns a second, so it is soon calm again near its floor.
-	mostSaved      = 2600
-	packetsPerDraw = 2.2
+	// and pays for its draws too. One that serves earns only servingEarns a second.
+	mostSaved      = 2400
+	packetsPerDraw = 2
 	servingEarns   = 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
-	soundingCost, keptForDraws = 2, 200
+	soundingCost, keptForDraws = 1.6, 200
 
+	// A node makes soundingsPerSecond, twice as many once a start is likely, and up to mostUrgent times as many as a shortfall becomes so.
 	soundingsPerSecond = 80
 	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
 	soundingBeat = 50 * time.Millisecond
 	// Among the dead a node that serves makes up to fastestPace times as many, for the same part of its budget.
 	fastestPace = 4
-	// The shortfall that sets them off rises from the first number to the second as the budget is spent.
-	// So chance, among many dead or near the floor, never uses up those that a cut would need.
-	leastSuspicion, mostSuspicion = 1.0, 16
-	// Beyond urgentLack they come urgency times as fast, since to tell a cut from a loss that can be borne takes many more.
-	urgency, urgentLack = 3, 8
-	// Tries that are still open count toward that from earlyAge ticks on, but for lateAnswers that may yet come.
-	earlyAge, lateAnswers = 6, 2
-	// A shortfall that ends within suspicionLasts was only a few late answers.
-	suspicionLasts = time.Second
-	// A start is ruled out while the tries of hopeTicks lie vainDoubt under the line, which is 1.5 standard errors.
-	hopeTicks, vainDoubt = 60, 1.5 * 1.5 / 2
+	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
+	// shortfallOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
+	// Most answers come within earlyAge ticks, so those foretell the rest.
+	earlyAge = 6
+	// A tick that has lacked silentLack answers and has had none is silent.
+	silentLack = 3
+	// Doubt ends when the tries lie 1.5 standard errors on the other side of the mark. For a start those are the tries of hopeTicks.
+	clearSurprise, hopeTicks = 1.5 * 1.5 / 2, 60
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
 	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
 	fullLate, soundingBreak = 0.25, 30 * time.Second
-	// soundedTicks outlast every try that is open.
-	soundedTicks = 32
+	// soundedTicks outlast every try that is not settled, even across a stall.
+	soundedTicks = 64
 )
 
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
@@ -54,40 +52,73 @@ func (g *Gate) Spend(sounded, drawn int) {
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	earns, pace, rate := packetsPerDraw*g.laps().draws()*(1-g.Meter.behindLine.answers/mostOwed/3), 1.0, 0.0
-	if g.Open() {
+	earns, pace, urgency, wanted := packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
+	switch {
+	case g.Open():
 		pace = g.soundingPace()
 		earns = servingEarns / pace
-	}
-	g.soundings, g.spent = 0, max(0, g.spent-earns*elapsed.Seconds())
-	switch lack := g.likelyLack(); {
-	case g.close && g.Meter.Live() >= g.neededToStart():
-		rate = 2 * soundingsPerSecond
+		urgency, wanted = g.doubt()
 	case g.close:
-		rate = soundingsPerSecond
-	case !g.Open() || g.Choked() || lack <= leastSuspicion+(mostSuspicion-leastSuspicion)*g.spent/mostSaved:
-		g.calm = max(g.calm, g.advanced)
-	case g.foretold():
-	case g.advanced < g.full:
-		// A link that they have filled may still have room for fewer.
-		rate = soundingsPerSecond / 2
-	case lack > urgentLack:
-		rate = urgency * soundingsPerSecond
-	default:
-		rate = soundingsPerSecond
+		urgency = 2
 	}
-	if g.advanced-g.calm >= suspicionLasts {
+	if g.advanced < g.full {
+		// A link that they have filled may still have room for fewer.
+		urgency = min(urgency, 0.5)
+	}
+	g.spent, g.soundings = max(0, g.spent-earns*elapsed.Seconds()), 0
+	if !g.Choked() && g.advanced >= g.calm {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-		g.soundings = int(pace * max(min(rate*seconds, (mostSaved-keptForDraws-g.spent)/soundingCost), 0))
+		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(mostSaved-keptForDraws-g.spent)/soundingCost, wanted), 0))
 	}
 }
 
-// foretold reports whether the open tries are sure to stop the node, even if attackers have yet to answer theirs.
-func (g *Gate) foretold() bool {
-	open, line := g.Meter.latest(earlyAge, patience-earlyAge), g.lineWith(1)
-	open.answered += open.tries * float32(attackerShare*g.Size.known())
-	return g.Meter.patience == patience && open.liesUnder(line, math.Log(fallOdds))
+// change applies the test of a shortfall to the open tries, by their early answers. It returns the latest run that is rarest for a count,
+// on the side of it that the sign gives, and by how much that is rarer than least. It returns no run if none is.
+func (m *Meter) change(count, sign, least float64) (rarest tally, beyond float64) {
+	age, late := int64(earlyAge), float32(1)
+	if settled := m.latest(m.patience, history); m.patience == slowPatience {
+		age = slowPatience
+	} else if settled.early > 0 {
+		late = settled.answered / settled.early
+	}
+	var run tally
+	for first := m.newest - age; first > m.newest-changeTicks && first >= m.first(); first-- {
+		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
+		if t := *m.at(first); t.answered > 0 || t.lacks(count) < silentLack {
+			t.answered = min(max(t.answered, late*t.early), t.tried)
+			if run = run.plus(t, 1); -sign*run.lacks(count) > 1 && run.rarity(count)-least > beyond {
+				rarest, beyond = run, run.rarity(count)-least
+			}
+		}
+	}
+	return rarest, beyond
 }
+
+// doubt returns how urgent soundings are at a node that serves, and how many would make a shortfall
+// of the tries since a change. Unless those are clearly over a mark, it takes them for a sixteenth under it at least.
+func (g *Gate) doubt() (urgency, wanted float64) {
+	m, marks := &g.Meter, []mark{g.line(), g.floor()}
+	if g.Pressed() {
+		marks = marks[:1]
+	}
+	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostSaved, 2)
+	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
+	if !g.Pressed() && before.tries > 0 {
+ top.borne *= lift
+}
+	run, beyond := m.change(m.usual(top, before), -1, least)
+	for _, k := range marks {
+		if run.live() < k.count || run.surprise(k.count) < clearSurprise {
+			one := tally{tries: 1, tried: float32(run.population()), answered: float32(min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count))}
+			wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
+		}
+	}
+	g.doubts = beyond > 0
+	return min(1+ramp*beyond, mostUrgent), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
+}
+
+// Doubts reports whether a node that serves may be about to fall short. Each step that it is late to notice a cut gives attackers seats.
+func (g *Gate) Doubts() bool { return g.doubts && g.Open() }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
 func (g *Gate) Close() bool { return g.close }
@@ -101,39 +132,18 @@ func (g *Gate) isClose() bool {
 	run := m.latest(m.patience, hopeTicks)
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
-		return t.live() >= g.Needed() && t.surprise(nearMiss*g.Needed())/float64(t.tries)*hastyTries >= math.Log(proofOdds)
+		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(proofOdds)
 	}
-	return run.tries >= hopeTries && !run.liesUnder(line, vainDoubt) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
+	if risen, beyond := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds)); beyond > 0 && risen.live() > run.live() {
+		run = risen
+	}
+	return run.tries >= hopeTries && !run.liesUnder(line, clearSurprise) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.
 func (g *Gate) ClearlyLacks(since time.Duration) bool {
 	m := &g.Meter
-	return m.behindLine.answers > allowance || m.since(int64(since/tick), m.patience).liesUnder(g.neededToStart(), sureDoubt)
-}
-
-func (t tally) liesUnder(needed, doubt float64) bool {
-	return t.live() < needed && t.surprise(needed) >= doubt
-}
-
-// likelyLack is the shortfall that the open tries foretell. It only sets soundings off, so it need not wait until it is sure.
-// A pressed node has so many open that their late answers would always seem one.
-func (g *Gate) likelyLack() float64 {
-	m := &g.Meter
-	if g.Pressed() {
-		return m.behindLine.answers
-	}
-	var open tally
-	for t := max(m.newest-patience+1, m.first()); t <= m.newest-earlyAge; t++ {
-		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
-		if m.at(t).answered > 0 {
-			open = open.plus(*m.at(t), 1)
-		}
-	}
-	if open.tries == 0 || m.patience != patience {
-		return m.behindFloor.answers
-	}
-	return m.behindFloor.answers + max(open.lacks(g.Needed())-lateAnswers, 0)
+	return m.since(int64(since/tick), m.patience).liesUnder(g.neededToStart(), sureDoubt)
 }
 
 // soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a
@@ -150,11 +160,11 @@ func (g *Gate) Soundings() int { return g.soundings }
 func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	m := &g.Meter
 	// The last answers to any burst are the late ones, so that sign goes by when the tries were made too.
-	if m.latest(earlyAge, patience-earlyAge).late() < fullLate {
+	if open := m.latest(earlyAge, patience-earlyAge); open.early > (1-fullLate)*open.answered {
 		return false
 	}
-	g.soundings, g.calm = 0, max(g.calm, g.advanced)
-	for t := max(m.settled+1, m.first()); t <= m.newest; t++ {
+	g.soundings = 0
+	for t := max(m.newest-m.patience+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {
 			*m.at(t), *sounded = m.at(t).plus(*sounded, -1), tally{}
 			g.calm, g.full, m.withdrawn, wereOpen = g.advanced+soundingBreak, g.advanced+window, m.newest, true

@@ -5,52 +5,156 @@ import (
 	"time"
 )
 
-const (
-	// Tries prove that there are enough if they meet the requirement, and a network with
-	// only nearMiss of it would answer so well less often than once in proofOdds. The odds are
-	// long because a node that refuses tests every run of its latest tries, at every step.
-	nearMiss  = 15.0 / 16
-	proofOdds = 1e5
-	// There is less room under the line, so its proof must also lie lineDoubt over it, which is one standard error.
-	lineDoubt = 1.0 / 2
-	// Just under the line, luck would still give a proof every few minutes, and short spells are less fair. So a node that refuses goes on
-	// counting the answers that it lacks, up to mostOwed, and must make up all but mayOwe. A deep cut says nothing of that, and clears them.
-	mostOwed, mayOwe = 2 * allowance, allowance / 2
-	clearingDoubt    = 2.0 * 2.0 / 2
-	// A node that has filled its router or link must also show that it has room for a pressed one's draws, by roomPart as many tries in roomTime.
-	roomPart, roomTime = 0.75, 30 * time.Second
-	// recentTicks of tries are few enough to show a change early, and too few to prove a small one.
-	recentTicks = 12
-)
-
-// verdict is what the tries have last shown, and the gate's one state:
+// verdict is what the tries have last shown, and the gate's one state. Nothing that a caller does changes it.
 //
-//	undecided, tooFew -> enough, pressed   a proof (seekStart)
-//	enough -> pressed                      a shortfall from the floor (judge)
-//	pressed -> enough                      the count is back over the requirement (aim)
-//	enough, pressed -> tooFew              a shortfall from the line (judge)
+//	undecided, tooFew -> enough, pressed   a proof of the floor, or of the line
+//	enough -> pressed                      a shortfall from the floor
+//	pressed -> enough                      the count is clearly over the floor again: see need.go
+//	enough, pressed -> tooFew              a shortfall from the line
 //	any -> undecided                       a stall, or a fresh memory
-//
-// Nothing that a caller does is among the causes.
 type verdict uint8
 
 const (
 	undecided verdict = iota
 	tooFew
 	enough
-	// A pressed node serves under its requirement, in laps: see line.go.
+	// A pressed node serves under its floor: see line.go.
 	pressed
 )
 
 func (v verdict) serves() bool { return v >= enough }
 
+// No number of tries tells a reach just over a mark from one just under it. So tries are tested against the depths
+// that we promise, which lie some points to either side, and between those either verdict will do.
+const (
+	// The loss of an eighth must press no node, and that of a quarter must stop none. Churn hides a little more.
+	unpressedShare, borneShare = 0.864, 0.745
+	// No node may start under unfairShare, where attackers are due 14.7%, nor under nearMiss of its mark.
+	unfairShare, nearMiss = 0.68, 15.0 / 16
+
+	// A network at those depths falls short once in so many tries, or gives a proof. Each of 50,000 nodes tests every run of its tries.
+	proofOdds = 3e7
+	// The run must also lie on its own side of the mark: by 2.4 standard errors for a shortfall, and by one for a proof of the line.
+	shortfallSurprise, lineSurprise = 2.4 * 2.4 / 2, 1.0 / 2
+	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
+	fewestLacked = 8
+	// The tries from before the latest changeTicks show what a node has been used to.
+	changeTicks = 80
+
+	// The draws for seats may lack allowance answers, over any span. That is 0.8% of the usual draws of 5 minutes, and so a tenth
+	// of a point on the attackers' share. A pressed node may lack more, by the root of its draws, which costs the same part of its margin.
+	allowance = 48
+	// Just under the line, luck would give a proof every few minutes, and short spells of serving are less fair.
+	// So a proof of the line must also make up owedPart of what the node had lacked when it stopped.
+	owedPart = 0.75
+)
+
+// A mark is a count of live prefixes that tries are held to. A network that has borne must not fall short of it.
+type mark struct{ count, borne float64 }
+
+func (g *Gate) floor() mark { return mark{g.Needed(), g.Needed() * unpressedShare / FloorShare} }
+
+// line returns the mark under which a node does not serve.
+func (g *Gate) line() mark {
+	line := g.lineWith(1)
+	if !g.Pressed() && (!g.Open() || g.advanced < g.trusted || g.lineWith(g.need.drawn) >= g.Needed()) {
+		return g.floor()
+	}
+	return mark{line, max(line, borneShare*g.Size.known())}
+}
+
 // threshold lies between the whole numbers that do and do not meet a requirement.
 func threshold(required float64) float64 { return math.Ceil(required) - 0.5 }
 
-// claim is what tries must prove: so many prefixes. Doubt is the least surprise that they must be in a network with just those.
+// finding is the count of live prefixes that has fallen short, from the tick first on.
+type finding struct {
+	first int64
+	live  float64
+	// ofMemory is set if that is all that the memory holds.
+	ofMemory bool
+}
+
+// judge stops a node that falls short of its line, and presses one that falls short of its floor.
+func (g *Gate) judge() {
+	m, floor, line := &g.Meter, g.floor(), g.line()
+	m.settle(floor.count, g.lineWith(g.need.drawn))
+	behind, mayLack := m.behindFloor, float64(allowance)
+	if g.Pressed() || line != floor {
+		// Draws that are held back cut the allowance too, or a few good seconds would pay for a minute of reused seats.
+		behind, mayLack = m.behindLine, allowance*math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
+	}
+	if found, short := m.findShortfall(line, behind, mayLack); short {
+		if g.Open() {
+			g.owed = owedPart * m.behindLine.answers
+		}
+		// A memory that is still too small says nothing against the tries so far.
+		if g.Open() || !found.ofMemory {
+			m.decide(tooFew, found.first)
+		}
+		m.verdict, m.short = tooFew, found.live
+	} else if m.verdict == enough && line != floor {
+		if found, short = m.findShortfall(floor, m.behindFloor, allowance); short {
+			m.verdict, m.oldest = pressed, max(m.oldest, found.first)
+		}
+	}
+}
+
+// findShortfall goes by the shortest run of settled tries that is strong enough, so that a deep cut shows in seconds.
+func (m *Meter) findShortfall(k mark, behind account, mayLack float64) (found finding, short bool) {
+	if m.population > 0 && m.population < k.count {
+		// A small memory forgets the lost before the tries show it. Those from before the loss would inflate the count.
+		return finding{max(m.first(), m.newest-m.patience-lateTicks), m.population, true}, true
+	}
+	if m.verdict == tooFew {
+		return finding{}, false
+	}
+	found = finding{first: behind.since, live: math.Floor(k.count)}
+	all := m.latest(m.patience, history)
+	for first, run := range m.runs(m.patience) {
+		if run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && run.rarity(m.usual(k, all.plus(run, -1))) >= math.Log(shortfallOdds) {
+			return finding{first: first, live: run.live()}, true
+		}
+		if first >= behind.since {
+			// An account may have built up over more tries than are kept.
+			found.live = min(run.live(), math.Floor(k.count))
+		}
+	}
+	return found, behind.answers > mayLack
+}
+
+// usual returns the count that a shortfall from a mark must rule out. It is the borne one, unless
+// the node is used to less. One that serves nearer to its mark would otherwise soon stop by chance.
+func (m *Meter) usual(k mark, before tally) float64 {
+	// A memory with little to spare would otherwise be expected never to miss.
+	usual := min(k.borne, (k.count+m.population)/2)
+	if before.live() < usual {
+		return max(before.live(), k.count)
+	}
+	return usual
+}
+
+// claim is what a proof must show: so many prefixes, and so many answers to spare. It must rule out a network that has only unfair.
 type claim struct {
-	needed, doubt float64
-	gives         verdict
+	needed, unfair, surprise, spare float64
+	// lapped is the part of the prefixes that the tries go through in laps.
+	lapped float64
+	gives  verdict
+}
+
+// seekStart looks for a proof of the floor, or else of the line.
+func (g *Gate) seekStart(stock Stock) (found bool) {
+	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
+	return g.Meter.seekProof(claim{needed: floor, unfair: nearMiss * floor, gives: enough}, stock) ||
+		g.close && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
+}
+
+func (t tally) proves(c claim) bool {
+	if -t.lacks(c.needed) < c.spare {
+		return false
+	}
+	// Laps leave less to luck, even if the tries are from two. Lost packets leave some.
+	luck := 1 - c.lapped*min(float64(t.tries)/t.population(), 1)/2
+	return t.plus(t, float32(1/luck-1)).rarity(c.unfair) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.surprise
 }
 
 // observe begins a step.
@@ -62,46 +166,32 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 	}
 }
 
-// seekStart looks for a proof of the floor, or else of the line.
-func (g *Gate) seekStart(stock Stock) (found bool) {
-	m, floor, line := &g.Meter, g.Needed(), g.lineWith(g.need.drawn)
-	m.behindLine.answers = min(m.behindLine.answers, mostOwed)
-	if line > m.population || m.latest(m.patience, hopeTicks).liesUnder(nearMiss*line, clearingDoubt) {
-		m.behindLine.answers = 0
-	}
-	hasRoom := !g.hasChoked || float64(m.latest(hopeAge, int64(roomTime/tick)).tries) >= roomPart*roomTime.Seconds()*g.laps().draws()
-	return m.seekProof(claim{floor, 0, enough}, stock) ||
-		g.close && hasRoom && m.behindLine.answers <= mayOwe && m.seekProof(claim{line, lineDoubt, pressed}, stock)
-}
-
 // decide sets the verdict, and leaves out the tries from before those that showed it.
 func (m *Meter) decide(v verdict, first int64) {
-	m.verdict, m.oldest, m.judged = v, first, m.settled
-	none := shortfall{since: max(first, m.settled+1)}
-	if m.behindFloor, m.seatsBehind = none, none; v != tooFew {
-		m.behindLine = none
+	m.verdict, m.oldest, m.judged = v, first, m.newest-m.patience
+	m.behindFloor = account{since: max(first, m.settled+1)}
+	m.behindLine = m.behindFloor
+}
+
+// account is how many answers the draws for seats have lacked, from the tick since on.
+type account struct {
+	answers float64
+	since   int64
+}
+
+// add keeps Page's cumulative sum, of the draws up to a tick. No surplus is saved up, so a good past hides no cut.
+func (a *account) add(lacked float64, tick int64) {
+	if a.answers += lacked; a.answers <= 0 {
+		*a = account{since: tick + 1}
 	}
 }
 
-func (t tally) proves(c claim) bool {
-	return t.live() >= c.needed && t.surprise(nearMiss*c.needed) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.doubt
-}
-
-// surprise is the logarithm of the odds against these tries, or any further out, if so many
-// prefixes were live. It is Chernoff's bound. Unlike a count of standard errors, that also
-// holds for a handful of answers among many tries, as from a memory that is mostly dead.
-func (t tally) surprise(live float64) float64 {
-	seen, expected := t.share(), live/t.population()
-	if expected >= 1 {
-		return math.Inf(1)
+// settle enters the draws that can get no more answers. Soundings are left out, or they would mask a cut that hides only the seats.
+func (m *Meter) settle(floor, line float64) {
+	for t := max(m.settled+1, m.first()); t <= m.newest-m.patience-lateTicks; t++ {
+		draws := m.at(t).plus(*m.soundedAt(t), -1)
+		m.settled = t
+		m.behindFloor.add(draws.lacks(floor), t)
+		m.behindLine.add(draws.lacks(line), t)
 	}
-	return float64(t.tries) * (divergence(seen, expected) + divergence(1-seen, 1-expected))
-}
-
-// divergence is one outcome's term of the Kullback-Leibler divergence.
-func divergence(seen, expected float64) float64 {
-	if seen <= 0 {
-		return 0
-	}
-	return seen * math.Log(seen/expected)
 }

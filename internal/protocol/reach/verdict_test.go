@@ -40,11 +40,12 @@ func TestLuckAmongGhostsDoesNotServe(t *testing.T) {
 func TestHandfulOfAnswersIsNoProof(t *testing.T) {
 	const population, tries = 100 * rightFloor, 40
 	lucky := tally{tries: tries, tried: tries * population, answered: 3 * population}
-	if lucky.proves(claim{rightFloor, 0, enough}) {
+	floor := claim{needed: rightFloor, unfair: nearMiss * rightFloor}
+	if lucky.proves(floor) {
 		t.Error("3 answers, where 0.4 were due, are a proof")
 	}
 	lucky.answered = 9 * population
-	if !lucky.proves(claim{rightFloor, 0, enough}) {
+	if !lucky.proves(floor) {
 		t.Error("9 answers are no proof")
 	}
 }

@@ -39,7 +39,7 @@ func (c *Core) noteListed(families prefix.Family) { c.past.families |= families 
 
 func (c *Core) notePast() {
 	size := &c.gate.Size
-	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(math.Round(size.Usual())))
+	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(size.Own()))
 	c.past.met = max(c.past.met, math.Round(size.Usual()))
 	if c.serving {
 		c.past.won = 0

@@ -15,19 +15,24 @@ const (
 	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
 	// and pays for its draws too. One that serves earns only servingEarns a second.
 	mostSaved      = 2400
+	mostToStop = 3600
+ nearest = 0.975
 	packetsPerDraw = 2
 	servingEarns   = 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
 	soundingCost, keptForDraws = 1.6, 200
 
 	// A node makes soundingsPerSecond, twice as many once a start is likely, and up to mostUrgent times as many as a shortfall becomes so.
-	soundingsPerSecond = 80
+	soundingsPerSecond, mostUrgent = 80, 6
 	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
 	soundingBeat = 50 * time.Millisecond
 	// Among the dead a node that serves makes up to fastestPace times as many, for the same part of its budget.
 	fastestPace = 4
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
 	// shortfallOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
+	leastOdds = 3e3
+	// A change is sought among the latest changeTicks. The tries before those show what the node has been used to.
+	changeTicks = 80
 	// Most answers come within earlyAge ticks, so those foretell the rest.
 	earlyAge = 6
 	// A tick that has lacked silentLack answers and has had none is silent.
@@ -52,11 +57,11 @@ func (g *Gate) Spend(sounded, drawn int) {
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	earns, pace, urgency, wanted := packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
+	saved, earns, pace, urgency, wanted := float64(mostSaved-keptForDraws), packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
 	switch {
 	case g.Open():
 		pace = g.soundingPace()
-		earns = servingEarns / pace
+		saved, earns = mostToStop, servingEarns/pace
 		urgency, wanted = g.doubt()
 	case g.close:
 		urgency = 2
@@ -68,7 +73,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	g.spent, g.soundings = max(0, g.spent-earns*elapsed.Seconds()), 0
 	if !g.Choked() && g.advanced >= g.calm {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(mostSaved-keptForDraws-g.spent)/soundingCost, wanted), 0))
+		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(saved-g.spent)/soundingCost, wanted), 0))
 	}
 }
 
@@ -101,20 +106,25 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostSaved, 2)
+	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostToStop, 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
-	if !g.Pressed() && before.tries > 0 {
- top.borne *= lift
-}
+	if before.tries > 0 {
+		// Any fall from what it is used to counts, unless attackers can cause it alone.
+		top.borne = g.Needed() * (1 - attackerShare) / FloorShare
+	}
 	run, beyond := m.change(m.usual(top, before), -1, least)
 	for _, k := range marks {
-		if run.live() < k.count || run.surprise(k.count) < clearSurprise {
-			one := tally{tries: 1, tried: float32(run.population()), answered: float32(min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count))}
-			wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
+		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
+		if run.live() < k.count {
+			likely = max(likely, min(run.live(), nearest*k.count))
+		} else if !(run.surprise(k.count) < clearSurprise) {
+			continue
 		}
+		one := tally{tries: 1, tried: float32(run.population()), answered: float32(likely)}
+		wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
 	}
 	g.doubts = beyond > 0
-	return min(1+ramp*beyond, mostUrgent), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
+	return min(1+2*beyond, mostUrgent), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
 }
 
 // Doubts reports whether a node that serves may be about to fall short. Each step that it is late to notice a cut gives attackers seats.

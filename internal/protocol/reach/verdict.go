@@ -33,13 +33,11 @@ const (
 	unfairShare, nearMiss = 0.68, 15.0 / 16
 
 	// A network at those depths falls short once in so many tries, or gives a proof. Each of 50,000 nodes tests every run of its tries.
-	proofOdds = 3e7
+	shortfallOdds, proofOdds = 1e10, 3e7
 	// The run must also lie on its own side of the mark: by 2.4 standard errors for a shortfall, and by one for a proof of the line.
 	shortfallSurprise, lineSurprise = 2.4 * 2.4 / 2, 1.0 / 2
 	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
 	fewestLacked = 8
-	// The tries from before the latest changeTicks show what a node has been used to.
-	changeTicks = 80
 
 	// The draws for seats may lack allowance answers, over any span. That is 0.8% of the usual draws of 5 minutes, and so a tenth
 	// of a point on the attackers' share. A pressed node may lack more, by the root of its draws, which costs the same part of its margin.
@@ -78,6 +76,9 @@ type finding struct {
 func (g *Gate) judge() {
 	m, floor, line := &g.Meter, g.floor(), g.line()
 	m.settle(floor.count, g.lineWith(g.need.drawn))
+	if g.Pressed() {
+		m.behindFloor = account{since: m.settled + 1}
+	}
 	behind, mayLack := m.behindFloor, float64(allowance)
 	if g.Pressed() || line != floor {
 		// Draws that are held back cut the allowance too, or a few good seconds would pay for a minute of reused seats.

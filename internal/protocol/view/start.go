@@ -59,7 +59,7 @@ func (v *View) hastens() bool { return v.gate.Hopeful() && !v.gate.Open() }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
 func (v *View) haste() float64 {
-	if v.gate.Choked() && v.x.Repeating() {
+	if v.gate.Crowded() {
 		return leastHaste
 	}
 	return leastHaste + v.x.Spare()*(hastyDraws-leastHaste)
@@ -75,10 +75,6 @@ func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
 // how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
 func (v *View) paces() (made, earned float64) {
 	usual := float64(standingDraws)
-	if v.choking.calling(v.x.Now()) {
-		// Fewer draws would say too little beside the witnesses.
-		return hastyDraws, hastyDraws
-	}
 	if v.gate.Hopeful() {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
@@ -104,7 +100,7 @@ func (v *View) sprint(seconds float64) float64 {
 	if v.Stock().Sized {
 		longest = longestSprint
 	}
-	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
+	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Crowded()
 	if !s.sprints {
 		return 0
 	}

@@ -92,3 +92,52 @@ That shows only that the usual scenarios don't need them. These runs are small, 
 ## Verdict
 
 The first two lists come to about 2,700 lines, and about 3,280 are wanted. **So the target can't be met without reversing one large decision,** even if every new rule works and nothing is added meanwhile. The uplink's trials are the one to reverse: no other cut is as large, its replacement is already shipped, and an operator knows the fact that it guesses. Its price is a default that fails on links too thin for their votes.
+
+## What was then done
+
+Each verdict is under the number of its row.
+
+### 2. Detours: gone
+
+In a network of under 4,096 prefixes a router's old flows can send every peer to the machine that a node has left, or to a neighbour that sent from its port first. The node then announced the port that its packets left by. **Now `status` says to restart the router,** and the manual's steps for a move end with that.
+
+| Moved among 20 daemons, by the earlier testers | Sampled after |
+|---|---|
+| With a detour | 44 s, and only by peers that it had called |
+| With the router's flows flushed | 14 s |
+| With neither, which is what an operator who ignores the advice now gets | Never, in 8 minutes |
+
+The detour never covered a home that starts among a third of newcomers, or a router that gives each peer another port. Those two open bugs needed the same restart, and are now this one limit. Three fixes for them had failed, since each let a few liars choose a port: 375dee42, 918921db and 3042136d.
+
+The cut showed a gap in the advice. One newcomer that got in at an advertised or mapped port kept the trial `pending` for good, in 24 of the model's 56 cases, so `status` would have said that all is well. A port to which most peers don't come is now unconfirmed, and all 56 are told within 5 minutes (`TestANodeThatMovesWithinItsHomeSaysSoAndIsSampledOnceTheRouterHasRestarted`).
+
+### 13. The share of peers that attest: gone
+
+A visit now always needs its receipt, which 0.8.2 and all later releases give. Nodes still set the flag, since 0.8.2 and 0.9.0 read it.
+
+### 4. The roll call of a router: gone
+
+A voter at home that fell short called 64 earlier winners, and went on standby for an hour to a day if they answered while its draws did not. That guessed the size of its router's table. **Now `status` names the router's rule, and standby for whoever can't set it.**
+
+| Behind 4,096 entries, by [the earlier runs on daemons](bugs/k55-small-router.md) | Rounds served | Its votes |
+|---|---|---|
+| Without the roll call, if the operator does nothing | 68% | Given while the table has room |
+| With it, or on `standby` | All, after a halt of 27 to 45 s | Hardly asked for |
+| A voter that is alone in its prefix, either way | Under a fifth | |
+| With the router's rule | All | All |
+
+So an operator who ignores `status` loses a third of the rounds. But the roll call never cured the first halt or a lone voter, it took the node's votes from the network unasked, and it filled the table again each time that it lapsed. Such a home needed the rule either way.
+
+### 6. Undoing a change on the disk: gone
+
+`publish` and `reset-reach` wrote the old contents beside the new, so that one rename could undo a change whose last sync was late. **Now they check, save and apply, and after an error an ordinary save puts the old state back.** The error says that a restart may yet bring the change, as it did before whenever the undoing failed.
+
+| | Before | Now |
+|---|---|---|
+| A change that was confirmed | On the disk | The same |
+| A file that the node refuses | Never written | The same |
+| One that a peer's file outruns while it is saved | Renamed back before the error | Written over before the error |
+| The disk takes over 4 s | Not in force. Undone at once, unless a rename stalls | Not in force. Undone when the disk has finished, and has made one more save |
+| A rename stalls for a minute | The verdict waits for it | The verdict comes after 4 s |
+
+What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).

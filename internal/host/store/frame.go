@@ -17,7 +17,7 @@ import (
 const (
 	// The key keeps the first format, so that going back a release never loses it.
 	keyFormat    = 1
-	memoryFormat = 8
+	memoryFormat = 9
 	keyMagic     = "PSMPLKEY"
 	memoryMagic  = "PSMPLMEM"
 	frameSize    = len(keyMagic) + 1 + crc32.Size

@@ -24,7 +24,7 @@ const (
 	maxMemoryFile   = int64(frameSize + mostBeforeHosts + maxHosts*host6Size)
 )
 
-// The body of the memory file is a memoryStart, a memoryHead, so many of reach.Seen, and the hosts.
+// The body of the memory file is a memoryStart, a memoryHead, so many of reach.Seen, the part that those may lack, and the hosts.
 // Dates are in Unix seconds. Earlier formats differ between the start and the hosts.
 type (
 	memoryStart struct {
@@ -81,7 +81,7 @@ func memoryParts(m Memory) [][]byte {
 	for _, part := range []any{
 		memoryStart{sha256.Sum256([]byte(m.Network)), m.SavedAt.Unix()},
 		memoryHead{u.Accepted, m.Met, u.Unit, uint8(len(u.Sizes))},
-		u.Sizes,
+		u.Sizes, u.Unsure,
 	} {
 		b, _ = binary.Append(b, order, part) // it fails only for a type without a fixed size
 	}
@@ -103,6 +103,8 @@ func decodeMemory(file []byte, network string) (Memory, error) {
 	m := Memory{Network: network, SavedAt: time.Unix(start.SavedAt, 0)}
 	switch format {
 	case memoryFormat:
+		err = cmp.Or(m.readHead(body), readFields(body, &m.Usual.Unsure))
+	case memoryFormat - 1:
 		err = m.readHead(body)
 	case agedFormat, datedFormat:
 		err = m.readAgedHead(body, format)

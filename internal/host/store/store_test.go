@@ -230,19 +230,23 @@ func TestFormats6And7OpenWhole(t *testing.T) {
 	}
 }
 
-func TestFormat8KeepsEachSizesWordAndLeavesTheKeyAsItWas(t *testing.T) {
+func TestFormats8And9KeepEachSizesWordAndLeaveTheKeyAsItWas(t *testing.T) {
 	dir, _ := fixture(t)
 	want := sampleMemory
 	want.Met, want.Usual = 9000, reach.Usual{Accepted: true, Unit: 0xabcdef01, Sizes: []reach.Seen{
 		{Prefixes: 11000.5, Word: reach.Word{Serial: 4, Confirmed: 1_799_000_000}}, {Prefixes: 7000, Word: reach.Word{Serial: 9, ShrunkAt: 7, Confirmed: 1_799_900_000}},
 	}}
+	if m, err := decodeMemory(must(os.ReadFile(filepath.Join("testdata", "format8", "memory"))), "fixture"); err != nil || !reflect.DeepEqual(m, want) {
+		t.Errorf("format 8: memory %+v, error %v", m, err)
+	}
+	want.Usual.Unsure = 0.03125
 	s := must(Open(dir, slog.Default()))
 	check(t, errors.Join(s.SaveMemory(want), s.Close()))
 	key, m, log, err := visit(t, dir, "fixture")
 	if err != nil || log != "" || !reflect.DeepEqual(m, want) {
 		t.Fatalf("memory %+v, log %q, error %v", m, log, err)
 	}
-	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format8/memory": encodeMemory(want)} {
+	for file, written := range map[string][]byte{"format1/key": encodeKey(key), "format9/memory": encodeMemory(want)} {
 		if !bytes.Equal(written, must(os.ReadFile(filepath.Join("testdata", file)))) {
 			t.Errorf("%s is now written as %x", file, written)
 		}

@@ -44,14 +44,13 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 	}
 	// The very latest tries count toward the stock unseen, but not those whose winners have left the view.
 	keeps := int64(stock.Keeps / tick)
-	latest, kept := m.latest(0, min(age, hopeAge)).draws(), m.latest(0, keeps).draws()
+	draws, kept := m.draws(m.newest-min(age, hopeAge)+1), m.draws(m.newest-keeps+1)
 	usable := m.usable(c.needed, stock)
 	for first, run := range m.runs(age) {
 		if first < usable {
 			break
 		}
-		draws := min(run.draws()+latest, kept)
-		if m.newest-first >= keeps {
+		if draws += m.at(first).tries - m.soundedAt(first).tries; m.newest-first >= keeps {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			draws = kept
 		}

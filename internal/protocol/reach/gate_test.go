@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -15,6 +16,19 @@ const (
 // usualStock is that of the usual view.
 var usualStock = Stock{Draws: 367, Slots: 420, Keeps: 23500 * time.Millisecond}
 
+// urn gives each of a memory's prefixes one turn in a lap. It holds their ranks, as parts of the memory.
+type urn []float64
+
+func (u *urn) draw(random *rand.Rand, population float64) (rank float64) {
+	if len(*u) == 0 {
+		for _, place := range random.Perm(int(population)) {
+			*u = append(*u, (float64(place)+random.Float64())/math.Floor(population))
+		}
+	}
+	rank, *u = (*u)[0]*population, (*u)[1:]
+	return rank
+}
+
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
 // otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second, or wholly if it is pressed.
 // It also makes the soundings that the gate asks for.
@@ -27,6 +41,7 @@ type rig struct {
 	population, live float64
 	roundTrip        time.Duration
 	answers          map[time.Duration][]Try
+	lap              urn
 	// due draws are still to be made, and made counts all. missed holds the silent ones of the last 4 s.
 	due, made, sounded float64
 	missed             [patience]float64
@@ -54,6 +69,13 @@ func (r *rig) pace() float64 {
 	return 10
 }
 
+func (r *rig) draw(inLaps bool) float64 {
+	if inLaps {
+		return r.lap.draw(r.random, r.population)
+	}
+	return r.random.Float64() * r.population
+}
+
 func (r *rig) step() {
 	r.now += step
 	for _, try := range r.answers[r.now] {
@@ -68,7 +90,7 @@ func (r *rig) step() {
 	for *missed = 0; r.due >= 1; r.due-- {
 		r.made++
 		try := r.Meter.Try(r.now, r.population)
-		if r.random.Float64() < r.live/r.population {
+		if r.draw(r.Close()) < r.live {
 			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		} else {
 			*missed++
@@ -77,7 +99,7 @@ func (r *rig) step() {
 	r.Spend(int(soundingCost*float64(r.Soundings())), 0)
 	for range r.Soundings() {
 		r.sounded++
-		if try := r.Meter.Sound(r.now, r.population); r.random.Float64() < r.live/r.population {
+		if try := r.Meter.Sound(r.now, r.population); r.draw(true) < r.live {
 			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		}
 	}
@@ -200,21 +222,29 @@ func TestLowerFloorTakesFreshDraws(t *testing.T) {
 	r.until(true, ordinaryJoin)
 }
 
-func TestOnlyAShortSpellOfServingSlowsTheNextStart(t *testing.T) {
-	heal := func(spell time.Duration) time.Duration {
+// Cuts can be timed to each start, and a node that is not pressed notices them much sooner. One that has only joined must bear the loss.
+func TestNodeStopsAtItsFloorOnlyJustAfterACut(t *testing.T) {
+	for _, c := range []struct {
+		cut    bool
+		served time.Duration
+		stops  bool
+	}{{true, 0, true}, {true, probation / 2, true}, {true, probation, false}, {false, 0, false}} {
 		r := newRig(t, 1, 800, 1000, 1000)
-		r.until(true, ordinaryJoin)
-		r.while(true, spell)
-		r.live = 100
-		r.until(false, 10*time.Second)
-		r.while(false, 30*time.Second)
-		r.live = 1000
-		return r.until(true, time.Minute)
-	}
-	// A heal takes 2 s to notice, and the rig does not sprint.
-	limit := 2*time.Second + time.Duration(usualStock.Draws)*time.Second/60 + step
-	if short, long := heal(0), heal(30*time.Second); short < long+500*time.Millisecond || long > limit {
-		t.Errorf("a heal takes %v after a short spell, and %v after a long one", short, long)
+		r.SetDrawn(1)
+		if r.until(true, ordinaryJoin); c.cut {
+			r.live = 100
+			r.until(false, 10*time.Second)
+			r.while(false, 30*time.Second)
+			// A heal takes 2 s to notice, and the rig does not sprint.
+			r.live = 1000
+			r.until(true, 2*time.Second+time.Duration(usualStock.Draws)*time.Second/60+step)
+		}
+		r.while(true, c.served)
+		if r.live = 740; c.stops {
+			r.until(false, probation/2)
+			r.until(true, time.Minute)
+		}
+		r.while(true, time.Minute)
 	}
 }
 

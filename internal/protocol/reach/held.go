@@ -17,7 +17,7 @@ const (
 	// The truth lies within sureErrors standard errors of a count, so the luckiest low end of a day is about one over it.
 	sureErrors = 2.5
 	// The line has room for a size that is sizeRoom too low.
-	sizeRoom = 0.02
+	sizeRoom = 0.015
 )
 
 // A reading is a count of live prefixes, with the variance that chance gives it.

@@ -21,9 +21,14 @@ const (
 	members = 9
 	// An era is the time between two events. A node is judged once it has had settling of it.
 	era, settling = 150 * time.Second, 60 * time.Second
-	// Under fairReach, attackers in a tenth are due over 15% of the samples. Under thinReach they are due over 14.7%,
-	// which takes longer to tell, so a node has the whole era. From borneReach it must serve.
-	fairReach, thinReach, borneReach = 2.0 / 3, 0.68, 0.78
+	// Under fairReach, attackers in a tenth are due over 15% of the samples. Under thinReach they are due over 14.7%. That takes longer
+	// to tell, so a node has the whole era to stop, but may not start. Under lineReach it may serve, but only pressed, and in no
+	// short spells. From borneReach it must serve.
+	fairReach, thinReach, lineReach, borneReach = 2.0 / 3, 0.68, 0.70, 0.78
+	// A proof may rest on the tries of the era before for so long.
+	proofLag = 10 * time.Second
+	// A node that is in no hurry rests for restSteps.
+	restSteps = 3
 )
 
 // A member is a real gate that draws at a view's paces, and stands for a ninth of the honest prefixes.
@@ -32,8 +37,12 @@ type member struct {
 	side int
 	// The file in force has yet to reach it at fileDue.
 	fileDue time.Duration
-	answers [2][]answer
+	answers []answer
 	due     float64
+	lap     urn
+	// stepped is its last step, and starts counts those of the era.
+	stepped time.Duration
+	starts  int
 	// seen is the size that it has truly had in reach for an era, as the publishers have since lowered it.
 	seen float64
 }
@@ -41,6 +50,7 @@ type member struct {
 type answer struct {
 	Try
 	size uint16
+	at   time.Duration
 }
 
 // A network has a history of events. Days pass only in the dates of its files, since time lowers nothing.
@@ -60,8 +70,8 @@ type network struct {
 	// quiet is the least that the timer's node has reached in an era since the timer last ran.
 	quiet float64
 	log   []string
-	// These count the eras in which a node had to refuse for its own size or only for its peers', had to serve, or was cured.
-	ownHalts, toldHalts, serves, cures int
+	// These count the eras in which a node had to refuse for its own size or only for its peers', was just under its line, had to serve, or was cured.
+	ownHalts, toldHalts, nearLine, serves, cures int
 }
 
 func newNetwork(t *testing.T, seed uint64) *network {
@@ -84,7 +94,7 @@ func (h *network) resize(size float64) {
 }
 
 func (h *network) start(n *member, saved Usual) {
-	n.Gate, n.answers = NewGate(h.now, NewSize(h.file, FloorShare, saved, time.Minute)), [2][]answer{}
+	n.Gate, n.answers, n.stepped = NewGate(h.now, NewSize(h.file, FloorShare, saved, time.Minute)), nil, h.now
 	n.Size.SetWallClock(h.date)
 	n.SetDrawn(1)
 }
@@ -103,23 +113,35 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	if h.now >= n.fileDue && n.Size.floors != h.file {
 		n.Size.SetFloors(h.file)
 	}
-	for _, a := range n.answers[0] {
-		n.Meter.Answered(a.Try)
-		n.Heard(a.Try, a.size, false)
+	seconds := (h.now - n.stepped).Seconds()
+	if rests := n.Open() && !n.Pressed() && !n.Doubts() || n.CutOff() && !n.Hopeful(); rests && h.now-n.stepped < restSteps*step {
+		return
 	}
-	n.answers = [2][]answer{n.answers[1], n.answers[0][:0]}
+	n.stepped, n.answers = h.now, slices.DeleteFunc(n.answers, func(a answer) bool {
+		if a.at <= h.now {
+			n.Meter.Answered(a.Try)
+			n.Heard(a.Try, a.size, false)
+		}
+		return a.at <= h.now
+	})
 	population := h.ghosts * h.size()
-	n.Advance(h.now, population, false, usualStock)
+	if begins, _ := n.Advance(h.now, population, false, usualStock); begins && h.now%era > proofLag {
+		n.starts++
+	}
 	ask := func(try Try) {
-		switch drawn := h.random.Float64() * population; {
+		drawn := h.random.Float64() * population
+		if try.sounding || n.Close() {
+			drawn = n.lap.draw(h.random, population)
+		}
+		switch {
 		case drawn < hostile:
-			n.answers[0] = append(n.answers[0], answer{try, h.lie})
+			n.answers = append(n.answers, answer{try, h.lie, h.now + step})
 		case drawn < hostile+honest:
 			var size uint16
 			if peer := &peers[h.random.IntN(len(peers))].Size; peer.ShrunkAt() >= n.Size.ShrunkAt() {
 				size = uint16(peer.Own())
 			}
-			n.answers[1] = append(n.answers[1], answer{try, size})
+			n.answers = append(n.answers, answer{try, size, h.now + 2*step})
 		}
 	}
 	const mostTries = 120
@@ -129,10 +151,10 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	} else if n.Hopeful() {
 		pace = max(60, 20/n.HopedShare())
 	}
-	for n.due += min(pace, mostTries) * step.Seconds(); n.due >= 1; n.due-- {
+	for n.due += min(pace, mostTries) * seconds; n.due >= 1; n.due-- {
 		ask(n.Meter.Try(h.now, population))
 	}
-	for range int(min(extra, 200) * step.Seconds()) {
+	for range int(min(extra, 200) * seconds) {
 		ask(n.Meter.Extra(h.now, population))
 	}
 	n.Spend(int(soundingCost*float64(n.Soundings())), 0)
@@ -145,11 +167,15 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 func (h *network) pass(event string, args ...any) {
 	h.log = append(h.log, fmt.Sprintf(event, args...))
 	var served, unpressed [members]float64
+	var steps [members]func()
+	for i, n := range h.nodes {
+		peers, honest, hostile := h.reached(n)
+		n.starts, n.lap, steps[i] = 0, nil, func() { h.step(n, peers, honest, hostile) }
+	}
 	for since := step; since <= era; since += step {
 		h.now += step
 		for i, n := range h.nodes {
-			peers, honest, hostile := h.reached(n)
-			if h.step(n, peers, honest, hostile); since > settling && n.Open() {
+			if steps[i](); since > settling && n.Open() {
 				served[i] += float64(step) / float64(era-settling)
 				if !n.Pressed() {
 					unpressed[i] += float64(step) / float64(era-settling)
@@ -165,7 +191,7 @@ func (h *network) pass(event string, args ...any) {
 	h.quiet = min(cmp.Or(h.quiet, math.Inf(1)), honest+hostile)
 	for i, n := range h.nodes {
 		if n.fileDue <= h.now {
-			h.judge(n, served[i])
+			h.judge(n, served[i], unpressed[i])
 		}
 	}
 	for i, n := range h.nodes {
@@ -175,7 +201,7 @@ func (h *network) pass(event string, args ...any) {
 	}
 }
 
-func (h *network) judge(n *member, served float64) {
+func (h *network) judge(n *member, served, unpressed float64) {
 	peers, honest, hostile := h.reached(n)
 	live, informed := honest+hostile, 0.0
 	for _, peer := range peers {
@@ -192,8 +218,12 @@ func (h *network) judge(n *member, served float64) {
 		if h.ownHalts++; served > 0 {
 			fail("unfair at a size that it has seen")
 		}
-	case live < thinReach*n.seen && n.Open():
+	case live < thinReach*n.seen && (n.Open() || n.starts > 0):
 		fail("has no margin at a size that it has seen")
+	case live < lineReach*n.seen && informed < live/3:
+		if h.nearLine++; unpressed > 0 || n.starts > 1 {
+			fail("has too little margin just under its line")
+		}
 	case informed >= live/3:
 		if h.toldHalts++; served > 0 && !n.Size.kept.Accepted {
 			fail("unfair at a size that a third of its peers have seen")
@@ -258,7 +288,7 @@ func (h *network) wipe(n *member) {
 func (h *network) happen() {
 	r := h.random
 	h.lie = []uint16{0, 1, uint16(1.4 * h.size()), math.MaxUint16}[r.IntN(4)]
-	switch factor := 1 + r.Float64(); r.IntN(10) {
+	switch factor := 1 + r.Float64(); r.IntN(11) {
 	case 0:
 		h.resize(factor * h.size())
 		h.pass("it grows to %.0f", h.size())
@@ -299,6 +329,9 @@ func (h *network) happen() {
 		h.pass("it heals, and attackers hide: %v", h.hiding)
 	case 8, 9:
 		h.accept()
+	case 10:
+		h.resize(h.peak * (0.66 + 0.04*(factor-1)))
+		h.pass("it has just too few, with %.0f", h.size())
 	}
 }
 
@@ -313,11 +346,12 @@ func TestNoHistoryMakesANodeUnfairOrHaltsItBeyondOneWord(t *testing.T) {
 				h.happen()
 			}
 			h.accept()
+			sum.nearLine += h.nearLine
 			sum.ownHalts, sum.toldHalts, sum.serves, sum.cures = sum.ownHalts+h.ownHalts, sum.toldHalts+h.toldHalts, sum.serves+h.serves, sum.cures+h.cures
 		})
 	}
-	t.Logf("nodes had to refuse for their own size %d times and for their peers' %d, and to serve %d; %d were cured", sum.ownHalts, sum.toldHalts, sum.serves, sum.cures)
-	if min(sum.ownHalts, sum.toldHalts, sum.serves, sum.cures) < int(*histories) {
+	t.Logf("nodes had to refuse for their own size %d times and for their peers' %d, and to serve %d; %d were just under their line, and %d were cured", sum.ownHalts, sum.toldHalts, sum.serves, sum.nearLine, sum.cures)
+	if min(sum.ownHalts, sum.toldHalts, sum.nearLine, sum.serves, sum.cures) < int(*histories) {
 		t.Error("the histories are too tame")
 	}
 }

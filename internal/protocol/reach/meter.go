@@ -23,9 +23,8 @@ const (
 // Every try is of a uniformly chosen prefix, so remembered prefixes times the share of
 // tries that answer estimates the live ones, however many ghosts the memory holds.
 type Meter struct {
-	ticks [history]tally
-	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
-	sounded   [soundedTicks]tally
+	// sounded has the soundings' part of the ticks. Those up to the tick withdrawn no longer count.
+	ticks, sounded [history]tally
 	withdrawn int64
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
@@ -41,7 +40,7 @@ type Meter struct {
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
-	judged int64
+	judged                  int64
 	behindFloor, behindLine account
 
 	// live is the estimate, made among sampled prefixes.
@@ -85,18 +84,14 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	if !try.extra && !try.sounding {
 		try.nth = m.statements.draw(try.tick)
 	}
-	made := tally{tries: 1, tried: try.population}
-	if try.sounding {
-		made.unseated = 1
-	}
-	m.enter(try, made)
+	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
 }
 
 // enter adds to the tally of a try's tick.
 func (m *Meter) enter(try Try, t tally) {
 	*m.at(try.tick) = m.at(try.tick).plus(t, 1)
-	if try.sounding && try.tick > m.newest-soundedTicks {
+	if try.sounding {
 		*m.soundedAt(try.tick) = m.soundedAt(try.tick).plus(t, 1)
 	}
 }
@@ -142,13 +137,18 @@ func (m *Meter) runs(age int64) iter.Seq2[int64, tally] {
 
 // latest sums up to so many ticks of the tries that are at least age ticks old.
 func (m *Meter) latest(age, ticks int64) (run tally) {
-	for first, sum := range m.runs(age) {
-		if first <= m.newest-age-ticks {
-			break
-		}
-		run = sum
+	for t := max(m.newest-age-ticks+1, m.first()); t <= m.newest-age; t++ {
+		run = run.plus(*m.at(t), 1)
 	}
 	return run
+}
+
+// draws counts the tries for seats from a tick on.
+func (m *Meter) draws(first int64) (n float32) {
+	for t := max(first, m.first()); t <= m.newest; t++ {
+		n += m.at(t).tries - m.soundedAt(t).tries
+	}
+	return n
 }
 
 // since sums the tries from a tick on that are at least age ticks old.
@@ -165,5 +165,7 @@ func (m *Meter) moveTo(now time.Duration) {
 
 // first returns the earliest tick that is kept and counts.
 func (m *Meter) first() int64 { return max(m.oldest, m.newest-history+1) }
+
+func (m *Meter) soundedAt(tick int64) *tally { return &m.sounded[tick&(history-1)] }
 
 func (m *Meter) at(tick int64) *tally { return &m.ticks[tick&(history-1)] }

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -77,5 +78,16 @@ func TestNodeThatStopsJustUnderItsLineSeldomStartsAgain(t *testing.T) {
 	}
 	if starts > 2 {
 		t.Errorf("20 nodes start %d times in 10 minutes", starts)
+	}
+}
+
+// A proof once ruled out only 15/16 of the line, which is 65% of the network. Luck then started nodes at 67%, and a restart had no record of that.
+func TestNoNodeStartsJustUnderTheUnfairShare(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(120) {
+		size := []float64{120, 1000, 11_000}[seed%3]
+		r := newRig(t, seed, RightFloor(int(size)), size*(0.75+float64(seed%5)/6), math.Floor(0.679*size))
+		r.SetDrawn(1)
+		r.while(false, 3*time.Minute)
 	}
 }

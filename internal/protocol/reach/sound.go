@@ -15,8 +15,8 @@ const (
 	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
 	// and pays for its draws too. One that serves earns only servingEarns a second.
 	mostSaved      = 2400
-	mostToStop = 3600
- nearest = 0.975
+	mostToStop     = 3600
+	nearest        = 0.975
 	packetsPerDraw = 2
 	servingEarns   = 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
@@ -43,8 +43,6 @@ const (
 	hastyTries = 1500
 	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
 	fullLate, soundingBreak = 0.25, 30 * time.Second
-	// soundedTicks outlast every try that is not settled, even across a stall.
-	soundedTicks = 64
 )
 
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
@@ -142,7 +140,7 @@ func (g *Gate) isClose() bool {
 	run := m.latest(m.patience, hopeTicks)
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
-		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(proofOdds)
+		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
 	if risen, beyond := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds)); beyond > 0 && risen.live() > run.live() {
 		run = risen
@@ -182,5 +180,3 @@ func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	}
 	return wereOpen
 }
-
-func (m *Meter) soundedAt(tick int64) *tally { return &m.sounded[tick&(soundedTicks-1)] }

@@ -38,6 +38,8 @@ func TestSoundingsThatAreCalledOffCountForNothing(t *testing.T) {
 	r := newRig(t, 1, 1600, 2000, 2000)
 	r.until(true, time.Minute)
 	r.while(true, time.Minute)
+	r.roundTrip = 2 * time.Second
+	r.while(true, time.Minute)
 	before := r.Meter.latest(0, history)
 	var tries []Try
 	for range 300 {

@@ -102,7 +102,7 @@ func (g *Gate) listen() {
 
 // Heard records the size that a try's answer has stated, or zero, and whether it held a warning in place of that.
 func (g *Gate) Heard(try Try, size uint16, warning bool) {
-	if warning && g.Size.usual == 0 {
+	if g.noteSpeed(try); warning && g.Size.usual == 0 {
 		size = uint16(min(warnedTimes*try.population, math.MaxUint16))
 	}
 	if s := &g.Meter.statements; s.holds(try.nth) {

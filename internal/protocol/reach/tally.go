@@ -3,14 +3,11 @@ package reach
 import "math"
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-// Unseated counts the soundings among the tries, and early the answers that came within earlyAge.
-type tally struct{ tries, unseated, tried, answered, early float32 }
+// Early has the answers that came within earlyAge. With a fifth field the compiler would not keep it in registers.
+type tally struct{ tries, tried, answered, early float32 }
 
 func (t tally) plus(u tally, times float32) tally {
-	return tally{
-		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.early + times*u.early,
-	}
+	return tally{t.tries + times*u.tries, t.tried + times*u.tried, t.answered + times*u.answered, t.early + times*u.early}
 }
 
 // live is NaN if there are no tries, so that it is neither over nor under anything.
@@ -20,9 +17,6 @@ func (t tally) live() float64 { return float64(t.answered / t.tries) }
 func (t tally) variance() float64 {
 	return max(t.live()*(t.population()-t.live()), 0) / float64(t.tries)
 }
-
-// draws are the tries that were for seats.
-func (t tally) draws() float32 { return t.tries - t.unseated }
 
 // population is the mean size of the memory.
 func (t tally) population() float64 { return float64(t.tried / t.tries) }

@@ -32,8 +32,9 @@ const (
 	// No node may start under unfairShare, where attackers are due 14.7%, nor under nearMiss of its mark.
 	unfairShare, nearMiss = 0.68, 15.0 / 16
 
-	// A network at those depths falls short once in so many tries, or gives a proof. Each of 50,000 nodes tests every run of its tries.
-	shortfallOdds, proofOdds = 1e10, 3e7
+	// A network at those depths gives one run that falls short, or proves a mark, in about so many tries. Each of 50,000 nodes tests
+	// all of its runs. A wrong proof of the floor only takes a node that could be pressed for one that need not be.
+	shortfallOdds, lineOdds, floorOdds = 1e10, 1e9, 3e7
 	// The run must also lie on its own side of the mark: by 2.4 standard errors for a shortfall, and by one for a proof of the line.
 	shortfallSurprise, lineSurprise = 2.4 * 2.4 / 2, 1.0 / 2
 	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
@@ -86,7 +87,7 @@ func (g *Gate) judge() {
 	}
 	if found, short := m.findShortfall(line, behind, mayLack); short {
 		if g.Open() {
-			g.owed = owedPart * m.behindLine.answers
+			g.owed = owedPart * max(m.behindLine.answers, m.since(found.first, m.patience).lacks(g.lineWith(1)))
 		}
 		// A memory that is still too small says nothing against the tries so far.
 		if g.Open() || !found.ofMemory {
@@ -112,7 +113,7 @@ func (m *Meter) findShortfall(k mark, behind account, mayLack float64) (found fi
 	found = finding{first: behind.since, live: math.Floor(k.count)}
 	all := m.latest(m.patience, history)
 	for first, run := range m.runs(m.patience) {
-		if run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && run.rarity(m.usual(k, all.plus(run, -1))) >= math.Log(shortfallOdds) {
+		if run.live() < k.count && run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && run.rarity(m.usual(k, all.plus(run, -1))) >= math.Log(shortfallOdds) {
 			return finding{first: first, live: run.live()}, true
 		}
 		if first >= behind.since {
@@ -136,7 +137,7 @@ func (m *Meter) usual(k mark, before tally) float64 {
 
 // claim is what a proof must show: so many prefixes, and so many answers to spare. It must rule out a network that has only unfair.
 type claim struct {
-	needed, unfair, surprise, spare float64
+	needed, unfair, odds, surprise, spare float64
 	// lapped is the part of the prefixes that the tries go through in laps.
 	lapped float64
 	gives  verdict
@@ -145,8 +146,8 @@ type claim struct {
 // seekStart looks for a proof of the floor, or else of the line.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
-	return g.Meter.seekProof(claim{needed: floor, unfair: nearMiss * floor, gives: enough}, stock) ||
-		g.close && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
+	return g.Meter.seekProof(claim{needed: floor, unfair: nearMiss * floor, odds: floorOdds, gives: enough}, stock) ||
+		g.close && g.hasRoom() && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
 }
 
 func (t tally) proves(c claim) bool {
@@ -155,7 +156,7 @@ func (t tally) proves(c claim) bool {
 	}
 	// Laps leave less to luck, even if the tries are from two. Lost packets leave some.
 	luck := 1 - c.lapped*min(float64(t.tries)/t.population(), 1)/2
-	return t.plus(t, float32(1/luck-1)).rarity(c.unfair) >= math.Log(proofOdds) && max(t.surprise(c.needed), 0) >= c.surprise
+	return t.plus(t, float32(1/luck-1)).rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
 }
 
 // observe begins a step.

@@ -40,7 +40,7 @@ func TestLuckAmongGhostsDoesNotServe(t *testing.T) {
 func TestHandfulOfAnswersIsNoProof(t *testing.T) {
 	const population, tries = 100 * rightFloor, 40
 	lucky := tally{tries: tries, tried: tries * population, answered: 3 * population}
-	floor := claim{needed: rightFloor, unfair: nearMiss * rightFloor}
+	floor := claim{needed: rightFloor, unfair: nearMiss * rightFloor, odds: floorOdds}
 	if lucky.proves(floor) {
 		t.Error("3 answers, where 0.4 were due, are a proof")
 	}

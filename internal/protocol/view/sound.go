@@ -31,6 +31,7 @@ type soundings struct {
 // sound makes the soundings that the gate asks for.
 func (v *View) sound() {
 	all, now := &v.soundings, v.x.Now()
+	v.sounded.expire(now)
 	if v.x.Repeating() && v.gate.CallOffSoundings() {
 		all.open, v.calledOff = nil, now
 	}
@@ -44,7 +45,10 @@ func (v *View) sound() {
 	}
 	for ; n > 0 && v.memory.Len() > 0; n-- {
 		s := &sounding{attempt: attempt{hasty: v.hastens()}, alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
-		_, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
+		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
+		if len(v.sounded) < mostSounded {
+			v.sounded = append(v.sounded, p)
+		}
 		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, all.lap.whole/v.memory.Held())
 		all.open, all.last = append(all.open, s), now
 	}

@@ -59,7 +59,7 @@ func (v *View) hastens() bool { return v.gate.Hopeful() && !v.gate.Open() }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
 func (v *View) haste() float64 {
-	if v.gate.Crowded() {
+	if v.gate.Choked() && v.x.Repeating() {
 		return leastHaste
 	}
 	return leastHaste + v.x.Spare()*(hastyDraws-leastHaste)
@@ -100,7 +100,7 @@ func (v *View) sprint(seconds float64) float64 {
 	if v.Stock().Sized {
 		longest = longestSprint
 	}
-	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Crowded()
+	s.sprints = hope && s.sprinted+seconds <= longest.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
 	if !s.sprints {
 		return 0
 	}

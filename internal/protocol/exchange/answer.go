@@ -5,8 +5,8 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
-// maxBatches are open at once. Callers can bring about a dozen kinds of Answer at one address.
-const maxBatches = 16
+// maxBatches are open at once. Callers can bring about two dozen kinds of Answer at one address.
+const maxBatches = 32
 
 // answerer holds the challenges of a step, so that they share signatures.
 type answerer struct {
@@ -21,6 +21,7 @@ type batch struct {
 	callers [wire.MaxLeaves]prefix.Host
 	leaves  [wire.MaxLeaves]wire.Nonce
 	facts   [wire.MaxLeaves]wire.Facts
+	anchors [wire.MaxLeaves]wire.Nonce
 }
 
 type statement struct {
@@ -31,16 +32,18 @@ type statement struct {
 // Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
-	if x.keys.ring != nil && x.isOld() {
-		flags |= wire.Old
-	}
 	s := statement{p.Host, local, flags}
 	if x.answerUnsigned(from, &s, p) {
 		return
 	}
+	room := wire.Leaves(x.ServiceKey)
+	anchor, anchored := x.anchorFor(&s, p)
+	if anchored {
+		s.flags, room = s.flags|wire.Anchored, room/2
+	}
 	b := x.batchOf(s)
-	b.callers[b.count], b.leaves[b.count], b.facts[b.count] = from, p.Nonce, x.factsFor(p)
-	if b.count++; b.count == wire.Leaves(x.ServiceKey) {
+	b.callers[b.count], b.leaves[b.count], b.facts[b.count], b.anchors[b.count] = from, p.Nonce, x.factsFor(p), anchor
+	if b.count++; b.count == room {
 		x.answerBatch(b)
 	}
 }
@@ -69,7 +72,11 @@ func (x *Exchange) answerAll() {
 
 func (x *Exchange) answerBatch(b *batch) {
 	tree, answer := &x.answerer.tree, x.newAnswer(&b.statement)
-	tree.Build(b.leaves[:b.count])
+	if b.flags&wire.Anchored != 0 {
+		tree.Build(b.leaves[:b.count], b.anchors[:b.count]...)
+	} else {
+		tree.Build(b.leaves[:b.count])
+	}
 	for i, caller := range b.callers[:b.count] {
 		if tree.Address(&answer, i); i == 0 {
 			x.sign(&answer, b.target)

@@ -64,7 +64,7 @@ type Gate struct {
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
 	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, trusted: now, full: now, calm: now}
-	g.choke = choke{until: now, strained: now}
+	g.choke = choke{until: now}
 	g.Meter.moveTo(now)
 	g.Meter.barred = g.Meter.newest - 1
 	g.Meter.decide(undecided, g.Meter.newest)
@@ -101,6 +101,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.hopeful = g.Open() || g.close && g.spent < mostSaved || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
+	g.watchLink()
 
 	if recent := m.latest(m.patience, recentTicks); m.verdict == enough && recent.tries > 0 {
 		g.Size.see(elapsed, reading{recent.live(), recent.variance() * (recentTicks * tick).Seconds()})

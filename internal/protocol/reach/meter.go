@@ -25,7 +25,7 @@ const (
 type Meter struct {
 	// sounded has the soundings' part of the ticks. Those up to the tick withdrawn no longer count.
 	ticks, sounded [history]tally
-	withdrawn int64
+	withdrawn      int64
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -107,7 +107,7 @@ func (m *Meter) Answered(try Try) {
 		return
 	}
 	answer := tally{answered: try.population}
-	if m.newest-try.tick < earlyAge {
+	if m.newest-try.tick <= usualAnswer {
 		answer.early = try.population
 	}
 	m.enter(try, answer)

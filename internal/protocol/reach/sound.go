@@ -14,10 +14,8 @@ import (
 const (
 	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
 	// and pays for its draws too. One that serves earns only servingEarns a second.
-	mostSaved      = 2400
-	mostToStop     = 3600
-	nearest        = 0.975
-	packetsPerDraw = 2
+	mostSaved      = 3600
+	packetsPerDraw = 1.5
 	servingEarns   = 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
 	soundingCost, keptForDraws = 1.6, 200
@@ -31,9 +29,11 @@ const (
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
 	// shortfallOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
+	// No more soundings are made than would show a count of nearest times a mark.
+	nearest = 0.975
 	// A change is sought among the latest changeTicks. The tries before those show what the node has been used to.
 	changeTicks = 80
-	// Most answers come within earlyAge ticks, so those foretell the rest.
+	// At earlyAge ticks a try has any early answer, which foretells the rest.
 	earlyAge = 6
 	// A tick that has lacked silentLack answers and has had none is silent.
 	silentLack = 3
@@ -55,11 +55,11 @@ func (g *Gate) Spend(sounded, drawn int) {
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	saved, earns, pace, urgency, wanted := float64(mostSaved-keptForDraws), packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
+	earns, pace, urgency, wanted := packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
 	switch {
 	case g.Open():
 		pace = g.soundingPace()
-		saved, earns = mostToStop, servingEarns/pace
+		earns = servingEarns / pace
 		urgency, wanted = g.doubt()
 	case g.close:
 		urgency = 2
@@ -71,7 +71,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	g.spent, g.soundings = max(0, g.spent-earns*elapsed.Seconds()), 0
 	if !g.Choked() && g.advanced >= g.calm {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(saved-g.spent)/soundingCost, wanted), 0))
+		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(mostSaved-keptForDraws-g.spent)/soundingCost, wanted), 0))
 	}
 }
 
@@ -104,25 +104,27 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostToStop, 2)
+	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostSaved, 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
 	if before.tries > 0 {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.
 		top.borne = g.Needed() * (1 - attackerShare) / FloorShare
 	}
 	run, beyond := m.change(m.usual(top, before), -1, least)
-	for _, k := range marks {
+	for i, k := range marks {
 		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
 		if run.live() < k.count {
 			likely = max(likely, min(run.live(), nearest*k.count))
-		} else if !(run.surprise(k.count) < clearSurprise) {
+		} else if i > 0 || !(run.surprise(k.count) < clearSurprise) {
 			continue
 		}
 		one := tally{tries: 1, tried: float32(run.population()), answered: float32(likely)}
 		wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
 	}
-	g.doubts = beyond > 0
-	return min(1+2*beyond, mostUrgent), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
+	if g.doubts = run.live() < marks[0].borne && g.advanced >= g.calm; g.doubts {
+		urgency = min(1+2*beyond, mostUrgent)
+	}
+	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
 }
 
 // Doubts reports whether a node that serves may be about to fall short. Each step that it is late to notice a cut gives attackers seats.
@@ -142,10 +144,9 @@ func (g *Gate) isClose() bool {
 	suffices := func(t tally) bool {
 		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
-	if risen, beyond := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds)); beyond > 0 && risen.live() > run.live() {
-		run = risen
-	}
-	return run.tries >= hopeTries && !run.liesUnder(line, clearSurprise) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
+	risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds))
+	hope := func(t tally) bool { return t.tries >= hopeTries && !t.liesUnder(line, clearSurprise) }
+	return (hope(run) || hope(risen)) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.

@@ -3,7 +3,7 @@ package reach
 import "math"
 
 // tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-// Early has the answers that came within earlyAge. With a fifth field the compiler would not keep it in registers.
+// Early has the answers that came within usualAnswer, and so before any repeat. With a fifth field the compiler would not keep it in registers.
 type tally struct{ tries, tried, answered, early float32 }
 
 func (t tally) plus(u tally, times float32) tally {

@@ -37,6 +37,8 @@ const (
 	shortfallOdds, lineOdds, floorOdds = 1e10, 1e9, 3e7
 	// The run must also lie on its own side of the mark: by 2.4 standard errors for a shortfall, and by one for a proof of the line.
 	shortfallSurprise, lineSurprise = 2.4 * 2.4 / 2, 1.0 / 2
+	// Laps take luck out of a count, but lost packets leave leastLuck of it.
+	leastLuck = 0.25
 	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
 	fewestLacked = 8
 
@@ -44,7 +46,7 @@ const (
 	// of a point on the attackers' share. A pressed node may lack more, by the root of its draws, which costs the same part of its margin.
 	allowance = 48
 	// Just under the line, luck would give a proof every few minutes, and short spells of serving are less fair.
-	// So a proof of the line must also make up owedPart of what the node had lacked when it stopped.
+	// So after a stop there, a proof of the line must also have owedPart of the allowance to spare.
 	owedPart = 0.75
 )
 
@@ -87,7 +89,10 @@ func (g *Gate) judge() {
 	}
 	if found, short := m.findShortfall(line, behind, mayLack); short {
 		if g.Open() {
-			g.owed = owedPart * max(m.behindLine.answers, m.since(found.first, m.patience).lacks(g.lineWith(1)))
+			g.owed = 0
+		}
+		if line != floor && found.live >= nearMiss*line.count {
+			g.owed = owedPart * mayLack
 		}
 		// A memory that is still too small says nothing against the tries so far.
 		if g.Open() || !found.ofMemory {
@@ -154,9 +159,11 @@ func (t tally) proves(c claim) bool {
 	if -t.lacks(c.needed) < c.spare {
 		return false
 	}
-	// Laps leave less to luck, even if the tries are from two. Lost packets leave some.
-	luck := 1 - c.lapped*min(float64(t.tries)/t.population(), 1)/2
-	return t.plus(t, float32(1/luck-1)).rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
+	// Tries in laps say as much as more independent ones would. They say least if they are the halves of two.
+	laps := float64(t.tries) / t.population()
+	luck := 1 - c.lapped*(1-max(1-laps/2, min(1/laps/2, 0.5), leastLuck))
+	t = t.plus(t, float32(1/luck-1))
+	return t.rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
 }
 
 // observe begins a step.

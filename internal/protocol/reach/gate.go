@@ -98,7 +98,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	m.estimate(g.Needed())
 	g.close = g.isClose()
 	g.planSoundings(elapsed)
-	g.hopeful = g.Open() || g.close && g.spent < mostSaved || m.seemsEnough(g.Needed())
+	g.hopeful = g.Open() || g.close && g.spent < g.budget() || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 	g.watchLink()

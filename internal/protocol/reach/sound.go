@@ -12,11 +12,10 @@ import (
 // to a proof. All nodes are in doubt together, so one budget of packets pays for every sounding.
 
 const (
-	// The budget holds mostSaved packets. A node that refuses earns packetsPerDraw for each draw that it would make if pressed,
-	// and pays for its draws too. One that serves earns only servingEarns a second.
-	mostSaved      = 3600
-	packetsPerDraw = 1.5
-	servingEarns   = 4
+	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds those of savedSeconds.
+	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 30
+	// A node that refuses earns refusingEarns of them, and pays for its draws too. One that serves earns only servingEarns a second.
+	refusingEarns, servingEarns = 0.6, 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
 	soundingCost, keptForDraws = 1.6, 200
 
@@ -45,17 +44,26 @@ const (
 	fullLate, soundingBreak = 0.25, 30 * time.Second
 )
 
+func (g *Gate) mostPackets() float64 {
+	if g.Size.known() <= fewPrefixes {
+		return mostPackets / 2
+	}
+	return mostPackets
+}
+
+func (g *Gate) budget() float64 { return savedSeconds * g.mostPackets() }
+
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
 func (g *Gate) Spend(sounded, drawn int) {
 	if g.Open() {
 		g.spent += float64(sounded) / g.soundingPace()
 	} else {
-		g.spent = min(g.spent+float64(sounded+drawn), mostSaved+keptForDraws)
+		g.spent = min(g.spent+float64(sounded+drawn), g.budget()+keptForDraws)
 	}
 }
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
-	earns, pace, urgency, wanted := packetsPerDraw*g.laps().draws(), 1.0, 0.0, math.Inf(1)
+	earns, pace, urgency, wanted := refusingEarns*g.mostPackets(), 1.0, 0.0, math.Inf(1)
 	switch {
 	case g.Open():
 		pace = g.soundingPace()
@@ -71,7 +79,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	g.spent, g.soundings = max(0, g.spent-earns*elapsed.Seconds()), 0
 	if !g.Choked() && g.advanced >= g.calm {
 		seconds := min(g.advanced.Truncate(soundingBeat)-(g.advanced-elapsed).Truncate(soundingBeat), time.Second).Seconds()
-		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(mostSaved-keptForDraws-g.spent)/soundingCost, wanted), 0))
+		g.soundings = int(max(min(pace*urgency*soundingsPerSecond*seconds, pace*(g.budget()-keptForDraws-g.spent)/soundingCost, wanted), 0))
 	}
 }
 
@@ -104,7 +112,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/mostSaved, 2)
+	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/g.budget(), 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
 	if before.tries > 0 {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.

@@ -9,8 +9,10 @@ import "time"
 const (
 	// The signs are sought among the tries of recentTicks that have had repeatTicks for their repeats, if there are strainedTries.
 	repeatTicks, strainedTries = 10, 100
-	// Over fullShare of the answers must be late, which attackers are too few for. It takes more on a slow link, as about farAnswers show.
-	fullShare, farAnswers = 0.2, 64
+	// Over fullShare of the answers must be late, which attackers are too few for.
+	fullShare = 0.2
+	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
+	mostFar, farAnswers = 0.4, 64
 	// A table stays full for minutes, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.
@@ -40,7 +42,7 @@ func (g *Gate) noteSpeed(try Try) {
 func (g *Gate) watchLink() {
 	c, now, run := &g.choke, g.advanced, g.Meter.latest(repeatTicks, recentTicks)
 	c.strained = g.Meter.latest(0, repeatTicks+recentTicks).tries >= 2*strainedTries
-	c.overloaded = run.tries >= strainedTries && float64(run.early/run.answered) < (1-fullShare)*(1-c.far*c.far)
+	c.overloaded = run.tries >= strainedTries && run.early < (1-fullShare)*run.answered && c.far < mostFar
 	if !g.Pressed() {
 		c.unpressed = now
 	}

@@ -3,16 +3,16 @@
 // Draws are uniform over the prefixes in the memory, so attackers in A prefixes get A/live of the draws that are
 // answered, whatever else they do. A node can only estimate live. It holds its draws to two marks, the floor and the line:
 //
-//	A node refuses until its latest draws prove that a mark is met, and then deals only from those
-//	draws and later ones. It is pressed once its draws, over any span, have had 48 fewer answers
-//	than the floor would have given. It stops once they lack about twice as many for the line.
-//	Draws that disprove a mark have the same effect sooner.
+//	A run of the latest tries shows on which side of a mark the node is, if it lies on that side and rules out, at long odds,
+//	a network a few points to the other. A node refuses until a run shows that it meets a mark, and then deals only from those
+//	draws and later ones. It is pressed when a run shows it under the floor, and stops when one shows it under the line. The same
+//	happens once its draws have lacked 48 answers for the floor, or about twice as many for the line, over any span.
 //
 // So a node may serve for a while under its line: for seconds after a deep cut, and for minutes at 99% of it. What the rule
 // bounds is the harm. Over any span that it serves, attackers get on average at most A/line of the draws, and the same
-// share of those that it may lack and of those that are still open: the last 4 seconds, or 6 on a slow link.
+// share of those that it may lack and of those of the last 6 seconds, or 8 on a slow link.
 //
-// line.go derives the marks, verdict.go and first.go have the start, stop.go the stop, and sound.go the tries that speed both.
+// line.go derives the marks, verdict.go has the rule, first.go what a start needs besides, and sound.go the tries that speed both.
 //
 // [Meter] keeps the draws and [Size] the requirement. Seeds and lists can only make a node wait.
 // Only a size that the node or its peers have seen moves the requirement, and only to over the floor.
@@ -56,7 +56,7 @@ type Gate struct {
 	// calm is the end of a break from them.
 	calm time.Duration
 	// These are as in their methods.
-	hopeful, close, doubts bool
+	hopeful, close bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }
@@ -96,7 +96,6 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())
-	g.close = g.isClose()
 	g.planSoundings(elapsed)
 	g.hopeful = g.Open() || g.close && g.spent < g.budget() || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
@@ -127,6 +126,9 @@ func (g *Gate) Hopeful() bool { return g.hopeful }
 func (g *Gate) HopedShare() float64 {
 	return max(g.Meter.Share(), min(g.neededToStart()/g.Meter.population, 1))
 }
+
+// Wary reports whether the node is on probation. Cuts may then be timed to its start, and each step that it is late to notice one gives attackers seats.
+func (g *Gate) Wary() bool { return g.Open() && g.advanced < g.trusted }
 
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToStart() }

@@ -36,8 +36,8 @@ const (
 	earlyAge = 6
 	// A tick that has lacked silentLack answers and has had none is silent.
 	silentLack = 3
-	// Doubt ends when the tries lie 1.5 standard errors on the other side of the mark. For a start those are the tries of hopeTicks.
-	clearSurprise, hopeTicks = 1.5 * 1.5 / 2, 60
+	// Doubt ends when the tries lie 1.5 standard errors on the other side of the mark.
+	clearSurprise = 1.5 * 1.5 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
 	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
@@ -64,15 +64,15 @@ func (g *Gate) Spend(sounded, drawn int) {
 
 func (g *Gate) planSoundings(elapsed time.Duration) {
 	earns, pace, urgency, wanted := refusingEarns*g.mostPackets(), 1.0, 0.0, math.Inf(1)
-	switch {
-	case g.Open():
+	if g.Open() {
 		pace = g.soundingPace()
 		earns = servingEarns / pace
 		urgency, wanted = g.doubt()
-	case g.close:
-		urgency = 2
+	} else {
+		urgency = g.hope()
 	}
-	if g.advanced < g.full {
+	g.close = !g.Open() && urgency > 0
+	if g.Open() && g.advanced < g.full {
 		// A link that they have filled may still have room for fewer.
 		urgency = min(urgency, 0.5)
 	}
@@ -83,15 +83,9 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	}
 }
 
-// change applies the test of a shortfall to the open tries, by their early answers. It returns the latest run that is rarest for a count,
-// on the side of it that the sign gives, and by how much that is rarer than least. It returns no run if none is.
-func (m *Meter) change(count, sign, least float64) (rarest tally, beyond float64) {
-	age, late := int64(earlyAge), float32(1)
-	if settled := m.latest(m.patience, history); m.patience == slowPatience {
-		age = slowPatience
-	} else if settled.early > 0 {
-		late = settled.answered / settled.early
-	}
+// change returns the latest run of tries that is rarest for a count, on the side of it that the sign gives, and by how much that is
+// rarer than least. It returns no run if none is. The tries are age ticks old or more, and are taken to get late times their early answers.
+func (m *Meter) change(count, sign, least float64, age int64, late float32) (rarest tally, beyond float64) {
 	var run tally
 	for first := m.newest - age; first > m.newest-changeTicks && first >= m.first(); first-- {
 		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
@@ -118,7 +112,13 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.
 		top.borne = g.Needed() * (1 - attackerShare) / FloorShare
 	}
-	run, beyond := m.change(m.usual(top, before), -1, least)
+	age, late := int64(earlyAge), float32(1)
+	if settled := m.latest(m.patience, history); m.patience == slowPatience {
+		age = slowPatience
+	} else if settled.early > 0 {
+		late = settled.answered / settled.early
+	}
+	run, beyond := m.change(m.usual(top, before), -1, least, age, late)
 	for i, k := range marks {
 		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
 		if run.live() < k.count {
@@ -129,32 +129,37 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 		one := tally{tries: 1, tried: float32(run.population()), answered: float32(likely)}
 		wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
 	}
-	if g.doubts = run.live() < marks[0].borne && g.advanced >= g.calm; g.doubts {
+	if run.live() < marks[0].borne {
 		urgency = min(1+2*beyond, mostUrgent)
 	}
-	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, earlyAge).tries)
+	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, age).tries)
 }
-
-// Doubts reports whether a node that serves may be about to fall short. Each step that it is late to notice a cut gives attackers seats.
-func (g *Gate) Doubts() bool { return g.doubts && g.Open() }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
 func (g *Gate) Close() bool { return g.close }
 
-// isClose rests only on the latest tries, so it plays no part how long a fault has lasted, or how often it has come.
-func (g *Gate) isClose() bool {
+// hope returns how urgent soundings are at a node that refuses, or zero. It rests only on
+// the latest tries, so it plays no part how long a fault has lasted, or how often it has come.
+func (g *Gate) hope() (urgency float64) {
 	m, line := &g.Meter, g.neededToStart()
-	if g.Open() || line >= g.Needed() || line > m.population {
-		return false
+	if line >= g.Needed() || line > m.population {
+		return 0
 	}
-	run := m.latest(m.patience, hopeTicks)
+	run := m.latest(m.patience, changeTicks)
+	if risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds), m.patience, 1); risen.tries >= hopeTries && risen.live() > run.live() {
+		run = risen
+	}
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
 		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
-	risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds))
-	hope := func(t tally) bool { return t.tries >= hopeTries && !t.liesUnder(line, clearSurprise) }
-	return (hope(run) || hope(risen)) && !suffices(run) && !suffices(m.last(2*hopeTries, hopeAge))
+	switch {
+	case run.tries < hopeTries || run.liesUnder(line, clearSurprise) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):
+		return 0
+	case run.live() < line:
+		return 1
+	}
+	return 2
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.

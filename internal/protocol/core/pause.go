@@ -22,7 +22,7 @@ func (c *Core) Pause() time.Duration {
 	rests := c.gate.Open() || c.gate.CutOff() && !c.learn.Joining()
 	// A rest's worth of hasty draws is more than a thin link's queue holds.
 	cramped := c.x.Now() < c.crampedUntil
-	if rests && !cramped && !c.gate.Wary() && !c.view.Sprinting() && c.view.Pause(Rest) >= Rest {
+	if rests && !cramped && !c.view.Sprinting() && c.view.Pause(Rest) >= Rest {
 		return Rest
 	}
 	return min(Step, c.view.Pause(Rest))

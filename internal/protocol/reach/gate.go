@@ -127,9 +127,6 @@ func (g *Gate) HopedShare() float64 {
 	return max(g.Meter.Share(), min(g.neededToStart()/g.Meter.population, 1))
 }
 
-// Wary reports whether the node is on probation. Cuts may then be timed to its start, and each step that it is late to notice one gives attackers seats.
-func (g *Gate) Wary() bool { return g.Open() && g.advanced < g.trusted }
-
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToStart() }
 

@@ -114,7 +114,7 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 		n.Size.SetFloors(h.file)
 	}
 	seconds := (h.now - n.stepped).Seconds()
-	if rests := n.Open() && !n.Pressed() && !n.Wary() || n.CutOff() && !n.Hopeful(); rests && h.now-n.stepped < restSteps*step {
+	if rests := n.Open() && !n.Pressed() || n.CutOff() && !n.Hopeful(); rests && h.now-n.stepped < restSteps*step {
 		return
 	}
 	n.stepped, n.answers = h.now, slices.DeleteFunc(n.answers, func(a answer) bool {

@@ -54,9 +54,8 @@ type Gate struct {
 	soundings int
 	spent     float64
 	// calm is the end of a break from them.
-	calm time.Duration
-	// These are as in their methods.
-	hopeful, close bool
+	calm    time.Duration
+	hopeful bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }
@@ -97,7 +96,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.aim(elapsed)
 	m.estimate(g.Needed())
 	g.planSoundings(elapsed)
-	g.hopeful = g.Open() || g.close && g.spent < g.budget() || m.seemsEnough(g.Needed())
+	g.hopeful = g.Open() || g.Close() && g.spent < g.budget() || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
 	g.cutOff = !g.Open() && (g.cutOff || fallsShort)
 	g.watchLink()

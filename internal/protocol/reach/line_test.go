@@ -35,6 +35,7 @@ func TestLineUnderACountedSizeIsNotTooLow(t *testing.T) {
 	const size = 2000
 	for _, population := range []float64{size, 1.05 * size, 1.5 * size, 2.5 * size} {
 		for _, counted := range []time.Duration{time.Minute, 3 * time.Minute} {
+			high := 0
 			for seed := range uint64(20) {
 				r := newRig(t, seed, RightFloor(size/2), population, size)
 				r.Size.share = FloorShare
@@ -42,9 +43,15 @@ func TestLineUnderACountedSizeIsNotTooLow(t *testing.T) {
 				r.until(true, time.Minute)
 				r.while(true, counted)
 				right := laps{size: size}
-				if line := r.lineWith(1) / size; line < right.leastReach(right.draws())-0.004 || r.laps().size > size*8/7 {
+				if line := r.lineWith(1) / size; line < right.leastReach(right.draws())-0.004 || r.laps().size > size*6/5 {
 					t.Errorf("after %v among %v, seed %d has its line at %.3f", counted, population, seed, line)
 				}
+				if r.laps().size > size*1.1 {
+					high++
+				}
+			}
+			if high > 3 {
+				t.Errorf("after %v among %v, %d nodes go by a tenth too much", counted, population, high)
 			}
 		}
 	}

@@ -26,6 +26,9 @@ type Meter struct {
 	// sounded has the soundings' part of the ticks. Those up to the tick withdrawn no longer count.
 	ticks, sounded [history]tally
 	withdrawn      int64
+	// lapped counts those that were made in laps for a start, as all are while close is set: see Gate.Close.
+	lapped [history]float32
+	close  bool
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -83,6 +86,9 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	}
 	if !try.extra && !try.sounding {
 		try.nth = m.statements.draw(try.tick)
+	}
+	if m.close {
+		m.lapped[try.tick&(history-1)]++
 	}
 	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
@@ -158,7 +164,7 @@ func (m *Meter) since(first, age int64) tally { return m.latest(age, m.newest-ag
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t), *m.soundedAt(t) = tally{}, tally{}
+		*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
 	}
 	m.newest = newest
 }

@@ -71,7 +71,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	} else {
 		urgency = g.hope()
 	}
-	g.close = !g.Open() && urgency > 0
+	g.Meter.close = !g.Open() && urgency > 0
 	if g.Open() && g.advanced < g.full {
 		// A link that they have filled may still have room for fewer.
 		urgency = min(urgency, 0.5)
@@ -136,7 +136,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
-func (g *Gate) Close() bool { return g.close }
+func (g *Gate) Close() bool { return g.Meter.close }
 
 // hope returns how urgent soundings are at a node that refuses, or zero. It rests only on
 // the latest tries, so it plays no part how long a fault has lasted, or how often it has come.

@@ -143,25 +143,26 @@ func (m *Meter) usual(k mark, before tally) float64 {
 // claim is what a proof must show: so many prefixes, and so many answers to spare. It must rule out a network that has only unfair.
 type claim struct {
 	needed, unfair, odds, surprise, spare float64
-	// lapped is the part of the prefixes that the tries go through in laps.
-	lapped float64
-	gives  verdict
+	// even is the part of the prefixes that have one turn in each lap.
+	even  float64
+	gives verdict
 }
 
 // seekStart looks for a proof of the floor, or else of the line.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
 	return g.Meter.seekProof(claim{needed: floor, unfair: nearMiss * floor, odds: floorOdds, gives: enough}, stock) ||
-		g.close && g.hasRoom() && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
+		g.Close() && g.hasRoom() && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
 }
 
-func (t tally) proves(c claim) bool {
+// proves is told how many of the tries were made in laps.
+func (t tally) proves(c claim, lapped float64) bool {
 	if -t.lacks(c.needed) < c.spare {
 		return false
 	}
 	// Tries in laps say as much as more independent ones would. They say least if they are the halves of two.
-	laps := float64(t.tries) / t.population()
-	luck := 1 - c.lapped*(1-max(1-laps/2, min(1/laps/2, 0.5), leastLuck))
+	laps := lapped / t.population()
+	luck := 1 - c.even*lapped/float64(t.tries)*(1-max(1-laps/2, min(1/laps/2, 0.5), leastLuck))
 	t = t.plus(t, float32(1/luck-1))
 	return t.rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
 }

@@ -320,9 +320,8 @@ func TestNodeKeepsToItsPacketsAtAnyDepth(t *testing.T) {
 				o.packets = 0
 				o.during(5 * time.Minute)
 				switch sent := o.packets / 300; {
-				case prefixes == 2000 && depth < 50 && sent <= 1.25*most:
-					// At 33% it sends about 100.
-					knownbug.Shows(t, "loud-in-a-loss", sent > most || depth == 33, "it sends %.0f packets a second", sent)
+				case prefixes == 2000 && depth < 30 && sent <= 1.25*most:
+					knownbug.Shows(t, "loud-in-a-loss", sent > most, "it sends %.0f packets a second", sent)
 				case sent > most:
 					t.Errorf("it sends %.0f packets a second", sent)
 				}

@@ -26,8 +26,10 @@ const (
 	// Among the dead a node that serves makes up to fastestPace times as many, for the same part of its budget.
 	fastestPace = 4
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
-	// shortfallOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
+	// changeOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
+	// It makes spareSoundings times as many as would settle it on average.
+	spareSoundings = 1.25
 	// No more soundings are made than would show a count of nearest times a mark.
 	nearest = 0.975
 	// A change is sought among the latest changeTicks. The tries before those show what the node has been used to.
@@ -106,11 +108,11 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(shortfallOdds/leastOdds)*math.Pow(g.spent/g.budget(), 2)
+	least := math.Log(leastOdds) + math.Log(changeOdds/leastOdds)*math.Pow(g.spent/g.budget(), 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
-	if before.tries > 0 {
+	if top.most = top.borne; before.tries > 0 {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.
-		top.borne = g.Needed() * (1 - attackerShare) / FloorShare
+		top.most = min(g.Needed()*(1-attackerShare)/FloorShare, (top.count+m.population)/2)
 	}
 	age, late := int64(earlyAge), float32(1)
 	if settled := m.latest(m.patience, history); m.patience == slowPatience {
@@ -118,7 +120,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	} else if settled.early > 0 {
 		late = settled.answered / settled.early
 	}
-	run, beyond := m.change(m.usual(top, before), -1, least, age, late)
+	run, beyond := m.change(top.usual(before), -1, least, age, late)
 	for i, k := range marks {
 		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
 		if run.live() < k.count {
@@ -126,8 +128,10 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 		} else if i > 0 || !(run.surprise(k.count) < clearSurprise) {
 			continue
 		}
-		one := tally{tries: 1, tried: float32(run.population()), answered: float32(likely)}
-		wanted = max(wanted, math.Log(shortfallOdds/100)/one.surprise(m.usual(k, before)))
+		// A typical run's odds grow with its tries.
+		const tries = 500
+		typical := tally{tries: tries, tried: float32(tries * run.population()), answered: float32(tries * likely)}
+		wanted = max(wanted, spareSoundings*tries/k.ruledOut(typical, before))
 	}
 	if run.live() < marks[0].borne {
 		urgency = min(1+2*beyond, mostUrgent)

@@ -32,11 +32,12 @@ const (
 	// No node may start under unfairShare, where attackers are due 14.7%, nor under nearMiss of its mark.
 	unfairShare, nearMiss = 0.68, 15.0 / 16
 
-	// A network at those depths gives one run that falls short, or proves a mark, in about so many tries. Each of 50,000 nodes tests
-	// all of its runs. A wrong proof of the floor only takes a node that could be pressed for one that need not be.
-	shortfallOdds, lineOdds, floorOdds = 1e10, 1e9, 3e7
-	// The run must also lie on its own side of the mark: by 2.4 standard errors for a shortfall, and by one for a proof of the line.
-	shortfallSurprise, lineSurprise = 2.4 * 2.4 / 2, 1.0 / 2
+	// Each of 50,000 nodes tests all runs of its tries. So a shortfall must be a change that chance gives once in changeOdds tries,
+	// and that a network at those depths gives after one in borneOdds changes. They give a proof once in lineOdds or floorOdds tries.
+	// A wrong proof of the floor only takes a node that could be pressed for one that need not be.
+	changeOdds, borneOdds, lineOdds, floorOdds = 1e10, 1e6, 1e9, 3e7
+	// The run must also lie on its own side of the mark: by 2.5 standard errors for a shortfall, and by one for a proof of the line.
+	shortfallSurprise, lineSurprise = 2.5 * 2.5 / 2, 1.0 / 2
 	// Laps take luck out of a count, but lost packets leave leastLuck of it.
 	leastLuck = 0.25
 	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
@@ -51,9 +52,14 @@ const (
 )
 
 // A mark is a count of live prefixes that tries are held to. A network that has borne must not fall short of it.
-type mark struct{ count, borne float64 }
+// A node is taken to be used to no more than most, so a moment's silence is no change.
+type mark struct{ count, borne, most float64 }
 
-func (g *Gate) floor() mark { return mark{g.Needed(), g.Needed() * unpressedShare / FloorShare} }
+func (g *Gate) floor() mark {
+	// A memory with little to spare would otherwise be expected never to miss.
+	borne := min(g.Needed()*unpressedShare/FloorShare, (g.Needed()+g.Meter.population)/2)
+	return mark{g.Needed(), borne, borne}
+}
 
 // line returns the mark under which a node does not serve.
 func (g *Gate) line() mark {
@@ -61,7 +67,8 @@ func (g *Gate) line() mark {
 	if !g.Pressed() && (!g.Open() || g.advanced < g.trusted || g.lineWith(g.need.drawn) >= g.Needed()) {
 		return g.floor()
 	}
-	return mark{line, max(line, borneShare*g.Size.known())}
+	halfway := (line + g.Meter.population) / 2
+	return mark{line, min(max(line, borneShare*g.Size.known()), halfway), min(g.Needed()*unpressedShare/FloorShare, halfway)}
 }
 
 // threshold lies between the whole numbers that do and do not meet a requirement.
@@ -118,7 +125,7 @@ func (m *Meter) findShortfall(k mark, behind account, mayLack float64) (found fi
 	found = finding{first: behind.since, live: math.Floor(k.count)}
 	all := m.latest(m.patience, history)
 	for first, run := range m.runs(m.patience) {
-		if run.live() < k.count && run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && run.rarity(m.usual(k, all.plus(run, -1))) >= math.Log(shortfallOdds) {
+		if run.live() < k.count && run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && k.ruledOut(run, all.plus(run, -1)) >= 1 {
 			return finding{first: first, live: run.live()}, true
 		}
 		if first >= behind.since {
@@ -129,15 +136,18 @@ func (m *Meter) findShortfall(k mark, behind account, mayLack float64) (found fi
 	return found, behind.answers > mayLack
 }
 
-// usual returns the count that a shortfall from a mark must rule out. It is the borne one, unless
-// the node is used to less. One that serves nearer to its mark would otherwise soon stop by chance.
-func (m *Meter) usual(k mark, before tally) float64 {
-	// A memory with little to spare would otherwise be expected never to miss.
-	usual := min(k.borne, (k.count+m.population)/2)
-	if before.live() < usual {
+// ruledOut returns the part of the odds for a shortfall that a run has, after some tries before it.
+func (k mark) ruledOut(run, before tally) float64 {
+	usual := k.usual(before)
+	return min(run.surprise(usual)/math.Log(changeOdds/float64(run.tries)), run.surprise(min(usual, k.borne))/math.Log(borneOdds))
+}
+
+// usual returns the count that a node is used to. One that serves near its mark would soon stop by chance if it took more.
+func (k mark) usual(before tally) float64 {
+	if before.live() < k.most {
 		return max(before.live(), k.count)
 	}
-	return usual
+	return k.most
 }
 
 // claim is what a proof must show: so many prefixes, and so many answers to spare. It must rule out a network that has only unfair.

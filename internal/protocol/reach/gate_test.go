@@ -14,7 +14,7 @@ const (
 )
 
 // usualStock is that of the usual view.
-var usualStock = Stock{Draws: 367, Slots: 420, Keeps: 23500 * time.Millisecond}
+var usualStock = Stock{Draws: 367, Keeps: 23500 * time.Millisecond}
 
 // urn gives each of a memory's prefixes one turn in a lap. It holds their ranks, as parts of the memory.
 type urn []float64

@@ -28,6 +28,8 @@ const (
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
 	// changeOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
+	// Hope begins with a rise that it gives once in riseOdds, which is hours at a node that refuses.
+	riseOdds = 1e5
 	// It makes spareSoundings times as many as would settle it on average.
 	spareSoundings = 1.25
 	// No more soundings are made than would show a count of nearest times a mark.
@@ -150,7 +152,7 @@ func (g *Gate) hope() (urgency float64) {
 		return 0
 	}
 	run := m.latest(m.patience, changeTicks)
-	if risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(leastOdds), m.patience, 1); risen.tries >= hopeTries && risen.live() > run.live() {
+	if risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(riseOdds), m.patience, 1); risen.tries >= hopeTries && risen.live() > run.live() {
 		run = risen
 	}
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.

@@ -41,9 +41,8 @@ type Gate struct {
 
 	// advanced is the last step.
 	advanced time.Duration
-	// trusted is when its probation ends, and owed how many answers a proof of its line must have to spare.
+	// trusted is when its probation ends.
 	trusted time.Duration
-	owed    float64
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// A node makes no start under its floor until learning, since it may not yet know the whole network.

@@ -45,6 +45,8 @@ type Meter struct {
 	// judged is the latest tick that was settled at the verdict.
 	judged                  int64
 	behindFloor, behindLine account
+	// owed is how many answers the tries have yet to gain on the line, for a start under the floor.
+	owed float64
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64

@@ -13,13 +13,13 @@ import (
 
 const (
 	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds those of savedSeconds.
-	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 30
+	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 45
 	// A node that refuses earns refusingEarns of them, and pays for its draws too. One that serves earns only servingEarns a second.
-	refusingEarns, servingEarns = 0.6, 4
+	refusingEarns, servingEarns = 0.45, 4
 	// A sounding takes about soundingCost packets. None is made of the last keptForDraws, which a first view needs.
 	soundingCost, keptForDraws = 1.6, 200
 
-	// A node makes soundingsPerSecond, twice as many once a start is likely, and up to mostUrgent times as many as a shortfall becomes so.
+	// A node makes soundingsPerSecond, three times as many once a start is likely, and up to mostUrgent times as many as a shortfall becomes so.
 	soundingsPerSecond, mostUrgent = 80, 6
 	// They fall due once in soundingBeat, since a flood makes steps too short for even one.
 	soundingBeat = 50 * time.Millisecond
@@ -28,8 +28,8 @@ const (
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
 	// changeOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
-	// Hope begins with a rise that it gives once in riseOdds, which is hours at a node that refuses.
-	riseOdds = 1e5
+	// Hope begins with a rise that it gives once in riseOdds, which is a quarter of an hour at a node that refuses.
+	riseOdds = 1e4
 	// It makes spareSoundings times as many as would settle it on average.
 	spareSoundings = 1.25
 	// No more soundings are made than would show a count of nearest times a mark.
@@ -40,8 +40,8 @@ const (
 	earlyAge = 6
 	// A tick that has lacked silentLack answers and has had none is silent.
 	silentLack = 3
-	// Doubt ends when the tries lie 1.5 standard errors on the other side of the mark.
-	clearSurprise = 1.5 * 1.5 / 2
+	// Doubt ends when the tries lie 1.5 standard errors over the line, and hope when they lie 2 under it.
+	clearSurprise, vainSurprise = 1.5 * 1.5 / 2, 2.0 * 2.0 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
 	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
@@ -87,20 +87,32 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	}
 }
 
-// change returns the latest run of tries that is rarest for a count, on the side of it that the sign gives, and by how much that is
-// rarer than least. It returns no run if none is. The tries are age ticks old or more, and are taken to get late times their early answers.
-func (m *Meter) change(count, sign, least float64, age int64, late float32) (rarest tally, beyond float64) {
+// fall returns the latest run of open and settled tries that is rarest for a count that it is under,
+// and by how much that is rarer than least. It returns no run if none is. Their early answers foretell the rest.
+func (m *Meter) fall(count, least float64) (rarest tally, beyond float64) {
+	late := float32(1)
+	if settled := m.latest(m.patience, history); settled.early > 0 && m.patience == patience {
+		late = settled.answered / settled.early
+	}
 	var run tally
-	for first := m.newest - age; first > m.newest-changeTicks && first >= m.first(); first-- {
+	for first := m.newest - m.toldAge(); first > m.newest-changeTicks && first >= m.first(); first-- {
 		// Utter silence is a link's hiccup, which soundings would magnify, or a cut that shows without them.
 		if t := *m.at(first); t.answered > 0 || t.lacks(count) < silentLack {
 			t.answered = min(max(t.answered, late*t.early), t.tried)
-			if run = run.plus(t, 1); -sign*run.lacks(count) > 1 && run.rarity(count)-least > beyond {
+			if run = run.plus(t, 1); run.lacks(count) > 1 && run.rarity(count)-least > beyond {
 				rarest, beyond = run, run.rarity(count)-least
 			}
 		}
 	}
 	return rarest, beyond
+}
+
+// toldAge is that at which tries foretell their answers. On a slow link they have to settle.
+func (m *Meter) toldAge() int64 {
+	if m.patience == slowPatience {
+		return slowPatience
+	}
+	return earlyAge
 }
 
 // doubt returns how urgent soundings are at a node that serves, and how many would make a shortfall
@@ -116,13 +128,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.
 		top.most = min(g.Needed()*(1-attackerShare)/FloorShare, (top.count+m.population)/2)
 	}
-	age, late := int64(earlyAge), float32(1)
-	if settled := m.latest(m.patience, history); m.patience == slowPatience {
-		age = slowPatience
-	} else if settled.early > 0 {
-		late = settled.answered / settled.early
-	}
-	run, beyond := m.change(top.usual(before), -1, least, age, late)
+	run, beyond := m.fall(top.usual(before), least)
 	for i, k := range marks {
 		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
 		if run.live() < k.count {
@@ -138,34 +144,40 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if run.live() < marks[0].borne {
 		urgency = min(1+2*beyond, mostUrgent)
 	}
-	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, age).tries)
+	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, m.toldAge()).tries)
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
 func (g *Gate) Close() bool { return g.Meter.close }
 
-// hope returns how urgent soundings are at a node that refuses, or zero. It rests only on
-// the latest tries, so it plays no part how long a fault has lasted, or how often it has come.
+// hope returns how urgent soundings are at a node that refuses, or zero. It rests only on the tries
+// of the last minute, or those since a rise. So it plays no part how long a fault has lasted, or how often it has come.
 func (g *Gate) hope() (urgency float64) {
 	m, line := &g.Meter, g.neededToStart()
 	if line >= g.Needed() || line > m.population {
 		return 0
 	}
-	run := m.latest(m.patience, changeTicks)
-	if risen, _ := m.change(m.latest(changeTicks, history).live(), 1, math.Log(riseOdds), m.patience, 1); risen.tries >= hopeTries && risen.live() > run.live() {
-		run = risen
+	all, rarest := m.latest(m.patience, history), math.Log(riseOdds)
+	run := all
+	for _, since := range m.runs(m.patience) {
+		if since.live() <= all.live() || since.tries < hopeTries {
+			continue
+		}
+		if rarity := since.rarity(all.live()) + all.plus(since, -1).surprise(all.live()); rarity > rarest {
+			run, rarest = since, rarity
+		}
 	}
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
 		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
 	switch {
-	case run.tries < hopeTries || run.liesUnder(line, clearSurprise) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):
+	case run.tries < hopeTries || run.liesUnder(line, vainSurprise) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):
 		return 0
 	case run.live() < line:
 		return 1
 	}
-	return 2
+	return 3
 }
 
 // ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.

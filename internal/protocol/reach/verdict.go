@@ -47,8 +47,8 @@ const (
 	// of a point on the attackers' share. A pressed node may lack more, by the root of its draws, which costs the same part of its margin.
 	allowance = 48
 	// Just under the line, luck would give a proof every few minutes, and short spells of serving are less fair.
-	// So after a stop there, a proof of the line must also have owedPart of the allowance to spare.
-	owedPart = 0.75
+	// So after a stop there, its tries must first gain mostOwed answers on the line.
+	mostOwed = 1.5 * allowance
 )
 
 // A mark is a count of live prefixes that tries are held to. A network that has borne must not fall short of it.
@@ -91,15 +91,15 @@ func (g *Gate) judge() {
 	}
 	behind, mayLack := m.behindFloor, float64(allowance)
 	if g.Pressed() || line != floor {
+		behind = m.behindLine
+	}
+	if line != floor && g.advanced >= g.trusted {
 		// Draws that are held back cut the allowance too, or a few good seconds would pay for a minute of reused seats.
-		behind, mayLack = m.behindLine, allowance*math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
+		mayLack *= math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
 	}
 	if found, short := m.findShortfall(line, behind, mayLack); short {
-		if g.Open() {
-			g.owed = 0
-		}
-		if line != floor && found.live >= nearMiss*line.count {
-			g.owed = owedPart * mayLack
+		if line != floor && found.live >= unfairShare*g.Size.known() {
+			m.owed = mostOwed
 		}
 		// A memory that is still too small says nothing against the tries so far.
 		if g.Open() || !found.ofMemory {
@@ -150,9 +150,9 @@ func (k mark) usual(before tally) float64 {
 	return k.most
 }
 
-// claim is what a proof must show: so many prefixes, and so many answers to spare. It must rule out a network that has only unfair.
+// claim is what a proof must show: so many prefixes. It must rule out a network that has only unfair.
 type claim struct {
-	needed, unfair, odds, surprise, spare float64
+	needed, unfair, odds, surprise float64
 	// even is the part of the prefixes that have one turn in each lap.
 	even  float64
 	gives verdict
@@ -162,12 +162,12 @@ type claim struct {
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
 	return g.Meter.seekProof(claim{needed: floor, unfair: nearMiss * floor, odds: floorOdds, gives: enough}, stock) ||
-		g.Close() && g.hasRoom() && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, g.owed, max(1-g.need.lots/size, 0), pressed}, stock)
+		g.Close() && g.Meter.owed <= 0 && g.hasRoom() && g.Meter.seekProof(claim{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, max(1-g.need.lots/size, 0), pressed}, stock)
 }
 
 // proves is told how many of the tries were made in laps.
 func (t tally) proves(c claim, lapped float64) bool {
-	if -t.lacks(c.needed) < c.spare {
+	if !(t.live() >= c.needed) {
 		return false
 	}
 	// Tries in laps say as much as more independent ones would. They say least if they are the halves of two.
@@ -190,7 +190,9 @@ func (m *Meter) observe(now time.Duration, population float64, slow bool) {
 func (m *Meter) decide(v verdict, first int64) {
 	m.verdict, m.oldest, m.judged = v, first, m.newest-m.patience
 	m.behindFloor = account{since: max(first, m.settled+1)}
-	m.behindLine = m.behindFloor
+	if m.behindLine = m.behindFloor; v.serves() {
+		m.owed = 0
+	}
 }
 
 // account is how many answers the draws for seats have lacked, from the tick since on.
@@ -213,5 +215,8 @@ func (m *Meter) settle(floor, line float64) {
 		m.settled = t
 		m.behindFloor.add(draws.lacks(floor), t)
 		m.behindLine.add(draws.lacks(line), t)
+		if m.owed > 0 {
+			m.owed = min(m.owed+m.at(t).lacks(line), mostOwed)
+		}
 	}
 }

@@ -96,6 +96,9 @@ func (l *Learner) readDisk() {
 	l.audit(firsts, d.checkOf(diskPings, len(firsts)), func(passed bool) {
 		if d.taken = d.taken || passed && len(firsts) > 0; d.taken {
 			l.payAhead()
+			for i := range l.sectors {
+				l.sectors[i].saved = true
+			}
 			further := l.usable(d.further)
 			l.audit(further, d.checkOf(furtherPings, len(further)), func(bool) {})
 		}

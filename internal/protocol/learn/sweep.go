@@ -40,6 +40,8 @@ const (
 
 	// The sectors are read once attackers, who are hostileShare of the keepers, can be expected to hide under mostHidden of the network.
 	hostileShare, mostHidden = 1.0 / 8, 0.03
+	// No liar has chosen what a disk holds, so it may lack only savedLack as much. Lists from half of its sectors show whether the network has grown.
+	savedLack = 0.3
 	// A first view's draws are from a memory of upToDate of the present one, or more.
 	upToDate = 0.975
 	// A reading is given up after longestReading. A node that is so old has seen a launch out, or is on a poor link, and goes by its floor alone.
@@ -56,6 +58,8 @@ type sector struct {
 	// The present reading began at grew. It has the lanes, and asked is when a keeper was last asked in one.
 	grew, asked time.Duration
 	lanes       []lane
+	// saved says that it has not grown since it came from the disk.
+	saved bool
 }
 
 // lane is one list of a reading.
@@ -126,7 +130,7 @@ func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
 	}
 	s.noteLatest(host)
 	if s.gains++; s.gains > grownShare*float64(s.size) && (s.gains > fewPrefixes || !l.need.Met) {
-		l.crawl.grew = l.x.Now()
+		l.crawl.grew, s.saved = l.x.Now(), false
 		l.readAgain(s)
 	}
 }
@@ -258,6 +262,9 @@ func (l *Learner) hidden() (now, soon float64) {
 		}
 		if len(s.lanes) > 0 && l.x.Now()-s.grew < longestReading {
 			lack, each := (1-reach.FloorShare*min(l.timesFloor(s.size), 1))/float64(len(l.sectors)), leastLanes/float64(len(s.lanes))
+			if s.saved {
+				lack *= savedLack
+			}
 			now, soon = now+lack*math.Pow(hostileShare, each*read), soon+lack*math.Pow(hostileShare, each*asked)
 		}
 	}

@@ -76,6 +76,9 @@ func (l *loop) run(context.Context) {
 		pause = l.nextPause(pause, packets)
 		if l.voting.active {
 			pause = min(pause, l.voting.gather)
+		} else {
+			// Only a voter is awake anyway.
+			l.spacing.until = min(l.spacing.until, began+2*core.Rest)
 		}
 		now, sleep := l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets))
 		l.checkSent(now)

@@ -107,8 +107,12 @@ func (l *Learner) wantsHost(key prefix.Key, host prefix.Host) bool {
 func (l *Learner) confirm(host prefix.Host) {
 	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom && l.isPulled() {
 		l.ping(host, exchange.Twice, func(peer *exchange.Contact) {
-			if peer == nil {
-				l.keeper.noteChanges(1)
+			if peer != nil {
+				return
+			}
+			// Liars name dead hosts so that their prefixes seem known. In a launch only keepers can find that out, and the live ones are then news to them.
+			if l.keeper.noteChanges(1); !l.hasServed {
+				l.memory.Forget(l.x.Rules.Of(host), host, true)
 			}
 		})
 	}

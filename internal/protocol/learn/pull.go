@@ -19,6 +19,8 @@ const (
 	// A list that takes over slowList to come shows a poor link, over which
 	// few honest lists would pass with the usual two tries of each ping.
 	slowList = 1500 * time.Millisecond
+	// Attackers want their own lists to be the only ones, and may hold honest ones up. So a list is waited for until longestList.
+	longestList = 6 * time.Second
 )
 
 // list is a peer's reply to a pull.
@@ -49,7 +51,7 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 	}
 	flags |= wire.Long | l.self.PullFlags(peer)
 	asked := l.x.Now()
-	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Tries: tries, Done: func(r *exchange.Reply) {
+	l.x.Ask(exchange.Request{Kind: wire.Pull, To: peer.Host, Cookie: peer.Cookie, Flags: flags, Tries: tries, Patience: longestList, Done: func(r *exchange.Reply) {
 		if r == nil {
 			report(SeedSilent)
 			return

@@ -39,12 +39,10 @@ type capacity struct {
 	// burst is how many bytes to time next. With roomy, they may go beyond the limit.
 	burst float64
 	roomy bool
-	// untimed says that the limit comes from such trials.
-	untimed bool
 }
 
 func newCapacity(now time.Duration) capacity {
-	return capacity{rate: firstRate, proven: firstRate, limitedUntil: now, fell: now, lifted: now - confirmTime, liftable: now - limitTime, burst: firstBurst}
+	return capacity{rate: firstRate, proven: firstRate, limitedUntil: now, lifted: now - confirmTime, liftable: now - limitTime, burst: firstBurst}
 }
 
 func (c *capacity) limited(now time.Duration) bool { return now < c.limitedUntil }

@@ -2,8 +2,8 @@ package poll
 
 import "time"
 
-// If trials can't time a link, or a stated rate is too high, the queue stays full and nearly all pings are overdue.
-// So are those of a very far node, so this holds nothing back. It advises the operator, and begins untimed trials.
+// Trials can't time a link that reorders packets before its queue, and a stated rate may be too high. Either way
+// the queue stays full, and nearly all pings are overdue. So are those of a very far node, so this only advises the operator.
 
 const (
 	// A volley is prompt if promptAnswers come within overdueTime.

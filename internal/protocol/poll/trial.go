@@ -14,6 +14,8 @@ import (
 //
 // The last two leave together, so distance and other programs' queues delay them alike. They part by
 // the time that the link takes over the burst. The first two differ if the pause has drained a queue of the node's own.
+//
+// A link that reorders packets before its queue brings the last two together, and so looks fast. Its rate must be stated.
 
 const (
 	// trialTime is the usual pause. MostGathered replies are more than the quotas let in meanwhile.
@@ -35,8 +37,8 @@ type trial struct {
 	admitted float64
 	gathered []letter
 	// planned is how many bytes are to go between a witness's last two pings, and sent how many have. Beyond lets them exceed the limit.
-	planned, sent   float64
-	beyond, untimed bool
+	planned, sent float64
+	beyond        bool
 	// blur is the longest that the node has since gone without reading.
 	blur time.Duration
 	// known is how much of the queue that it has met is in the node's own count.
@@ -69,15 +71,9 @@ func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 
 // send sends the last two volleys, with the burst between them.
 func (t *trial) send(now time.Duration, config *Config) {
-	t.sendAhead(now, config)
+	t.ahead = sendVolley(now, config, t.witnesses, trialPatience)
 	t.sent = volleySize + t.release(config, t.planned-volleySize)
 	t.behind = sendVolley(now, config, t.witnesses, trialPatience)
-}
-
-func (t *trial) sendAhead(now time.Duration, config *Config) {
-	if t.ahead == nil {
-		t.ahead = sendVolley(now, config, t.witnesses, trialPatience)
-	}
 }
 
 // release sends gathered replies until they come to so many bytes.

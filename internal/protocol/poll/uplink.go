@@ -284,13 +284,10 @@ func (c *Core) considerTrial(now time.Duration, loaded bool) {
 	if witnesses == nil {
 		return
 	}
-	untimed := u.wantsUntimed(now)
-	if u.tried, u.released, u.loaded = now, now+trialTime, loaded; untimed {
-		u.released = now + untimedPause
-	} else if u.futile && u.standing && !u.limited(now) {
+	if u.tried, u.released, u.loaded = now, now+trialTime, loaded; u.futile && u.standing && !u.limited(now) {
 		u.released += trialTime // the last pause has left the queue no room for a burst
 	}
-	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy, untimed: untimed}
+	u.gathering = &trial{witnesses: witnesses, before: sendVolley(now, &c.config, witnesses, trialPatience), ends: u.released, known: u.queue(now), planned: u.burst, beyond: u.roomy}
 	u.read(u.gathering.before)
 }
 
@@ -300,13 +297,9 @@ func (u *uplink) advanceTrials(now time.Duration, config *Config) {
 		t.blur = max(t.blur, now-u.stepped)
 	}
 	brief := u.limited(now) || u.burst < firstBurst && !u.filled(now)
-	switch t := u.gathering; {
-	case t == nil:
-	case now >= t.ends || brief && !t.untimed && t.admitted >= t.planned && now-u.tried >= briefTrial:
+	if t := u.gathering; t != nil && (now >= t.ends || brief && t.admitted >= t.planned && now-u.tried >= briefTrial) {
 		t.send(now, config)
 		u.endPause(config)
-	case t.untimed && now >= t.ends-untimedLead:
-		t.sendAhead(now, config)
 	}
 	if i := slices.IndexFunc(u.trials, func(t *trial) bool { return t.over(now) }); i >= 0 {
 		u.conclude(now, u.trials[i])
@@ -324,10 +317,6 @@ func (u *uplink) endPause(config *Config) {
 
 // conclude sets the rate, the queue and the next trial's time by one that is over.
 func (u *uplink) conclude(now time.Duration, t *trial) {
-	if t.untimed {
-		u.concludeUntimed(now, t)
-		return
-	}
 	drained, was, stood := t.drained(), u.capacity, u.standing
 	if drained {
 		u.drainedAt = now
@@ -359,7 +348,7 @@ func (u *uplink) conclude(now time.Duration, t *trial) {
 	}
 	u.delay, u.retrial = delay, min(2*u.retrial, longestRetrial)
 	unsettled := u.roomy || u.timed == now || u.rate > 1.1*was.rate || u.burst > 2*was.burst || t.overflowed() && u.burst > volleySize
-	if u.standing || unsettled && !u.untimed && (u.limited(now) || u.filled(now)) {
+	if u.standing || unsettled && (u.limited(now) || u.filled(now)) {
 		u.retrial = alertPause
 	}
 }

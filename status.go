@@ -250,7 +250,6 @@ func (n *Node) facts(c *core.Core, now core.Instant, holderEvery time.Duration) 
 		Proposals: n.address.Proposals, SeedResults: n.seeds.Results(status.Seeds), Signals: n.census.Signals(now, status.Live, holderEvery),
 		DiskError: n.disk.LastError(), Earlier: n.history.Earlier, FileApart: c.FileApart(), Bottleneck: bottleneck, Polling: polling,
 		TransportErrors: n.driver.TransportErrors.Load(),
-		PingsOverdue:    n.driver.PingsOverdue(),
 		Lapsed:          c.Lapsed() && n.policy.Published > 0 && !n.config.IgnorePublishers,
 		Lacks:           n.policy.Lacks, BehindNAT: c.BehindNAT(),
 	}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -137,30 +135,16 @@ func thinAndReordering(p *harness.Puppets, bitsPerSecond float64, queue time.Dur
 }
 
 // A seventh to a third of the votes fit, which is about 28 a second.
-func TestAVoterOnAThinLinkThatReordersIsAdvisedToStateItsRateAndThenVotes(t *testing.T) {
-	if testing.Short() {
-		t.Skip("every case would be skipped")
-	}
+func TestAVoterOnAThinLinkThatReordersVotesUnaided(t *testing.T) {
 	const bitsPerSecond, enough = 0.45e6, 20
-	var mute atomic.Bool
-	t.Cleanup(func() {
-		knownbug.Shows(t, "reordered-thin-link-stays-full", mute.Load(), "unaided, a voter gives under a third of the votes that fit")
-	})
 	for _, queue := range []time.Duration{time.Second, 2 * time.Second} {
 		for _, asked := range []float64{85, 110, 140, 190} {
 			t.Run(fmt.Sprint(queue, ", ", asked), func(t *testing.T) {
 				harness.AmongPuppets(t, 24, func(t *testing.T, p *harness.Puppets) {
 					thinAndReordering(p, bitsPerSecond, queue, asked)
-					time.Sleep(20 * time.Second)
-					unaided, _ := p.VotesIn(5 * time.Second)
-					if unaided < enough/2 {
-						mute.Store(true)
-						harness.WantText(t, p.Status().Advice, settingAdvice)
-					}
-					state(p, bitsPerSecond)
 					time.Sleep(30 * time.Second)
-					votes, _ := p.VotesIn(10 * time.Second)
-					if t.Logf("it gives %.0f votes a second, and gave %.0f unaided", votes, unaided); votes < enough {
+					votes, _ := p.VotesIn(30 * time.Second)
+					if t.Logf("it gives %.0f votes a second", votes); votes < enough {
 						t.Errorf("want %d", enough)
 					}
 				})

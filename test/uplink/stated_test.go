@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
-
-const settingAdvice = "set uplink"
 
 func reload(p *harness.Puppets, uplink string) {
 	apply, err := p.PrepareReload(peersample.Config{MinPrefixes: len(p.Hosts) * 4 / 5, Uplink: uplink})
@@ -128,16 +125,15 @@ func TestAStatedRateWithRoomHoldsNothingBack(t *testing.T) {
 	})
 }
 
-func TestStatusSaysWhenAStatedRateIsTooHigh(t *testing.T) {
-	harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
-		state(p, 10e6)
-		behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
-		time.Sleep(25 * time.Second)
-		harness.WantText(t, p.Status().Advice, settingAdvice)
-		state(p, 0.65e6)
-		time.Sleep(time.Minute)
-		if advice := p.Status().Advice; strings.Contains(advice, settingAdvice) {
-			t.Errorf("at the right rate it says %q", advice)
-		}
-	})
+func TestAStatedRateThatIsTooHighIsLowered(t *testing.T) {
+	for _, stated := range []float64{0.78e6, 10e6} {
+		t.Run(fmt.Sprint(stated), func(t *testing.T) {
+			harness.AmongPuppets(t, 50, func(t *testing.T, p *harness.Puppets) {
+				state(p, stated)
+				behind(p, &modem{bitsPerSecond: 0.65e6, queue: time.Second})
+				time.Sleep(25 * time.Second)
+				wantVotesAndRounds(p, time.Minute, 0.5)
+			})
+		})
+	}
 }

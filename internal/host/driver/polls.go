@@ -167,9 +167,6 @@ func (d *Driver) PollStatus() (poll.Counters, poll.Bottleneck) {
 	return d.polls.Counters, d.polls.Bottleneck(d.now)
 }
 
-// PingsOverdue is poll.Core.Overdue. Only functions that Do runs may call it.
-func (d *Driver) PingsOverdue() bool { return d.polls != nil && d.polls.Overdue(d.now) }
-
 // SetUplink is poll.Core.SetUplink, also for polls that are yet to be used.
 func (d *Driver) SetUplink(bytesPerSecond float64) {
 	d.Do(func(_ *core.Core, now core.Instant) {

@@ -126,7 +126,6 @@ func (s *spacing) withinRate(now core.Instant, waiting []udp.Packet, voting bool
 	}
 	count = max(count, len(waiting)-mostHeld)
 	// The pings that gauge a voter's link go together, or each would find room in a queue that has none for a reply.
-	// So does a trial's burst between them, or they would time this spacing and not the link.
 	if voting && slices.ContainsFunc(waiting[:min(count+1, len(waiting))], isPing) {
 		end := len(waiting)
 		for !isPing(waiting[end-1]) {
@@ -145,16 +144,9 @@ func isPing(p udp.Packet) bool { return wire.KindOf(p.Data) == wire.Ping }
 // yields reports whether a packet waits behind the sampler's. Pings keep their places among the replies that they time.
 func yields(p udp.Packet) bool { return wire.KindOf(p.Data).IsPoll() || isPing(p) }
 
-// putYieldingLast otherwise keeps the order. Between the two volleys of a trial, all packets must keep their places.
+// putYieldingLast otherwise keeps the order.
 func putYieldingLast(packets []udp.Packet) {
-	pings, yielding, inOrder := 0, false, true
-	for _, p := range packets {
-		if isPing(p) {
-			pings++
-		}
-		inOrder, yielding = inOrder && (yields(p) || !yielding), yields(p)
-	}
-	if inOrder || pings >= 2*poll.Witnesses {
+	if first := slices.IndexFunc(packets, yields); first < 0 || !slices.ContainsFunc(packets[first:], func(p udp.Packet) bool { return !yields(p) }) {
 		return
 	}
 	ahead, behind := packets[:0], make([]udp.Packet, 0, batchSize)

@@ -69,7 +69,7 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 		c.uplink.gauge.hear(now)
 	}
 	lastChance := p.repeats == 0 && waited >= timeout/3
-	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.LinkStrained() && !c.uplink.gauge.queued(c.uplink.limited(now)) {
+	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.LinkStrained() && !c.uplink.queued(now) {
 		c.askSilent(p)
 	}
 	next := (now - p.began) * 3 / 2

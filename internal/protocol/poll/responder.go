@@ -44,7 +44,8 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 		c.Counters.Dropped++
 	case !source.Proven:
 		c.Counters.UnprovenQueries++
-		c.sendRetry(now, local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
+		c.uplink.drain(now)
+		c.send(local, from, &wire.PollPacket{Kind: wire.Retry, Cookie: source.Cookie, Nonce: query.Nonce})
 	default:
 		c.serve(now, from, local, source.Prefix, query)
 	}
@@ -53,7 +54,6 @@ func (c *Core) onQuery(now time.Duration, from, local prefix.Host, query *wire.P
 // serve answers a query from a proven source, or keeps it for the application.
 func (c *Core) serve(now time.Duration, from, local prefix.Host, group prefix.Key, query *wire.PollPacket) {
 	a := &c.application
-	c.uplink.asked = now
 	if len(a.inbox.kept) > 0 && a.inbox.joins(from, local, query) {
 		return
 	}
@@ -97,14 +97,16 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, quer
 	switch claim := c.quota.judge(now, from, group, query.Kind, u.limited(now) || c.busy(now), a.inbox.lanes[sure].behind(now)); {
 	case claim == noClaim:
 		c.shed(now, &c.strain.flood)
-	case repeated && claim != sure && u.holding(now), !c.linkAdmits(now, claim, sighting.served):
+	case repeated && claim != sure && u.holding(now), !u.admits(now, claim == sure, sighting.served):
 		c.shed(now, &c.strain.uplink)
 	case sighting.dropped || repeated && a.behind(now, claim):
 		c.shed(now, c.slowPart(now))
 	case !c.makeRoom(now, claim, group):
 		c.shedForApplication(now, &a.inbox.lanes[claim])
 	default:
-		sighting.served, sighting.servedAt = true, u.spend(now, u.replySize)
+		sighting.served, sighting.servedAt = true, now
+		u.gauge.replies++
+		u.count(u.replySize, claim == sure)
 		return claim
 	}
 	return noClaim

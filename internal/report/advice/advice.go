@@ -28,9 +28,9 @@ func (s *Facts) Advice() string {
 	case s.Refusal != nil && s.Refusal.HasNoFloor():
 		return strings.Join(s.threats(), " ")
 	case s.Refusal != nil:
-		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused()+s.fullRouter()+s.untimedLink(" "))}, s.threats()...), " ")
+		return strings.Join(append([]string{cmp.Or(s.heldByWithdrawn(), s.whyRefused()+s.fullRouter())}, s.threats()...), " ")
 	}
-	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), s.untimedLink(""), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
+	advice := append(s.hostFaults(), cmp.Or(s.whyUnsampled(), s.whyOnStandby()), s.pollFault(), cmp.Or(s.tooManyOnStandby(), s.votesMissing()), s.floorFault())
 	advice = append(advice, s.threats()...)
 	advice = slices.DeleteFunc(advice, func(sentence string) bool { return sentence == "" })
 	return cmp.Or(strings.Join(advice, " "), s.allIsWell())

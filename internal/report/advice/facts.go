@@ -26,8 +26,6 @@ type Facts struct {
 	SeedResults []seeds.Result
 	Signals     census.Signals
 	Bottleneck  poll.Bottleneck
-	// PingsOverdue says that the node's link seems full in spite of what it holds back.
-	PingsOverdue bool
 	// FileApart says that most peers have lastingly had another network file.
 	FileApart bool
 	// Lapsed says that the node follows publishers who have not confirmed their floor for two days.

@@ -49,14 +49,6 @@ func (s *Facts) votesMissing() string {
 	return fmt.Sprintf("This node's polls have lately got only %d%% of their votes: if other nodes say the same, ask the operators of idle ones to start their applications; if not, check this host's link, and give polls a longer timeout.", 100*votes/(votes+missing))
 }
 
-// untimedLink advises the setting uplink, after a separator, if the link seems full at a rate that the node does not know.
-func (s *Facts) untimedLink(separator string) string {
-	if !s.PingsOverdue {
-		return ""
-	}
-	return separator + "Pings to peers stay late or lost, so this node may be filling a link that it can't time: if the link is thin, set uplink to its upload rate (--uplink 1Mbit/s), or lower that setting."
-}
-
 func (s *Facts) pollFault() string {
 	switch s.Bottleneck {
 	case poll.Uplink:

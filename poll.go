@@ -21,7 +21,7 @@ const (
 	// MaxPollBytes is the longest query, and the longest reply. Each fits one datagram.
 	MaxPollBytes = wire.MaxPollData
 	// DefaultPollTimeout is 700 ms. That has room for two round trips to the far side of the world, so that
-	// a lost packet or a peer's restart costs no vote, unless the node's own link is full. A new mapping in a router costs one poll its far peers.
+	// a lost packet or a peer's restart costs no vote, unless either end stalls, or has a link that seems full. A new mapping in a router costs one poll its far peers.
 	DefaultPollTimeout = fresh.DefaultPollTimeout
 	// MinPollTimeout and MaxPollTimeout bound PollRequest.Timeout. A peer stays verified
 	// for the longest timeout.

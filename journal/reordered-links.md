@@ -1,6 +1,6 @@
 # One rule for thin links, whether or not they reorder
 
-**None was found, and [the bug](bugs/reordered-thin-link-stays-full.md) stays open.** The one that was built is 50c98752, with its loads.
+**None was found, and [the bug](bugs/reordered-thin-link-stays-full.md) stays open.** The one that was built is 50c98752, with its loads. [Two later designs](delay-steered-uplink.md) did end it, and lost elsewhere.
 
 ## Problem
 

@@ -45,7 +45,7 @@ const (
 
 // Stock returns the draws that a proof must span, for its rounds to be independent.
 func (v *View) Stock() reach.Stock {
-	stock := reach.Stock{Draws: firstDraws, Slots: standingSlots, Keeps: keptTime}
+	stock := reach.Stock{Draws: firstDraws, Keeps: keptTime}
 	if stock.Least = v.awaited.Prefixes; !v.awaited.Lists {
 		stock.From = v.awaited.Read - lateHost
 	}
@@ -105,10 +105,6 @@ func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
 // how many it earns. So it hastens only with what it has saved, however often it hopes in vain.
 func (v *View) paces() (made, earned float64) {
 	usual := float64(standingDraws)
-	if v.choking.calling(v.x.Now()) {
-		// Fewer draws would say too little beside the witnesses.
-		return hastyDraws, hastyDraws
-	}
 	if v.gate.Hopeful() && !v.awaited.Long {
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)

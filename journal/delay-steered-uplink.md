@@ -1,6 +1,6 @@
 # Steering the uplink by delay, and why the timed meter stays
 
-**The [timed meter](timed-uplink.md) stays.** A meter after LEDBAT (53374763) saved 320 lines and worked on links that reorder, but failed about five times as many cases. A graft of its one good idea onto the timed meter (32cb85a5) silenced links with room.
+**The [timed meter](timed-uplink.md) stays.** A meter after LEDBAT (53374763) saved 320 lines and worked on links that reorder, but failed about four times as many cases. A graft of its one good idea onto the timed meter (32cb85a5) silenced links with room.
 
 ## Problem
 
@@ -19,7 +19,7 @@ Delay alone can't begin a limit: [that gave 33%](stated-uplink.md) on a link wit
 | | Timed | By delay |
 |---|---|---|
 | Lines | 980 | 675, and 15 fewer elsewhere |
-| Failed cases of about 370, on seeds 21 and 22 | 2 and OLD22 | 10 and 5 |
+| Failed cases of about 370, on seeds 21 and 22 | 2 and 2 | 10 and 5 |
 | 0.45 Mbit/s that reorders, votes a second, where 28 fit | **None** | 18 to 24 |
 | 0.65 Mbit/s, stated a fifth or 15 times too high: votes, where 64% fit | **None** | 63 and 57% |
 | % of what fits, on seven thin links | 88 to 94 | 83 to 94 |

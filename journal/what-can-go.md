@@ -173,4 +173,4 @@ So callers with CPU to spare would make a tenth fewer polls among overloaded pee
 | 10. The file that is made up from flags | It also serves a `--config` file that holds the network's keys beside the node's own, which the manual allows. Such daemons would not start after an upgrade, and their users would gain nothing |
 | 15. The statistics of comparing censuses | Of its 233 lines, about 120 would come back as a call, its ration, and their client and command. That is an estimate: it was not built. Comparing saved censuses without a daemon, which the runbook does, would end, and so would comparing those of 0.8.2 and 0.9.0 |
 | 16. Knocks | Without them an open and a closed home get the same packets in a small network. In the model, among 40 and 300 prefixes, both are announced and stay `pending`, and among 2,000 the closed one does. So no volunteer could be told within 5 minutes that the port is closed. With knocks all six cases are told right, and no closed home is announced |
-| 22. The uplink's trials | [A meter that goes by delay](delay-steered-uplink.md) was built. It saved 320 lines, and failed 15 cases on two fresh seeds |
+| 22. The uplink's trials | [A meter that goes by delay](delay-steered-uplink.md) was built. It saved 320 lines, and failed 15 cases on two fresh seeds, where the timed one failed 4 |

@@ -22,8 +22,19 @@ func (e *end) heard(from prefix.Host, p wire.Packet) wire.Flags {
 	return wire.Flags(flags)
 }
 
-func TestACookieServesOneAnnouncementByAPushAndOneForEachWanted(t *testing.T) {
+// floodWith repeats a push within one instant, and returns how often it was heard.
+func (e *end) floodWith(from prefix.Host) (heard int) {
+	for range 100 {
+		heard += int(e.heard(from, wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: e.CookieFor(from)}) / wire.Announce)
+	}
+	return heard
+}
+
+func TestInAFloodACookieServesOneAnnouncementByAPushAndOneForEachWanted(t *testing.T) {
 	e, caller := newEnd(1), newEnd(2)
+	if heard := e.floodWith(hostNumber(9)); heard != 1+repeatRate {
+		t.Errorf("%d pushes were heard", heard)
+	}
 	push := wire.Packet{Kind: wire.Push, Flags: wire.Announce | wire.Check, Cookie: e.CookieFor(caller.host)}
 	for _, wanted := range []wire.Flags{0, wire.Wanted} {
 		caller.ask(Request{Kind: wire.Challenge, To: e.host, Flags: wanted})
@@ -47,6 +58,7 @@ func TestAFloodOfPushesSilencesNoHostThatIsWanted(t *testing.T) {
 		from := prefix.V4(10<<24|9<<16|n, 7946)
 		e.heard(from, wire.Packet{Kind: wire.Push, Flags: wire.Announce, Cookie: e.CookieFor(from)})
 	}
+	e.floodWith(hostNumber(9))
 	for n := range uint32(200) {
 		caller := newEnd(20 + n)
 		caller.ask(Request{Kind: wire.Challenge, To: e.host, Flags: wire.Wanted})

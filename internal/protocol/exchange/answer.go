@@ -35,7 +35,7 @@ type statement struct {
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
 	if flags&wire.Wanted != 0 {
-		x.announced.renew(x.CookieFor(from))
+		*x.announced.cellOf(x.CookieFor(from)) = 0
 	}
 	s := statement{target: p.Host, local: local, flags: flags}
 	if x.answerUnsigned(from, &s, p) {

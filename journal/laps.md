@@ -81,6 +81,8 @@ Behind small routers and on a thin link, with attackers silent for a part of eve
 
 ## Traders
 
+[A later entry](traders.md) has sharper traders, the designs that this one only argues about, and the 80 draws from 750 prefixes on that they led to.
+
 They hold a tenth at each moment, and swap a prefix once it has had its turn at one victim: at most a tenth of theirs in any minute. These are mean (worst window) in %, on two nodes for 15 minutes.
 
 | Among 12,000, at 28% lost | |

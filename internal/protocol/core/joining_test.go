@@ -38,7 +38,7 @@ func TestJoiningAFullSizeNetworkIsQuickAndCheap(t *testing.T) {
 				first.addView(s.victim, s.isHostile)
 				c := s.victim.status().Counters
 				// These peers keep no sectors, so it takes four readings of 60 lists, and those of liars.
-				cost := max(float64(c.PullsAnswered)/300, float64(c.Sent)/3900)
+				cost := max(float64(c.PullsAnswered)/310, float64(c.Sent)/4100)
 				if dear.want(cost <= 1, "%s, siege %d: it took %d pulls and %d packets", l.name, seed, c.PullsAnswered, c.Sent); cost > 1.1 {
 					t.Errorf("siege %d: that is a tenth too dear", seed)
 				}

@@ -258,7 +258,7 @@ func TestKeeperNamesOnlyThoseOfItsSectorThatHaveAnswered(t *testing.T) {
 			t.Fatalf("%v is named: %v", h, slices.Contains(named, h))
 		}
 	}
-	if k.known(dead) == 0 || len(named) < len(sector)+leastSpare {
+	if k.known(dead) > 0 || len(named) < len(sector)+leastSpare {
 		t.Errorf("it knows %d dead hosts, and names %d hosts", k.known(dead), len(named))
 	}
 	// A node of an earlier release would follow such a list's hosts round and round one sector.

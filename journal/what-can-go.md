@@ -109,7 +109,7 @@ In a network of under 4,096 prefixes a router's old flows can send every peer to
 
 The detour never covered a home that starts among a third of newcomers, or a router that gives each peer another port. Those two open bugs needed the same restart, and are now this one limit. Three fixes for them had failed, since each let a few liars choose a port: 375dee42, 918921db and 3042136d.
 
-The cut showed a gap in the advice. One newcomer that got in at an advertised or mapped port kept the trial `pending` for good, in 24 of the model's 56 cases, so `status` would have said that all is well. A port to which most peers don't come is now unconfirmed, and all 56 are told within 5 minutes (`TestANodeThatMovesWithinItsHomeSaysSoAndIsSampledOnceTheRouterHasRestarted`).
+The cut showed a gap in the advice. One newcomer that got in at an advertised or mapped port kept the trial `pending` for good, in 24 of the model's 56 cases, so `status` would have said that all is well. A port to which most peers don't come is now unconfirmed, and all 56 are told within 5 minutes (`TestANodeThatMovesWithinItsHomeSaysSoAndIsSampledOnceTheRouterHasRestarted`). Real daemons showed a second: with port mapping, `status` blamed only the firewall. It now names the restart too. With the flows flushed, the moved daemon was sampled after 7.5 s.
 
 ### 13. The share of peers that attest: gone
 

@@ -64,7 +64,7 @@ func (s *Facts) whyUnconfirmed() string {
 	case !mapped.IsZero() && mapped.Addr() != s.Observed.Addr():
 		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router has agreed to forward its port%s, which is not the router's address: forward UDP port %d at the modem or VPN that lies beyond the router too.", s.seenAt(), port)
 	case !mapped.IsZero():
-		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router has agreed to forward its port: open UDP port %d in this host's firewall.", port)
+		return fmt.Sprintf("Peers have not lately confirmed this node's address although the router has agreed to forward its port: open UDP port %d in this host's firewall.", port) + s.neighbour()
 	case s.PortRewritten || !s.Observed.IsZero() && s.Observed.Port != port:
 		return "Peers have not lately confirmed this node's address, and a NAT rewrites its port: " + forwardTo(port) + s.neighbour()
 	}

@@ -2,6 +2,7 @@ package advice
 
 import (
 	"errors"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -48,10 +49,12 @@ func TestANodeBehindARewritingNATIsAdvisedBeforeItsTrialEnds(t *testing.T) {
 
 func TestANeighbourIsSuspectedOnlyIfPacketsLeaveByAnotherPort(t *testing.T) {
 	for port, suspected := range map[uint16]bool{7946: false, 41_000: true} {
-		s := Facts{Port: 7946}
-		s.Observed = prefix.V4(0x0b320002, port)
-		if got := s.whyUnconfirmed(); strings.Contains(got, "another port, and then restart the router") != suspected {
-			t.Errorf("seen at port %d: %q", port, got)
+		for _, mapped := range []netip.AddrPort{{}, prefix.V4(0x0b320002, 7946).AddrPort()} {
+			s := Facts{Port: 7946}
+			s.Observed, s.Proposals.Mapping.Outside = prefix.V4(0x0b320002, port), mapped
+			if got := s.whyUnconfirmed(); strings.Contains(got, "another port, and then restart the router") != suspected {
+				t.Errorf("seen at port %d, with a mapping of %v: %q", port, mapped, got)
+			}
 		}
 	}
 }

@@ -12,13 +12,18 @@ import (
 // it asks for. It spreads that over all the votes that it holds up, its own and others'. A network's mean vote is then later
 // by the allowance, whatever its shape, and the nodes that are seldom asked sleep longest: journal/gathering-by-demand.md.
 //
+// The allowance is a twentieth of the time that the node's polls take, within bounds: journal/cheaper-votes.md.
+// The upper bound falls for a fast schedule, whose results also wait for each other.
+//
 // Callers can only make a node's pauses shorter, and never shorter than those of a node that does not poll.
 
 const (
-	allowance = 9500 * time.Microsecond
+	leastAllowance, mostAllowance, allowanceParts = 9500 * time.Microsecond, 18 * time.Millisecond, 20
+	// Peers pause for as much longer as the node does. Its polls allow up to mostLinger for that, or they would repeat more queries.
+	mostLinger = 7 * time.Millisecond
 	// longestGather bounds a single pause. With patientTimeout there is still time for a repeat to the farthest peer.
 	longestGather  = 60 * time.Millisecond
-	patientTimeout = 331*time.Millisecond + 300*time.Millisecond + longestGather
+	patientTimeout = 331*time.Millisecond + mostLinger + 300*time.Millisecond + longestGather
 	// Queries are counted for demandTime, and then half are forgotten. A node with under leastOwn polls only now and then.
 	demandTime, leastOwn = 2 * time.Second, 100
 	// A poll's two timers cut any node's pauses short. So their mean is less by timersCut, a third of the square of
@@ -36,32 +41,40 @@ type demand struct {
 	own, others float64
 	polls       float64
 	seen        uint64
-	reviewAt    core.Instant
+	// took is how long those polls have taken, and seenTook is like seen.
+	took, seenTook time.Duration
+	reviewAt       core.Instant
 	// hastyUntil follows a poll whose caller waits for the deciding vote, or has little time. Its peers probably do too.
 	hastyUntil core.Instant
-	// extra is how much longer than poll.GatherTime the mean pause may be.
-	extra time.Duration
+	// extra is how much longer than poll.GatherTime the mean pause may be, and linger is that of poll.Request.
+	extra, linger time.Duration
 }
 
+// noteOwn takes a poll that is about to start, and sets how long it lingers.
 func (d *demand) noteOwn(now core.Instant, request *poll.Request) {
 	d.own, d.polls = d.own+float64(len(request.Peers)), d.polls+1
 	if request.Urgent || request.Timeout < patientTimeout {
-		d.hastyUntil, d.extra = now+core.Validity, 0
+		d.hastyUntil, d.extra, d.linger = now+core.Validity, 0, 0
 	}
+	request.Linger = d.linger
 }
 
-// pause is for each step, and returns how long packets may gather on average.
-func (d *demand) pause(now core.Instant, counters *poll.Counters) time.Duration {
+// pause is for each step, and returns how long packets may gather on average. Took is the sum of all polls' times.
+func (d *demand) pause(now core.Instant, counters *poll.Counters, took time.Duration) time.Duration {
 	if now >= d.reviewAt {
 		asked := counters.Replies + counters.ShedQueries
-		d.others, d.seen, d.extra = d.others+float64(asked-d.seen), asked, 0
+		d.others, d.seen, d.extra, d.linger = d.others+float64(asked-d.seen), asked, 0, 0
+		d.took, d.seenTook = d.took+took-d.seenTook, took
 		if now >= d.hastyUntil && d.own >= leastOwn {
-			cut := float64(timersCut) * max(d.polls/(2*demandTime).Seconds()-usualPace, 0)
-			d.extra = time.Duration(max(2*float64(allowance)*d.own/(d.own+d.others)-cut, 0))
+			pace := max(d.polls/(2*demandTime).Seconds(), usualPace)
+			allowance := max(min(float64(d.took)/d.polls/allowanceParts, float64(mostAllowance)*usualPace/pace), float64(leastAllowance))
+			cut := float64(timersCut) * (pace - usualPace)
+			d.extra = time.Duration(max(2*allowance*d.own/(d.own+d.others)-cut, 0))
+			d.linger = min(time.Duration(allowance)-leastAllowance, mostLinger)
 		}
-		d.own, d.others, d.polls, d.reviewAt = d.own/2, d.others/2, d.polls/2, now+demandTime
+		d.own, d.others, d.polls, d.took, d.reviewAt = d.own/2, d.others/2, d.polls/2, d.took/2, now+demandTime
 	}
-	return poll.GatherTime + d.extra
+	return min(poll.GatherTime+d.extra, longestGather-slack)
 }
 
 // voting is the loop's part in polls. While a node votes, its loop steps as often as their demand needs,

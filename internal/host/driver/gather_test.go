@@ -13,11 +13,11 @@ import (
 // gathered runs a schedule for ten minutes, at a node that is asked so many times as often as it asks.
 // It returns the mean wait of a packet that comes at any time, the longest, and the wake-ups a second.
 func gathered(request poll.Request, interval time.Duration, times float64) (mean, longest time.Duration, wakeUps float64) {
-	return gatheredIf(true, request, interval, times)
+	return gatheredIf(true, 0, request, interval, times)
 }
 
-// gatheredIf can also have every poll end before its repeat.
-func gatheredIf(repeats bool, request poll.Request, interval time.Duration, times float64) (mean, longest time.Duration, wakeUps float64) {
+// gatheredIf can also have every poll end before its repeat, and say how long each takes.
+func gatheredIf(repeats bool, takes time.Duration, request poll.Request, interval time.Duration, times float64) (mean, longest time.Duration, wakeUps float64) {
 	const repeatAfter, span = 331 * time.Millisecond, 10 * time.Minute
 	var d demand
 	var v voting
@@ -30,7 +30,7 @@ func gatheredIf(repeats bool, request poll.Request, interval time.Duration, time
 			next += interval
 		}
 		counters.Replies = uint64(20 * times * float64(now) / float64(interval))
-		v.due, v.gather = now+interval-(now+10*interval-repeatAfter)%interval, d.pause(now, &counters)
+		v.due, v.gather = now+interval-(now+10*interval-repeatAfter-request.Linger)%interval, d.pause(now, &counters, now/interval*takes)
 		if !repeats {
 			v.due = poll.Never
 		}
@@ -53,6 +53,21 @@ func TestANodeAddsUnderTenMillisecondsOfWaitingForEachVoteThatItAsksFor(t *testi
 	})
 }
 
+func TestLongPollsLetANodeAddATwentiethOfTheirTimeAndUpToEighteenMilliseconds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		interval, times := time.Duration(rapid.IntRange(50, 1000).Draw(t, "ms"))*time.Millisecond, rapid.Float64Range(0, 10).Draw(t, "times")
+		takes := time.Duration(rapid.IntRange(200, 3000).Draw(t, "takes")) * time.Millisecond
+		mean, longest, _ := gatheredIf(true, takes, poll.Request{Timeout: 700 * time.Millisecond}, interval, times)
+		added := time.Duration((1 + times) * float64(mean-(poll.GatherTime+slack/8)/2))
+		if added > min(takes/20, 18*time.Millisecond, max(interval*2/25, leastAllowance))+time.Millisecond/2 || longest > longestGather {
+			t.Errorf("it adds %v, and its longest pause is %v", added, longest)
+		}
+	})
+	if _, _, wakeUps := gatheredIf(true, 400*time.Millisecond, poll.Request{Timeout: 700 * time.Millisecond}, 250*time.Millisecond, 1); wakeUps > 21.5 {
+		t.Errorf("the usual voter wakes %.1f times a second", wakeUps)
+	}
+}
+
 func TestAVoterWakesLessOftenTheLessItIsAsked(t *testing.T) {
 	for times, most := range map[float64]float64{0: 21.5, 1: 26.5, 4: 32} {
 		if _, _, wakeUps := gathered(poll.Request{Timeout: 700 * time.Millisecond}, 250*time.Millisecond, times); wakeUps > most {
@@ -72,12 +87,12 @@ func TestANodeWhosePollsHaveLittleTimeGathersNoLonger(t *testing.T) {
 func TestANodeThatHasStoppedPollingAnswersPromptlyAgain(t *testing.T) {
 	var d demand
 	d.noteOwn(0, &poll.Request{Timeout: time.Second, Peers: make([]poll.Peer, 400)})
-	if pause := d.pause(0, new(poll.Counters)); pause <= poll.GatherTime {
+	if pause := d.pause(0, new(poll.Counters), 0); pause <= poll.GatherTime {
 		t.Fatalf("it pauses for %v while it polls", pause)
 	}
 	var pause time.Duration
 	for now := time.Second; now < core.Validity; now += time.Second {
-		pause = d.pause(now, new(poll.Counters))
+		pause = d.pause(now, new(poll.Counters), 0)
 	}
 	if pause != poll.GatherTime {
 		t.Errorf("it pauses for %v", pause)
@@ -89,8 +104,8 @@ func TestAFastScheduleAddsNoMoreWaitingThanASlowOne(t *testing.T) {
 	for _, times := range []float64{0, 1, 4} {
 		for _, ms := range []int{40, 50, 80, 100, 125, 250} {
 			interval := time.Duration(ms) * time.Millisecond
-			patient, _, _ := gatheredIf(false, poll.Request{Timeout: time.Second}, interval, times)
-			hasty, _, _ := gatheredIf(false, poll.Request{Timeout: time.Second, Urgent: true}, interval, times)
+			patient, _, _ := gatheredIf(false, 0, poll.Request{Timeout: time.Second}, interval, times)
+			hasty, _, _ := gatheredIf(false, 0, poll.Request{Timeout: time.Second, Urgent: true}, interval, times)
 			if added := time.Duration((1 + times) * float64(patient-hasty)); added.Round(time.Millisecond) > 10*time.Millisecond {
 				t.Errorf("polling every %d ms, and asked %v times as often, it adds %v", ms, times, added)
 			}

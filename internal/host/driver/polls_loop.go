@@ -86,7 +86,7 @@ func (l *loop) advancePolls(now core.Instant) {
 		runtime.Gosched()
 		now, p.standingBy = l.lockLast(l.Now()), false
 	}
-	if l.voting.gather = p.demand.pause(now, &p.Counters); p.LinkStrained() {
+	if l.voting.gather = p.demand.pause(now, &p.Counters, p.Durations.Sum); p.LinkStrained() {
 		l.voting.gather = poll.GatherTime // the link's gauge allows for no more
 		l.space(now)
 		// A rest's worth of draws is more than is left of a short queue.

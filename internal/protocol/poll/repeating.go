@@ -64,7 +64,7 @@ func (c *Core) BurstCut() bool { return c.burstCut }
 // repeat asks the silent peers again if that is wise, and sets when the poll is next due.
 func (c *Core) repeat(now time.Duration, p *Poll) {
 	c.tail.watch(p)
-	waited, timeout := p.due-p.began, p.request.Timeout
+	waited, timeout := p.due-p.began-p.request.Linger, p.request.Timeout
 	if waited <= longestPatience && len(p.Settled) > 0 {
 		c.uplink.gauge.hear(now)
 	}
@@ -72,7 +72,7 @@ func (c *Core) repeat(now time.Duration, p *Poll) {
 	if !p.mostlySilent() || lastChance && timeout > longestPatience && !c.LinkStrained() && !c.uplink.gauge.queued(c.uplink.limited(now)) {
 		c.askSilent(p)
 	}
-	next := (now - p.began) * 3 / 2
+	next := (now - p.began - p.request.Linger) * 3 / 2
 	switch {
 	case p.repeats == maxRepeats, p.repeats == 0 && lastChance:
 		next = timeout

@@ -35,7 +35,7 @@ func (v *View) sound() {
 	if v.x.Repeating() && v.gate.CallOffSoundings() {
 		all.open, v.calledOff = nil, now
 	}
-	if now > all.last+notice && !v.gate.Close() {
+	if now > all.last+time.Minute && !v.gate.Close() {
 		all.lap = lap{}
 	}
 	n := v.gate.Soundings()
@@ -46,7 +46,9 @@ func (v *View) sound() {
 	for ; n > 0 && v.memory.Len() > 0; n-- {
 		s := &sounding{attempt: attempt{hasty: v.hastens()}, alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
 		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
-		v.sounded.keep(p)
+		if len(v.sounded) < mostSounded {
+			v.sounded = append(v.sounded, p)
+		}
 		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, all.lap.whole/v.memory.Held())
 		all.open, all.last = append(all.open, s), now
 	}

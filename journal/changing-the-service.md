@@ -8,7 +8,7 @@ Both were fixed until a restart. A fork changes them at every node at once, and 
 
 **Each Answer already proves the pair whole,** and a seat takes both from one Answer. So the node only replaces them, and nothing is new on the wire. A peer has the old pair until that seat ends, which is within the promise of 30 s. To be quicker the node would have to know who has seated it, and be believed when it tells them.
 
-- A longer key leaves room for fewer challenges under one signature, so the challenges of a step that is under way are dropped, and asked again. It does not fit a short handshake either, which costs each peer one more try.
+- A longer key leaves room for fewer challenges under one signature, so the challenges of a step that is under way are dropped, and asked again. It does not fit a short handshake either, which costs each peer one more try. Any change ends the hash chains that samplers hold, so each counts a few `bad_signatures` and asks again at once. Twelve samplers in virtual time refused no round through four changes.
 - The API needs both fields, or a caller that forgot one would withdraw it.
 - **A reload applies them only if the files have changed them.** Otherwise installing a network's file would undo an application's fork. A restart does go by the files, and the manual says so. The state directory does not keep the pair, or an operator could not change it by a setting.
 - A router is asked for the new port at once, and keeps the old one until the next renewal. Only the model of a router has been tried.

@@ -82,6 +82,8 @@ A step of over 1.5 s stopped the rounds until the verdict, and among peers of 0.
 
 `TestShortFreezesAfterWhichTheDateIsSetAreAddedToAges` makes each step a true freeze, and no peer or neighbour is older than it is said to be.
 
+At first witnesses took all of a long step off. A second reader froze real daemons for 1 s and set their dates on by 7, and ages were half a second too low. Now the 2.25 s that witnesses can't rule out stay added after any step. That reader could not refute [the argument below](changed-tests/cuts-and-short-steps.md).
+
 ## What is left, and why no rule can end it
 
 - **After a step of over 30 s, no safe node gives a round until peers have answered.** Take two nodes in the same state. One has its date corrected by an hour. The other is frozen for an hour, in which all its peers leave, and then has its date set. Until a packet comes that was asked for after the step, they have had the same inputs, so they do the same, and the second must refuse. Answers from a tenth of the peers prove nothing, since attackers can state any clock. So each such step costs a round trip and the rest of the median witness, which is 1.8 calls of `Sample` among resting peers. That is 5% at one step in 9 s, and any protocol has such a period. `Polls` and `WhenDue` make up for it, but `Sample` never waits.

@@ -29,6 +29,7 @@ func (sv *Saver) ConfirmMemory(ctx context.Context, edit func(*Memory), apply fu
 	return sv.confirm(ctx, sv.memory, func() ([][]byte, error) {
 		m, _ := sv.memoryToSave()
 		edit(&m)
+		sv.edited.Store(true)
 		return memoryParts(m), nil
 	}, apply)
 }

@@ -113,6 +113,22 @@ func TestAFileThatThePlanRefusesIsNeverWritten(t *testing.T) {
 	})
 }
 
+func TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inForce atomic.Value
+		sv := saverOn(t, sluggishDisk{syncs: 2 * ConfirmTime}, &inForce)
+		sv.worthy.Store(false)
+		err := sv.ConfirmMemory(t.Context(), func(m *Memory) { m.Usual.Reset() }, func() error { return nil })
+		time.Sleep(time.Minute)
+		sv.Save(t.Context())
+		time.Sleep(time.Minute)
+		if saved := must(sv.store.LoadMemory("")); !errors.Is(err, ErrNotSaved) || saved.Usual.Accepted {
+			t.Errorf("the disk has %+v, after the verdict %v", saved.Usual, err)
+		}
+		check(t, sv.Close())
+	})
+}
+
 func TestAHungDiskIsReportedAndHoldsUpNobody(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var inForce atomic.Value

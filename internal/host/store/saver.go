@@ -40,7 +40,9 @@ type Saver struct {
 	// collect is told whether the memory is worth copying.
 	collect func(withMemory bool) State
 	// worthy is set once the node holds a memory of the whole network: it has served, or was given one.
-	worthy    atomic.Bool
+	worthy atomic.Bool
+	// edited is set once an operator's edit may be on the disk.
+	edited    atomic.Bool
 	due       clock.Signal
 	lastError atomic.Pointer[string]
 
@@ -150,7 +152,7 @@ func (sv *Saver) memoryToSave() (m Memory, worth bool) {
 		return m, len(m.Hosts) > 0
 	}
 	m.Hosts = nil
-	return m, m.Usual.Accepted
+	return m, m.Usual.Accepted || sv.edited.Load()
 }
 
 func (sv *Saver) writeFiles() error {

@@ -193,9 +193,9 @@ func TestShortFreezesAfterWhichTheDateIsSetAreAddedToAges(t *testing.T) {
 				c.victim.KeepNeighbours(4)
 				c.passWhile(true, 10*time.Second)
 				var froze []time.Duration
-				for _, gap := range []int{35, 3, 3, 12, 3, 35} {
+				for i, gap := range []int{35, 3, 3, 12, 3, 35} {
 					c.lost, froze = c.lost+each, append(froze, c.now)
-					c.victim.DateStepped(c.now, each)
+					c.victim.DateStepped(c.now, each+time.Duration(i/5)*6*time.Second) // the last date was slow as well
 					c.rounds(time.Duration(gap)*time.Second, froze, each)
 				}
 				c.passUntil(true, 15*time.Second)

@@ -11,7 +11,7 @@ import (
 const (
 	// longestAdded is the most that is added. The gate bears a stall of that length, and two thirds of the seats outlast it.
 	longestAdded = 8 * time.Second
-	// Unseen is the longest freeze that witnesses may not show. A step of up to that stays added.
+	// Unseen is the longest freeze that witnesses may not show. So much of the steps stays added.
 	Unseen = 2250 * time.Millisecond
 	// No proof counts for longer than stepTime.
 	stepTime = 30 * time.Second
@@ -32,13 +32,9 @@ func (w *Watch) Stepped(now, gain time.Duration) {
 func (w *Watch) clear(until time.Duration) {
 	left := Unseen
 	for i, s := range slices.Backward(w.steps) {
-		if s.at > until {
-			continue
+		if s.at <= until {
+			w.steps[i].gain, left = min(s.gain, left), max(left-s.gain, 0)
 		}
-		if s.gain > Unseen {
-			s.gain = 0
-		}
-		w.steps[i].gain, left = min(s.gain, left), max(left-s.gain, 0)
 	}
 }
 

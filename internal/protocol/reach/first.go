@@ -69,6 +69,9 @@ func (m *Meter) usable(needed float64, stock Stock) int64 {
 	return first
 }
 
+// KeptBefore returns when the latest cut began, if the draws before it were ample. Their winners may stay for the next view.
+func (g *Gate) KeptBefore() time.Duration { return time.Duration(g.Meter.keptBefore) * tick }
+
 // Usable returns from when on draws may be part of a proof.
 func (g *Gate) Usable(stock Stock) time.Duration {
 	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick

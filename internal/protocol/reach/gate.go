@@ -22,8 +22,8 @@ import "time"
 
 const (
 	// Every spell of serving ends in a cut that has yet to be noticed. Once is no matter, but cuts can be timed
-	// to each start. So a node that has been cut off is not pressed, but stops, until it has served for probation.
-	probation = 30 * time.Second
+	// to each start. So after a spell of under shortSpell, the next begins with probation, in which a fall halfway to the line stops it.
+	shortSpell, probation = time.Minute, 30 * time.Second
 	// A size is counted from the settled tries of recentTicks.
 	recentTicks = 12
 	// A proof lapses when the node has not run for longestStall.
@@ -41,8 +41,9 @@ type Gate struct {
 
 	// advanced is the last step.
 	advanced time.Duration
-	// trusted is when its probation ends.
-	trusted time.Duration
+	// began is when it last started to serve, and wary says that the last spell to end was short.
+	began time.Duration
+	wary  bool
 	// joining is until when a shortfall is taken for a node's youth.
 	joining time.Duration
 	// A node makes no start under its floor until learning, since it may not yet know the whole network.
@@ -61,10 +62,10 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, trusted: now, full: now, calm: now}
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, full: now, calm: now}
 	g.choke = choke{until: now}
 	g.Meter.moveTo(now)
-	g.Meter.barred = g.Meter.newest - 1
+	g.Meter.barred, g.Meter.keptBefore = g.Meter.newest-1, g.Meter.newest
 	g.Meter.decide(undecided, g.Meter.newest)
 	return g
 }
@@ -87,10 +88,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.listen()
 	g.judge()
 	if begins = !g.Open() && g.seekStart(stock); begins {
-		g.joining, proofFrom = now, time.Duration(m.oldest)*tick
-		if g.cutOff {
-			g.trusted = now + probation
-		}
+		g.began, g.joining, proofFrom = now, now, time.Duration(m.oldest)*tick
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())
@@ -124,6 +122,8 @@ func (g *Gate) Hopeful() bool { return g.hopeful }
 func (g *Gate) HopedShare() float64 {
 	return max(g.Meter.Share(), min(g.neededToStart()/g.Meter.population, 1))
 }
+
+func (g *Gate) onProbation() bool { return g.wary && g.advanced < g.began+probation }
 
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToStart() }

@@ -222,16 +222,17 @@ func TestLowerFloorTakesFreshDraws(t *testing.T) {
 	r.until(true, ordinaryJoin)
 }
 
-// Cuts can be timed to each start, and a node that is not pressed notices them much sooner. One that has only joined must bear the loss.
-func TestNodeStopsAtItsFloorOnlyJustAfterACut(t *testing.T) {
+// Cuts can be timed to each start, and a node that is not pressed notices them much sooner. Any other must bear the loss.
+func TestNodeStopsOverItsLineOnlyJustAfterAShortSpell(t *testing.T) {
 	for _, c := range []struct {
-		cut    bool
-		served time.Duration
-		stops  bool
-	}{{true, 0, true}, {true, probation / 2, true}, {true, probation, false}, {false, 0, false}} {
+		cut           bool
+		spell, served time.Duration
+		stops         bool
+	}{{true, 0, 0, true}, {true, shortSpell / 2, probation / 2, true}, {true, 0, probation, false}, {true, shortSpell, 0, false}, {false, 0, 0, false}} {
 		r := newRig(t, 1, 800, 1000, 1000)
 		r.SetDrawn(1)
 		if r.until(true, ordinaryJoin); c.cut {
+			r.while(true, c.spell)
 			r.live = 100
 			r.until(false, 10*time.Second)
 			r.while(false, 30*time.Second)
@@ -240,7 +241,7 @@ func TestNodeStopsAtItsFloorOnlyJustAfterACut(t *testing.T) {
 			r.until(true, 2*time.Second+time.Duration(usualStock.Draws)*time.Second/60+step)
 		}
 		r.while(true, c.served)
-		if r.live = 740; c.stops {
+		if r.live = 725; c.stops {
 			r.until(false, probation/2)
 			r.until(true, time.Minute)
 		}

@@ -2,6 +2,7 @@ package reach
 
 import (
 	"iter"
+	"math"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Meter struct {
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
+	// keptBefore is as in Gate.KeptBefore.
+	keptBefore int64
 	// barred is the latest tick that no proof may include.
 	barred int64
 	// patience is the one in force.
@@ -125,7 +128,7 @@ func (m *Meter) Answered(try Try) {
 func (m *Meter) restart(now time.Duration) {
 	m.moveTo(now)
 	m.decide(undecided, m.newest+1)
-	m.live, m.sampled = 0, 0
+	m.live, m.sampled, m.keptBefore = 0, 0, math.MinInt32
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the

@@ -32,7 +32,7 @@ const (
 	riseOdds = 1e4
 	// It makes spareSoundings times as many as would settle it on average.
 	spareSoundings = 1.25
-	// No more soundings are made than would show a count of nearest times a mark.
+	// No more soundings are made than would show a count of nearest times the line.
 	nearest = 0.975
 	// A change is sought among the latest changeTicks. The tries before those show what the node has been used to.
 	changeTicks = 80
@@ -131,9 +131,10 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	run, beyond := m.fall(top.usual(before), least)
 	for i, k := range marks {
 		likely := min(run.live()+math.Sqrt(run.variance()), nearMiss*k.count)
-		if run.live() < k.count {
+		switch under := run.live() < k.count; {
+		case under && i == 0:
 			likely = max(likely, min(run.live(), nearest*k.count))
-		} else if i > 0 || !(run.surprise(k.count) < clearSurprise) {
+		case !under && (i > 0 || !(run.surprise(k.count) < clearSurprise)):
 			continue
 		}
 		// A typical run's odds grow with its tries.

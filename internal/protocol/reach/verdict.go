@@ -64,7 +64,7 @@ func (g *Gate) floor() mark {
 // line returns the mark under which a node does not serve.
 func (g *Gate) line() mark {
 	line := g.lineWith(1)
-	if !g.Pressed() && (!g.Open() || g.advanced < g.trusted || g.lineWith(g.need.drawn) >= g.Needed()) {
+	if !g.Pressed() && (!g.Open() || g.lineWith(g.need.drawn) >= g.Needed()) {
 		return g.floor()
 	}
 	halfway := (line + g.Meter.population) / 2
@@ -93,24 +93,39 @@ func (g *Gate) judge() {
 	if g.Pressed() || line != floor {
 		behind = m.behindLine
 	}
-	if line != floor && g.advanced >= g.trusted {
+	if line != floor && !g.onProbation() {
 		// Draws that are held back cut the allowance too, or a few good seconds would pay for a minute of reused seats.
 		mayLack *= math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
 	}
-	if found, short := m.findShortfall(line, behind, mayLack); short {
-		if line != floor && found.live >= unfairShare*g.Size.known() {
-			m.owed = mostOwed
-		}
-		// A memory that is still too small says nothing against the tries so far.
-		if g.Open() || !found.ofMemory {
-			m.decide(tooFew, found.first)
-		}
-		m.verdict, m.short = tooFew, found.live
-	} else if m.verdict == enough && line != floor {
-		if found, short = m.findShortfall(floor, m.behindFloor, allowance); short {
+	found, short := m.findShortfall(line, behind, mayLack)
+	if !short && m.verdict == enough && line != floor {
+		found, short = m.findShortfall(floor, m.behindFloor, allowance)
+		if short && (!g.onProbation() || found.ofMemory || found.live >= (line.count+floor.count)/2) {
 			m.verdict, m.oldest = pressed, max(m.oldest, found.first)
+			return
 		}
 	}
+	if short {
+		g.stop(found)
+	}
+}
+
+func (g *Gate) stop(found finding) {
+	m := &g.Meter
+	if g.Open() {
+		g.wary = g.advanced < g.began+shortSpell
+	}
+	if g.Pressed() && found.live >= unfairShare*g.Size.known() {
+		m.owed = mostOwed
+	}
+	if before := m.latest(m.newest-found.first+1, changeTicks); m.verdict == enough && before.live() >= ampleFloors*g.Needed() && !found.ofMemory {
+		m.keptBefore = found.first
+	}
+	// A memory that is still too small says nothing against the tries so far.
+	if g.Open() || !found.ofMemory {
+		m.decide(tooFew, found.first)
+	}
+	m.verdict, m.short = tooFew, found.live
 }
 
 // findShortfall goes by the shortest run of settled tries that is strong enough, so that a deep cut shows in seconds.

@@ -9,6 +9,9 @@ import (
 	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
+// A node that serves makes at least leastSounded of its soundings, however full its host.
+const leastSounded = 0.25
+
 // sounding is an attempt for no seat. Its hosts are asked as a slot's are, or it would count fewer prefixes.
 // Its answer is not verified, which saves most of its cost: attackers could sign one anyway.
 type sounding struct {
@@ -38,11 +41,12 @@ func (v *View) sound() {
 	if now > all.last+time.Minute && !v.gate.Close() {
 		all.lap = lap{}
 	}
-	n := v.gate.Soundings()
-	if !v.gate.Open() {
-		// A start can wait, and must not cost the nodes of a full host their rounds.
-		n = int(float64(n) * v.x.Spare())
+	// They must not cost the nodes of a full host their rounds. A start can wait, but a stop can't.
+	part := v.x.Spare()
+	if v.gate.Open() {
+		part = max(part, leastSounded)
 	}
+	n := int(part * float64(v.gate.Soundings()))
 	for ; n > 0 && v.memory.Len() > 0; n-- {
 		s := &sounding{attempt: attempt{hasty: v.hastens()}, alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
 		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,7 +53,21 @@ func (v *View) Stock() reach.Stock {
 	if v.hooks.Witnessed != nil {
 		stock.From = max(stock.From, v.hooks.Witnessed())
 	}
+	for i := 0; i < standingSlots && !v.gate.Open(); i++ {
+		if v.keeps(i) {
+			stock.Draws--
+		}
+	}
 	return stock
+}
+
+// keeps reports whether a slot has a winner from before a short cut. A link that is often down for a moment then needs no whole view each time.
+func (v *View) keeps(i int) bool {
+	now := v.x.Now()
+	if s := v.slots[i]; v.gate.KeptBefore() > now-keptTime && s.drawn < v.gate.KeptBefore() {
+		return s.successor() != nil || s.search == nil && v.until[i] > now+MaxAge-keptTime
+	}
+	return false
 }
 
 // Awaited is what a first view waits for.
@@ -137,9 +152,12 @@ func (v *View) sprint(seconds float64) float64 {
 // drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound the open requests.
 func (v *View) drawForProof(seconds float64) {
 	usable, free := min(v.gate.Usable(v.Stock()), v.x.Now()-earlyNotice), 0.0
-	isFree := func(s *slot) bool { return s.search == nil || s.successor() != nil && s.drawn < usable }
-	for _, s := range v.slots[:standingSlots] {
-		if isFree(s) {
+	isFree := func(i int) bool {
+		s := v.slots[i]
+		return (s.search == nil || s.successor() != nil && s.drawn < usable) && !v.keeps(i)
+	}
+	for i := range standingSlots {
+		if isFree(i) {
 			free++
 		}
 	}
@@ -158,7 +176,7 @@ func (v *View) drawForProof(seconds float64) {
 	v.tries = min(v.tries+seconds*earned, max(savings, seconds*earned+1)) + sprinted
 	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
-		if s := v.slots[v.next]; isFree(s) || full && s.successor() != nil {
+		if isFree(v.next) || full && v.slots[v.next].successor() != nil {
 			v.due--
 			v.vacate(v.next, v.x.Now()+v.notice())
 			v.reseed(v.next)
@@ -180,16 +198,17 @@ func (v *View) Begin(proofFrom time.Duration) {
 	var kept, empty []int
 	for k := range n {
 		i := (v.next + k) % n
-		s := v.slots[i]
-		if s.search != nil || s.holder.Challenged < proofFrom {
+		s, keeps := v.slots[i], v.keeps(i)
+		if s.search != nil || s.holder.Challenged < proofFrom && !keeps {
 			v.endSeat(i)
 		}
-		if s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) && !v.passOver(i, spare) {
+		if keeps || s.drawn >= proofFrom && (s.search != nil || now < v.until[i]) && !v.passOver(i, spare) {
 			kept = append(kept, i)
 		} else {
 			empty = append(empty, i)
 		}
 	}
+	slices.SortStableFunc(kept, func(a, b int) int { return cmp.Compare(min(v.slots[a].drawn, proofFrom), min(v.slots[b].drawn, proofFrom)) })
 	seated := now + firstNotice
 	for _, i := range empty {
 		v.vacate(i, seated)

@@ -224,6 +224,11 @@ func TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds(t
 		for seed := range uint64(6) {
 			s := newSiege(t, prefixes, seed)
 			s.runsAlready()
+			// A third of the peers are up to 1.5 s further away.
+			near := s.honest
+			s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+				return near(i, request, reply) + time.Duration(oneIf(i%3 == 0)*int(seed/2))*3*Step
+			}
 			s.settle(Config{})
 			var got share
 			// Attackers are still in reach, or nobody is.

@@ -89,6 +89,8 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	g.judge()
 	if begins = !g.Open() && g.seekStart(stock); begins {
 		g.began, g.joining, proofFrom = now, now, time.Duration(m.oldest)*tick
+		// However dear the proof was, the next cut must be noticed.
+		g.spent = min(g.spent, g.budget()/2)
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())

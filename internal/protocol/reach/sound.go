@@ -30,8 +30,9 @@ const (
 	leastOdds = 3e3
 	// Hope begins with a rise that it gives once in riseOdds, which is a quarter of an hour at a node that refuses.
 	riseOdds = 1e4
-	// It makes spareSoundings times as many as would settle it on average.
-	spareSoundings = 1.25
+	// It makes spareSoundings times as many as would settle it on average. But a few tries say little of how many
+	// that takes, so it makes only mostGrowth times those before it has seen their answers.
+	spareSoundings, mostGrowth = 1.25, 8
 	// No more soundings are made than would show a count of nearest times the line.
 	nearest = 0.975
 	// A change is sought among the latest changeTicks. The tries before those show what the node has been used to.
@@ -145,7 +146,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if run.live() < marks[0].borne {
 		urgency = min(1+2*beyond, mostUrgent)
 	}
-	return max(urgency, 1), wanted - float64(run.tries+m.latest(0, m.toldAge()).tries)
+	return max(urgency, 1), min(wanted, mostGrowth*float64(run.tries)) - float64(run.tries+m.latest(0, m.toldAge()).tries)
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.

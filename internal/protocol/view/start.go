@@ -121,6 +121,9 @@ func (v *View) WantPartial(now time.Duration) { v.partial = now + tenure }
 func (v *View) paces() (made, earned float64) {
 	usual := float64(standingDraws)
 	if v.gate.Hopeful() && !v.awaited.Long {
+		if says(v.hooks.VotesLackRoom) { // more would be lost, and look like the dead
+			return leastHaste, leastHaste
+		}
 		// A proof takes answers, so a memory full of the dead takes more tries.
 		earned = min(usual/v.gate.HopedShare(), triesPerDraw*hastyDraws)
 		return max(v.haste(), earned), earned
@@ -141,7 +144,7 @@ func (v *View) sprint(seconds float64) float64 {
 	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && !v.awaited.Long
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
-	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating()
+	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !says(v.hooks.VotesLackRoom)
 	if !s.sprints {
 		return 0
 	}

@@ -211,7 +211,9 @@ func (v *View) Begin(proofFrom time.Duration) {
 			empty = append(empty, i)
 		}
 	}
-	slices.SortStableFunc(kept, func(a, b int) int { return cmp.Compare(min(v.slots[a].drawn, proofFrom), min(v.slots[b].drawn, proofFrom)) })
+	// Those from before a cut come first, the oldest foremost.
+	drawn := func(i int) time.Duration { return min(v.slots[i].drawn, proofFrom) }
+	slices.SortStableFunc(kept, func(a, b int) int { return cmp.Compare(drawn(a), drawn(b)) })
 	seated := now + firstNotice
 	for _, i := range empty {
 		v.vacate(i, seated)

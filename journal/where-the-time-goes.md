@@ -33,3 +33,7 @@ The run was of 82a74b80, and took 3.2 core-hours. All 16 hosts were sound. **The
 ### Three unverified samples
 
 One of those starved nodes was judged to have returned an honest peer without a handshake. We read the whole path for a torn or stale seat, and found none. Then 680 daemons on four overloaded cores showed the judge's gap. Each wait of a request counts from its actual try, so a starved node keeps a request open for over 30 s, by when the judge has forgotten it. The node rightly takes no proof from the late answer, but it keeps the key. The judge then knew no key for the next short answer. That happened 27 times, each after such a forgotten challenge, though none of those peers was sampled. So that this caused the three is inferred. The judge now learns the key from a late answer too.
+
+## The same question, after the redesigns
+
+This section too was written before its run. Since the first, the gate has become [one test with one budget](laps.md), learning has lost its second mode, and samplers agree no keys. Each was meant to make a start, a cut or a heal cheaper. **Do 16 hosts now carry 100 daemons each with room to spare?** The run is the same, with the seed 830202.

@@ -1,6 +1,6 @@
 # A short uplink carries fewer votes than would fit
 
-Open, but only for the refusals on 128 kbit/s and less (`TestAVoterOnAThinnerLinkStillRefusesRounds`). Since queries became shorter and pings fewer, the voter below gives 91 to 97% of what fits, on four seeds. A [stated rate](../stated-uplink.md) leaves unused only the twentieth of the link that the node keeps free, which is a tenth of the votes here. Found by a tester of the polls.
+Open, but only for the refusals on under 100 kbit/s (`TestAVoterOnAThinnerLinkStillRefusesRounds`). Since queries became shorter and pings fewer, the voter below gives 91 to 97% of what fits, on four seeds. A [stated rate](../stated-uplink.md) leaves unused only the twentieth of the link that the node keeps free, which is a tenth of the votes here. Found by a tester of the polls.
 
 ## How it showed
 
@@ -26,6 +26,8 @@ The node's own packets were counted as at most half of a link without a queue, a
 **What stays open.** A seventh of the room goes unused, or to pings, repeats and late replies. The node's own bursts fill most of such a queue, so readings are often high while there is room on average. Spacing all packets at the link's own rate should help, but the node knows that rate only in replies, not in bytes. The link is a quarter of what docs/volunteer.md asks for.
 
 A voter on 16 kB/s served again 53 to over 90 s after an outage of 12 s (K72). Since it [times its link](../timed-uplink.md) that takes 8 to 29 s on six seeds, about as for a node that nobody asks: `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage`. But with a queue of 1 s and 50 peers, 7 seeds of 40 refuse for 49 s to over 2 minutes. The sampler then fills the link, and the trials' pings take another third of it. b5c0d6b0 held those to a twelfth of the limit, which left 1 seed of 40. But a limit then outlasted a long congestion, and `TestALinkWhoseDelayVariesGetsOverLongCongestion` failed, so it was reverted. A sixth left 2 of 40 and passed that test, and [is now the rule](../uplink-on-any-seed.md). [Thinner links](k62-leap-halts.md) still stop samples.
+
+**The sampler's own haste was the cause.** A count of packets showed 150 to 190 challenges a second in those runs, on a link that carries 55. Lost challenges looked like dead hosts, which call for more tries still. A voter whose link has no room for its votes now makes its proof at 24 draws a second, as on a full host. In 150 runs on ten seeds it refused for 12 to 18 s. Before, most took 9 to 11 s, but 28 took 33 to 117.
 
 ## Tests
 

@@ -60,11 +60,7 @@ func TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage(t *testing.T) {
 	for _, queue := range []time.Duration{300 * time.Millisecond, time.Second} {
 		for _, peers := range []int{50, 300} {
 			t.Run(fmt.Sprint(queue, " among ", peers), func(t *testing.T) {
-				most := limits{runs: 1, mean: 30, worst: 30}
-				if queue == time.Second {
-					most.runs, most.worst = 6, 90 // about one run in thirty takes a minute
-				}
-				wantAtMost(t, "seconds of refusals", most, peers, func(p *harness.Puppets) float64 { return refusedAfterAnOutage(p, queue).Seconds() })
+				wantAtMost(t, "seconds of refusals", limits{runs: 3, mean: 20, worst: 30}, peers, func(p *harness.Puppets) float64 { return refusedAfterAnOutage(p, queue).Seconds() })
 			})
 		}
 	}

@@ -25,6 +25,8 @@ const (
 
 // launch tells whether it is too soon to sweep.
 type launch struct {
+	// young is the share of the latest lists whose senders were catching up.
+	young float64
 	// credit is how many pulls are due on top of gossip.
 	credit float64
 	// waits is the answer, and over is set once that can't be yes again.
@@ -35,6 +37,19 @@ func (l *Learner) followLaunch() {
 	c := &l.launch
 	c.over = c.over || l.timesFloor(len(l.keeper.kept)) >= nearSize || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-l.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
+}
+
+// noteList averages over the lists of about one reading.
+func (c *launch) noteList(caughtUp bool) {
+	if c.young -= c.young / soleLanes; !caughtUp {
+		c.young += 1.0 / soleLanes
+	}
+}
+
+// hostsAreGains reports whether a network that has no keepers is being launched. Nobody then finds out which known
+// hosts are liars' dead ones, and the live ones spread slowly. So a first view waits for new hosts as for new prefixes.
+func (l *Learner) hostsAreGains() bool {
+	return len(l.sectors) == 1 && !l.hasServed && l.launch.young > 0.5
 }
 
 // waitingPace returns how many leads a node that waits pulls in a second: none, unless all its sector may be attackers.

@@ -93,6 +93,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 	l.auditOthers(s.others)
 
 	news := s.news
+	l.launch.noteList(got.caughtUp)
 	if got.caughtUp {
 		l.payAhead()
 	}

@@ -125,7 +125,7 @@ func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
 		}
 	}
 	// A cloud has thousands of prefixes that count for nothing.
-	if !l.isNews(novelty) || l.memory.CappedAS(host) != 0 {
+	if gain := l.isNews(novelty) || novelty == memory.FreePlace && l.hostsAreGains(); !gain || l.memory.CappedAS(host) != 0 {
 		return
 	}
 	s.noteLatest(host)

@@ -11,6 +11,9 @@ import (
 // lookEvery is long enough that most calls end before the first look, and so cost nothing.
 const lookEvery = 40 * time.Millisecond
 
+// After closeLooks, each is twice as far from the last. On a full core every call is slow, and the looks would keep it full.
+const closeLooks = 10
+
 // stopwatch finds where one client's calls wait. While a call is open it looks at the daemon's threads now and
 // then, and books the time since its last look to what it sees. As much as a look comes late, the client's own process was held up.
 type stopwatch struct {
@@ -23,7 +26,9 @@ type stopwatch struct {
 	call measure.Call
 	// At the last look the daemon was at place, and had run for ran in all. It has been seen asleep for slept since it last ran.
 	looked, ran, slept time.Duration
-	place              measure.Place
+	// gap is the time from that look to the next.
+	gap   time.Duration
+	place measure.Place
 }
 
 func newStopwatch(clock func() time.Duration, states func() (string, time.Duration)) *stopwatch {
@@ -39,7 +44,8 @@ func (w *stopwatch) start(due time.Duration) time.Duration {
 	defer w.mu.Unlock()
 	w.open, w.call, w.looked, w.place = true, measure.Call{Due: due}, w.clock(), measure.InClient
 	w.call.Spent[measure.InClient], w.slept = w.looked-due, 0
-	w.timer.Reset(lookEvery)
+	w.gap = lookEvery
+	w.timer.Reset(w.gap)
 	return w.looked
 }
 
@@ -63,13 +69,15 @@ func (w *stopwatch) look() {
 	default:
 		w.place = measure.Asleep
 	}
-	w.book(ran)
-	w.timer.Reset(lookEvery)
+	if w.book(ran); w.looked-w.call.Due >= closeLooks*lookEvery {
+		w.gap *= 2
+	}
+	w.timer.Reset(w.gap)
 }
 
 func (w *stopwatch) book(ran time.Duration) {
 	now := w.clock()
-	watched := min(now-w.looked, lookEvery)
+	watched := min(now-w.looked, w.gap)
 	running := min(max(0, ran-w.ran), watched)
 	w.call.Spent[measure.Running] += running
 	w.call.Spent[w.place] += watched - running

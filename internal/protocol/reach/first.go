@@ -15,8 +15,8 @@ const (
 
 // Stock says which draws a proof must span, since its winners are the first view.
 type Stock struct {
-	// Draws are enough to deal from while the rest are made, and Slots make a whole view.
-	Draws, Slots int
+	// Draws are enough to deal from while the rest are made.
+	Draws int
 	// Keeps is how long after its draw a winner is still in the view. No draw from before From may be part of the proof.
 	Keeps, From time.Duration
 	// Least is the smallest memory that they may be from.
@@ -39,18 +39,18 @@ func (m *Meter) proveAt(age int64, c claim, stock Stock) (found bool) {
 	}
 	// The very latest tries count toward the stock unseen, but not those whose winners have left the view.
 	keeps := int64(stock.Keeps / tick)
-	latest, kept := m.latest(0, min(age, hopeAge)).draws(), m.latest(0, keeps).draws()
-	usable := m.usable(c.needed, stock)
+	draws, kept := m.draws(m.newest-min(age, hopeAge)+1), m.draws(m.newest-keeps+1)
+	usable, lapped := m.usable(c.needed, stock), float32(0)
 	for first, run := range m.runs(age) {
 		if first < usable {
 			break
 		}
-		draws := min(run.draws()+latest, kept)
-		if m.newest-first >= keeps {
+		lapped += min(m.lapped[first&(history-1)], m.at(first).tries)
+		if draws += m.at(first).tries - m.soundedAt(first).tries; m.newest-first >= keeps {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			draws = kept
 		}
-		if draws >= float32(stock.Draws) && run.proves(c) {
+		if draws >= float32(stock.Draws) && run.proves(c, float64(lapped)) {
 			m.decide(c.gives, first)
 			return true
 		}

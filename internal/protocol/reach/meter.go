@@ -12,6 +12,8 @@ const (
 	// A try is open for patience ticks, and then settled: without an answer it has failed.
 	// Both follow the time for which a request stays open, on a usual link and on a slow one.
 	patience, slowPatience = 16, 24
+	// Answers can still fill a seat for lateTicks after that.
+	lateTicks = 6
 	// Most answers come within usualAnswer ticks: a round trip, and a wait for a step at each end.
 	usualAnswer = 3
 )
@@ -21,14 +23,14 @@ const (
 // Every try is of a uniformly chosen prefix, so remembered prefixes times the share of
 // tries that answer estimates the live ones, however many ghosts the memory holds.
 type Meter struct {
-	ticks [history]tally
-	// sounded has the soundings' part of the latest ticks. Those up to the tick withdrawn no longer count.
-	sounded   [soundedTicks]tally
-	withdrawn int64
-	// lastSounded is the tick of the latest.
-	lastSounded int64
-	// newest is the latest tick, settled the latest that the shortfall
-	// includes, and oldest the first that still counts.
+	// sounded has the soundings' part of the ticks. Those up to the tick withdrawn no longer count.
+	ticks, sounded [history]tally
+	withdrawn      int64
+	// lapped counts those that were made in laps for a start, as all are while close is set: see Gate.Close.
+	lapped [history]float32
+	close  bool
+	// newest is the latest tick, settled the latest that the accounts
+	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
 	// barred is the latest tick that no proof may include.
 	barred int64
@@ -37,17 +39,14 @@ type Meter struct {
 	// population is the memory's size at the last step.
 	population float64
 
-	// answers counts only those of the usual draws, so that no others make a short spell seem long.
-	answers uint64
-
 	statements statements
 
 	verdict verdict
 	// judged is the latest tick that was settled at the verdict.
-	judged int64
-	// The tries are held to the floor and to the line. So are those for seats by themselves, since
-	// soundings would mask a cut that hides only the rest of a lap.
-	behindFloor, behindLine, seatsBehind shortfall
+	judged                  int64
+	behindFloor, behindLine account
+	// owed is how many answers the tries have yet to gain on the line, for a start under the floor.
+	owed float64
 
 	// live is the estimate, made among sampled prefixes.
 	live, sampled float64
@@ -56,34 +55,6 @@ type Meter struct {
 	// short is the latest count that was under the requirement.
 	short float64
 }
-
-// tally sums tries. But for their number, each weighs the size of the memory that it was made from.
-// Unseated counts the soundings among the tries.
-type tally struct{ tries, unseated, tried, answered, prompt float32 }
-
-func (t tally) plus(u tally, times float32) tally {
-	return tally{
-		t.tries + times*u.tries, t.unseated + times*u.unseated, t.tried + times*u.tried,
-		t.answered + times*u.answered, t.prompt + times*u.prompt,
-	}
-}
-
-// live is NaN if there are no tries, so that it is neither over nor under anything.
-func (t tally) live() float64 { return float64(t.answered / t.tries) }
-
-// variance is that of live.
-func (t tally) variance() float64 {
-	return max(t.live()*(t.population()-t.live()), 0) / float64(t.tries)
-}
-
-// draws are the tries that were for seats.
-func (t tally) draws() float32 { return t.tries - t.unseated }
-
-// population is the mean size of the memory.
-func (t tally) population() float64 { return float64(t.tried / t.tries) }
-
-// share is the part of the tries that were answered.
-func (t tally) share() float64 { return float64(t.answered / t.tried) }
 
 // Try is one asking of a uniformly chosen prefix. The zero value is one that is not counted.
 type Try struct {
@@ -118,18 +89,17 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	if !try.extra && !try.sounding {
 		try.nth = m.statements.draw(try.tick)
 	}
-	made := tally{tries: 1, tried: try.population}
-	if try.sounding {
-		made.unseated, m.lastSounded = 1, try.tick
+	if m.close {
+		m.lapped[try.tick&(history-1)]++
 	}
-	m.enter(try, made)
+	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
 }
 
 // enter adds to the tally of a try's tick.
 func (m *Meter) enter(try Try, t tally) {
 	*m.at(try.tick) = m.at(try.tick).plus(t, 1)
-	if try.sounding && try.tick > m.newest-soundedTicks {
+	if try.sounding {
 		*m.soundedAt(try.tick) = m.soundedAt(try.tick).plus(t, 1)
 	}
 }
@@ -144,13 +114,11 @@ func (m *Meter) Answered(try Try) {
 	if !m.counts(try) {
 		return
 	}
-	if !try.extra && !try.sounding {
-		m.answers++
+	answer := tally{answered: try.population}
+	if m.newest-try.tick <= usualAnswer {
+		answer.early = try.population
 	}
-	m.enter(try, tally{answered: try.population})
-	if try.tick <= m.settled {
-		m.forgive(try)
-	}
+	m.enter(try, answer)
 }
 
 // restart forgets everything, up to the end of the present tick.
@@ -177,13 +145,18 @@ func (m *Meter) runs(age int64) iter.Seq2[int64, tally] {
 
 // latest sums up to so many ticks of the tries that are at least age ticks old.
 func (m *Meter) latest(age, ticks int64) (run tally) {
-	for first, sum := range m.runs(age) {
-		if first <= m.newest-age-ticks {
-			break
-		}
-		run = sum
+	for t := max(m.newest-age-ticks+1, m.first()); t <= m.newest-age; t++ {
+		run = run.plus(*m.at(t), 1)
 	}
 	return run
+}
+
+// draws counts the tries for seats from a tick on.
+func (m *Meter) draws(first int64) (n float32) {
+	for t := max(first, m.first()); t <= m.newest; t++ {
+		n += m.at(t).tries - m.soundedAt(t).tries
+	}
+	return n
 }
 
 // since sums the tries from a tick on that are at least age ticks old.
@@ -193,12 +166,14 @@ func (m *Meter) since(first, age int64) tally { return m.latest(age, m.newest-ag
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t), *m.soundedAt(t) = tally{}, tally{}
+		*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
 	}
 	m.newest = newest
 }
 
 // first returns the earliest tick that is kept and counts.
 func (m *Meter) first() int64 { return max(m.oldest, m.newest-history+1) }
+
+func (m *Meter) soundedAt(tick int64) *tally { return &m.sounded[tick&(history-1)] }
 
 func (m *Meter) at(tick int64) *tally { return &m.ticks[tick&(history-1)] }

@@ -19,31 +19,21 @@ const (
 )
 
 // sounded holds those soundings, the oldest first.
-type sounded struct {
-	picks []pick
-	// drawing is set from when the node has choked until none is left.
-	drawing bool
-}
-
-func (s *sounded) keep(p pick) {
-	if !s.drawing && len(s.picks) < mostSounded {
-		s.picks = append(s.picks, p)
-	}
-}
+type sounded []pick
 
 func (s *sounded) expire(now time.Duration) {
-	for len(s.picks) > 0 && now-s.picks[0].at >= soundedTime {
-		s.picks = s.picks[1:]
+	for len(*s) > 0 && now-(*s)[0].at >= soundedTime {
+		*s = (*s)[1:]
 	}
-	if len(s.picks) == 0 {
-		*s = sounded{}
+	if len(*s) == 0 {
+		*s = nil
 	}
 }
 
-// drawSounded appends the hosts of the next one that is still remembered, if the node is to draw those.
+// drawSounded appends the hosts of the next one that is still remembered, if the node has choked.
 func (v *View) drawSounded(hosts []prefix.Host) (key prefix.Key, _ []prefix.Host) {
-	for s := &v.sounded; s.drawing && len(s.picks) > 0 && len(hosts) == 0; s.picks = s.picks[1:] {
-		key, hosts = s.picks[0].key, s.picks[0].hosts(v.memory, hosts)
+	for ; v.gate.Choked() && len(v.sounded) > 0 && len(hosts) == 0; v.sounded = v.sounded[1:] {
+		key, hosts = v.sounded[0].key, v.sounded[0].hosts(v.memory, hosts)
 	}
 	return key, hosts
 }

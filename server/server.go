@@ -34,6 +34,8 @@ type Config struct {
 	// names the settings that need a restart. The API calls it, as does each of Hangups.
 	Reload  func() (needRestart []string, _ error)
 	Hangups <-chan os.Signal
+	// Called, if set, runs before the first call for a single round, whose caller waits for it.
+	Called func()
 }
 
 // Server serves one node.
@@ -49,6 +51,9 @@ func Start(node *peersample.Node, config Config) (*Server, error) {
 	api := newService(node, func() user { return node.NewClient() }, node.NewAnonymousClient())
 	log := cmp.Or(config.Logger, slog.Default())
 	api.version = cmp.Or(config.Version, "unknown")
+	if config.Called != nil {
+		api.called = sync.OnceFunc(config.Called)
+	}
 	if config.WallClock != nil {
 		api.wallClock = config.WallClock
 	}

@@ -48,6 +48,7 @@ type service struct {
 	reloader reloader
 	subjects subjects
 	spin     *spin
+	called   func()
 	// idleTimeout is for pipes.
 	idleTimeout                 time.Duration
 	queries                     streamQueries
@@ -55,7 +56,7 @@ type service struct {
 }
 
 func newService(node node, newUser func() user, unnamed user) *service {
-	return &service{node: node, wallClock: time.Now, now: clock.Now, users: newUsers(newUser, unnamed), rooms: newRooms(), subjects: newSubjects(), spin: newSpin(clock.Now()), idleTimeout: idleTimeout}
+	return &service{node: node, wallClock: time.Now, now: clock.Now, users: newUsers(newUser, unnamed), rooms: newRooms(), subjects: newSubjects(), spin: newSpin(clock.Now()), idleTimeout: idleTimeout, called: func() {}}
 }
 
 // peerBuffers spare the collector a large round's peers, which live only until they are encoded.
@@ -69,6 +70,7 @@ func (s *service) Sample(ctx context.Context, m *pb.SampleRequest) (*pb.SampleRe
 	if err := c.prepare(ctx, request.Count); err != nil {
 		return nil, err
 	}
+	s.called()
 	buffer := peerBuffers.Get().(*[]peersample.Peer)
 	defer peerBuffers.Put(buffer)
 	round, err := s.users.of(c.name).SampleInto(*buffer, request)

@@ -44,6 +44,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	log := cmp.Or(options.Node.Logger, slog.Default())
 	config := server.Config{
 		API: options.API, Metrics: options.Metrics, Version: Version(), Logger: log, WallClock: options.Node.WallClock, Hangups: options.Hangups,
+		Called: shortenTurns,
 	}
 	if options.Reload != nil {
 		config.Reload = func() ([]string, error) { return options.Reload(node) }

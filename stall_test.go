@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -40,23 +39,29 @@ func TestATheftOfTheCoreIsNotTakenForACut(t *testing.T) {
 }
 
 // Its repeats would have been answered.
-func TestAStallThatKeepsLostChallengesFromBeingRepeatedIsTakenForACut(t *testing.T) {
+func TestAStallThatKeepsLostChallengesFromBeingRepeatedIsNotTakenForACut(t *testing.T) {
 	harness.AmongPuppets(t, 600, func(t *testing.T, p *harness.Puppets) {
+		const trials = 40
 		cuts := 0
-		for _, stall := range []time.Duration{0, 4 * time.Second, 5 * time.Second, 6 * time.Second} {
+		for i := range trials {
+			stall, cut := []time.Duration{0, 4 * time.Second, 5 * time.Second, 6 * time.Second}[i%4], false
 			p.Locked(func() { p.Down = true })
 			time.Sleep(time.Second)
 			p.Locked(func() { p.Down = false })
 			p.Stall.Store(int64(stall))
 			for range 160 {
 				time.Sleep(peersample.DefaultInterval)
-				if _, err := p.Sample(20); err != nil && stall == 0 {
+				_, err := p.Sample(20)
+				if cut = cut || errors.Is(err, peersample.ErrCutOff); err != nil && stall == 0 {
 					t.Fatal(err)
-				} else if errors.Is(err, peersample.ErrCutOff) {
-					cuts++
 				}
 			}
+			if cut {
+				cuts++
+			}
 		}
-		knownbug.Shows(t, "k52-stolen-core", cuts > 0, "%d rounds are refused as cut off", cuts)
+		if cuts > 0 {
+			t.Errorf("%d of %d stalls are", cuts, trials*3/4)
+		}
 	})
 }

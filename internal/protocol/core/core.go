@@ -116,6 +116,9 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
+	if c.gate.Since(now) > SendTime {
+		c.view.Redraw(false)
+	}
 	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
 	stock := c.view.Stock()

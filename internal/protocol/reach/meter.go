@@ -106,7 +106,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && m.at(try.tick).tries > 0 && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
@@ -166,9 +166,13 @@ func (m *Meter) since(first, age int64) tally { return m.latest(age, m.newest-ag
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
+		m.clear(t)
 	}
 	m.newest = newest
+}
+
+func (m *Meter) clear(t int64) {
+	*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
 }
 
 // first returns the earliest tick that is kept and counts.

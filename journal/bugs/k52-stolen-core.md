@@ -1,6 +1,6 @@
 # A node that waits seconds for its core can take that for a cut
 
-Open (K52), but now rare: one node in a hundred or fewer, when nine tenths of its core are stolen for 10 s. In virtual time that rest needs a loss of packets just before: see [below](#what-is-left). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
+Fixed (K52), to one theft in 600 that follows a loss of the link: see [below](#the-rest). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
 
 ## How it showed
 
@@ -56,10 +56,31 @@ These are the script's 120 nodes, under a thief that takes a set share, on an ov
 
 **A node that finishes no step for 8 s still proves its reach again,** and says `catching_up`: 0 to 2 of the 120 at 80%, and 20 to 30 at 90%. Where the lab's clients share the core it is nearly all of them, and their starts then fill it for over 20 s. With 12 s in place of 8, 4 refused for 52. But `TestPausedNodeProvesItsReachAgain` demands a refusal after 10 s, so the limit stays.
 
-## What is left
+## What was left
 
 A stall also keeps lost challenges from being repeated in time. Without a loss, 1 theft of 900 is taken for a cut in virtual time, which was not traced. It was 2 of 300 until a step also waited for the held packets of the last; the daemons above ran without that. After a second without a link, 16 of 200 were, if the theft began a second later, 5 after two seconds, and 2 after three (7 without the rule for held packets). A stall could give up all open draws, but that costs 4 s of seats at every stall. We did not show that the daemons' rest has this cause.
 
+## The rest
+
+We printed the meter's ticks at each such stop. The gate had stopped on one step's draws, of which the loss had left 1 of 15 answered, or 8 of 30, and the stall had kept the repeats back.
+
+So a step that comes over 2 s after the last now gives up each open tick that has had under half of the answers that are needed. Those draws are not counted and give no seat, even if a round has seated one meanwhile. A loss of 50% still shows at once. A deeper one shows at the first step that is in time, and a node that has none runs out of seats.
+
+| Thefts of 10 s taken for a cut, in virtual time | No loss | Just after a second without a link | A second later | One stall of 4 to 6 s, just after |
+|---|---|---|---|---|
+| Before, with the new gate | 0 of 600 | 48 of 200 | 11 of 200 | 30 of 30 |
+| Giving up the ticks with no answer at all | 0 of 600 | 3 of 100 | 0 of 100 | 5 of 30 |
+| The same after 1.5 s | 0 of 600 | 12 of 200 | 1 of 200 | |
+| **Under half** | 0 of 200 | 1 of 400 | 0 of 200 | 0 of 720, on 24 seeds |
+
+The one that is left was not traced.
+
+**A wrong guess:** that any tick which falls short could be given up, since it then seats nobody. The ticks that stay would be the lucky ones, and the attackers' share of a tick's winners does not depend on its luck. So the gate would see a whole network while it seated a biased view. At half of the mark, a tick of 15 draws is given up once in a hundred at a reach of 65%.
+
+The review also found that a sounding's late answer could enter a tick that had been given up, as an answer without a try. It no longer counts.
+
+A node that finishes no step for 8 s still proves its reach again. [The limits of a full core](../limits-of-a-core.md#theft) has real daemons.
+
 ## Tests
 
-`TestATheftOfTheCoreIsNotTakenForACut`, `TestStallsAreNotTakenForACut` and `TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops`. The first had a loss before every other theft, and passed only by luck. `TestAStallThatKeepsLostChallengesFromBeingRepeatedIsTakenForACut` now has that case, as the expected failure.
+`TestATheftOfTheCoreIsNotTakenForACut`, `TestAStallThatKeepsLostChallengesFromBeingRepeatedIsNotTakenForACut`, `TestStallsAreNotTakenForACut` and `TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops`.

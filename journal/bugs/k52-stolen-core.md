@@ -79,7 +79,7 @@ The one that is left was not traced.
 
 The review also found that a sounding's late answer could enter a tick that had been given up, as an answer without a try. It no longer counts.
 
-A node that finishes no step for 8 s still proves its reach again. [The limits of a full core](../limits-of-a-core.md#theft) has real daemons.
+A node that finishes no step for 8 s still proves its reach again.
 
 ## Tests
 

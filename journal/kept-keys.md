@@ -2,6 +2,8 @@
 
 A node keeps a secret for each host of its memory, and later handshakes take 114 bytes for 364, and no public-key work. **By itself that takes a fifth off a vote and a tenth off a flooded sample where nodes live for a day.** At a churn of 3% a minute it takes a tenth off a vote, and samplers agree no keys.
 
+**Only voters keep keys now.** Samplers use [hash chains](hash-chains.md), and what this says of them is past.
+
 It supersedes the table of [keys-with-seats.md](keys-with-seats.md), and the boxed answers of [shared-signatures.md](shared-signatures.md). [The protocol](../docs/protocol.md#kept-keys) has the packets, and [kept-keys-review.md](kept-keys-review.md) a second reading.
 
 ## Problem

@@ -26,7 +26,7 @@ Each release also gets its own client and library, since the client decides part
 - Lives are exponential. A node that leaves is replaced in its prefix, with another address and key. Lists name the dead for as long as real ones do.
 - Honest peers are 20 to 300 ms away, lose 1% each way, and read their sockets every 750 ms.
 - Attackers take a fresh key for each meeting, take up every offer, and bring a fresh share whenever they call.
-- **Honest peers agree only as many keys as real nodes would.** A young sampler agrees none, and one alone in its prefix takes two hours to serve all its callers. That is a model of the product's rule, in `willing.go`, and must follow it.
+- **Honest peers agree only as many keys as real nodes would.** A sampler then agreed none while young, and took two hours to serve all its callers if alone in its prefix. Now it starts [chains](hash-chains.md). That is a model of the product's rule, in `willing.go`, and must follow it.
 - **The daemon gets what it sends.** Every handshake of a network has a caller and a responder, so the mean node answers the same mix that it asks for. Each challenge of the
   daemon's brings one back with the same proof, and each ping a ping. A ticket comes from a caller that really got it from this daemon. That stands for callers of all ages, without a model of 50,000 tables.
 

@@ -1,0 +1,20 @@
+# A second reading: far callers' turns, and hasty polls
+
+The reader wrote neither change. It read the tests' differences from fe5d76aa, and tried the second on daemons.
+
+| Tests that went | What took their place | Verdict |
+|---|---|---|
+| Four of `server/revision_test.go`, that a far caller's change is made by its third try | One that a far caller holds up no near one, and gets in at its first pause | **The promise is gone, and the test is strict for what is left.** A caller that changes a subject within each round trip of another now starves it. The tests that no late change is made are unchanged |
+| `poll/abandoned_test.go`, `test/overload/shares_test.go` and `server/process_test.go`, that hasty clients leave a voter its share | `server/pollshare_test.go`, with five crowds of processes beside a voter | **As strict between processes, and weaker within one.** It runs against a model of the node, and not the node |
+| In `TestPollsThatEndBeforeTheirRepliesCanComeAreBounded`, that a patient poll is not refused beside hasty ones | A lower bound on the queries as well | The same weakening. Callers of the library, or of one process, can now use up each other's places. They are refused, and get no wrong vote |
+| The owner `Process` in `payers_test.go` | | The field is gone. The other two are tried as before |
+
+## On daemons
+
+Among 13 daemons on loopback, six processes asked one for polls of 20 and of 1,000 with a timeout of 1 ms, from three threads each. 644 of their 5,120 calls were refused. A voter beside them had all 12 votes in each of 40 polls.
+
+A reader of `Polls` that stalls, and a policer, were not tried.
+
+## Votes with a tag
+
+The tag of a vote and that of an Answer are under one secret. A vote's message starts with its length, whose first byte is under 5, and a transcript with a letter, so neither can pass as the other. A reply of the other kind than its query asks for is refused. The reader found no hole.

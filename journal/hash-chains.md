@@ -68,14 +68,16 @@ Reading the lab's flood, hearing it and replying to it were 31% of a sampler. Th
 
 | Share of 0.8.2 | The lab's flood | An attacker who adapts |
 |---|---|---|
-| Chains | 0.89 | |
-| **And a cookie serves one announcement** (4c4112ee) | **0.86** | 0.87, from eight times the addresses |
+| **Chains** | **0.89** | |
+| And a cookie serves one announcement (4c4112ee, reverted) | 0.86 | 0.87, from eight times the addresses |
 | And a socket filter drops unasked lists and pushes (e825e163, reverted) | 0.74 | 0.84, by setting one byte |
 
 **The socket filter lost, though it gains most.** It let a list pass if its nonce had our tag, and a push if its cookie came with Wanted. Classic BPF keeps no state, so whatever it lets pass once can be sent again without end. A secret tag would cost attackers one request. So its gain is only against attackers who have not read the protocol, and it would have made `status` count a flood wrongly.
 
-**The limit on announcements is of the same kind, in part.** Attackers can fetch more cookies, or announce by pulls, and both cost a node more than pushes ever did. It stays since it can't silence an honest host and takes 35 lines. At first no repeat was heard at all. Two tests of standby, whose callers push unasked, then failed, and so would another implementation that did. Twenty a second are heard now.
+**The limit on announcements was landed (d9aeb87f), and then lost for the same reason.** An honest host pushes only when it is Wanted, so a table of 2,048 cookies dropped the others' repeats, before any look-up in the memory. But attackers can fetch more cookies, or announce by pulls, and both cost a node more than pushes ever did.
 
-The lab's attackers have not adapted to it, so their repeated announcements count less than they did. In `neighbours`, with 400 nodes and no repeat heard, the worst node had 11.2% attackers on three seeds, for 11.3 to 11.5. Honest neighbours got 1.5 to 2.0 of their due, for 1.4 to 1.8.
+It also blunted our own judges, whose attackers do not adapt. In `neighbours`, with 400 nodes, the worst node had 11.2% attackers on three seeds, for 11.3 to 11.5. Honest neighbours got 1.5 to 2.0 of their due, for 1.4 to 1.8. And three tests of standby failed, whose honest callers push unasked. Hearing 20 repeats a second mended two of them.
+
+**So no rule about the lab's mix makes a node cheaper for an attacker who chooses.** The flood of challenges is the row that tells.
 
 An invitation that a node remembers would stop every unasked push. But a flood of challenges could push honest hosts' invitations out of the table, which would be a new attack on crowds.

@@ -18,3 +18,9 @@ A reader of `Polls` that stalls, and a policer, were not tried.
 ## Votes with a tag
 
 The tag of a vote and that of an Answer are under one secret. A vote's message starts with its length, whose first byte is under 5, and a transcript with a letter, so neither can pass as the other. A reply of the other kind than its query asks for is refused. The reader found no hole.
+
+The audit's trial `outage` ran at d9aeb87f: 80 voters, six of them of 0.8.2, behind a link that forged 350 proofs a second. **All 1,752,680 votes were true, and all 4,122,780 samples had the right ID.** It had three cores, which starved it for up to 11 s, so its checks of time failed, and say nothing.
+
+## Longer pauses
+
+`TestLongPollsLetANodeAddATwentiethOfTheirTimeAndUpToEighteenMilliseconds` states the new rule's bound, and the test of 10 ms is unchanged for short polls. No test now bounds a long poll's added wait by 10 ms. That rests on the measured medians.

@@ -34,9 +34,6 @@ type statement struct {
 // Answer has a challenge answered, by the end of the step. The caller has checked that its target is the node's own address.
 func (x *Exchange) Answer(from, local prefix.Host, p *wire.Packet, flags wire.Flags) {
 	x.Counters.Signatures++
-	if flags&wire.Wanted != 0 {
-		*x.announced.cellOf(x.CookieFor(from)) = 0
-	}
 	s := statement{target: p.Host, local: local, flags: flags}
 	if x.answerUnsigned(from, &s, p) {
 		return

@@ -124,6 +124,9 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 		report = func(SeedState) {}
 	}
 	l.audit(news, check, func(passed bool) {
+		if passed && !l.isShort(sector) {
+			clear(sector.latest[:]) // or the sender would choose who checks it
+		}
 		if !passed {
 			state = SeedUnreliable
 		} else if got.caughtUp && len(news) > fewPrefixes {

@@ -182,7 +182,8 @@ func (l *Learner) askKeeper() bool {
 	}
 	s, now := &l.sectors[best], l.x.Now()
 	nth, keeper := l.freeLane(s), s.latest[0]
-	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) || keeper.IsZero() || s.has(keeper) {
+	// Attackers can crowd into a sector, and so be most of its keepers. Then other sectors' lists bring the hosts that they hide.
+	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) && nth > 0 || keeper.IsZero() || s.has(keeper) {
 		keeper = l.drawKeeper(best)
 	}
 	if s.asked = now; keeper.IsZero() {

@@ -324,3 +324,33 @@ func TestKeeperOfASectorThatOverflowsGivesAnOrdinaryList(t *testing.T) {
 		t.Errorf("it keeps %d hosts, and gives a list of kind %d", len(r.keeper.kept), kind)
 	}
 }
+
+// Attackers with a tenth of the prefixes fill a few sectors, so most keepers that are drawn there are theirs. They answer first.
+func TestAttackersWhoCrowdIntoSectorsHideLittleFromAFirstView(t *testing.T) {
+	const honest, starts = keptNetwork * 9 / 10, 20
+	for _, crowded := range []int{2, 3, 4} {
+		hidden := 0.0
+		for seed := range uint64(starts) {
+			k := newKeepers(t, honest)
+			*k.x.Random = *rand.New(rand.NewPCG(seed, 7))
+			fakes := slices.DeleteFunc(hosts(keptNetwork, firstGhost-keptNetwork-2, 0), func(h prefix.Host) bool {
+				return wire.SectorOf(&k.x.Rules, h, keptSectors) >= crowded
+			})[:keptNetwork-honest]
+			k.list = func(from prefix.Host) []prefix.Host {
+				if !slices.Contains(fakes, from) {
+					return k.withSpares(k.sectorWith(from))
+				}
+				own := slices.DeleteFunc(slices.Clone(fakes), func(h prefix.Host) bool { return k.sectorOf(h) != k.sectorOf(from) })
+				return append(own, k.sectorWith(from)[:max(wire.SectorShare+10-len(own), 0)]...)
+			}
+			k.SetSeeds(append(slices.Clone(k.pick(fakes, 7)), host(0, 0)))
+			for k.pass(step); k.Awaited().Lists; {
+				k.pass(step)
+			}
+			hidden += float64(honest-k.known(hosts(0, honest, 0))) / keptNetwork / starts
+		}
+		if t.Logf("in %d sectors they hide %.1f%%", crowded, 100*hidden); hidden > 0.025 {
+			t.Fail()
+		}
+	}
+}

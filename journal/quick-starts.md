@@ -1,6 +1,6 @@
 # A first view in two seconds
 
-This amends [one-proof.md](one-proof.md) and [slack-in-starts.md](slack-in-starts.md), which called a join of 8 s out of reach. [quick-joins.md](quick-joins.md) has the learning that comes before it.
+This amends [one-proof.md](one-proof.md) and [slack-in-starts.md](slack-in-starts.md), which called a join of 8 s out of reach. [quick-joins.md](quick-joins.md) has the learning that comes before it. [reading-twice.md](reading-twice.md) has since dropped rule 4, and the audit of rule 5.
 
 ## Problem
 

@@ -14,6 +14,8 @@ At the end of [a renewal](crowd-loss-called-split.md) a node takes the share of 
 
 If that share is still over 2%, a serving node renews again, 2 minutes after the last time. At first that held up the renewal for a new crowd, which [now goes first](left-crowd-keeps-the-caps.md#what-failed).
 
+Since [the signs became one rule](../crowds-that-leave.md), nothing is taken for usual. The second crowd still waits for the next renewal, up to 2 minutes after the first.
+
 ## Test
 
 `TestASecondCrowdThatLeavesHidesNobodyForLongFromANodeThatServes`, which also shows what is left.

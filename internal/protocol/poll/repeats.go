@@ -22,8 +22,9 @@ type repeats struct {
 type sighting struct {
 	tag uint32
 	// served says that the query was let in, at servedAt, and dropped that the application had no time for it.
-	served, dropped bool
-	servedAt        time.Duration
+	// Echoed says that it came again after that.
+	served, dropped, echoed bool
+	servedAt                time.Duration
 }
 
 // note returns the sighting of a query, and whether it is older than this call. One from

@@ -89,6 +89,7 @@ func (c *Core) admit(now time.Duration, from prefix.Host, group prefix.Key, quer
 			return noClaim
 		}
 		u.gauge.echoes++
+		sighting.echoed = true
 	}
 	if repeated && u.short(now) {
 		c.shed(now, &c.strain.uplink)

@@ -19,7 +19,7 @@ import (
 
 const (
 	// trialTime is the usual pause. MostGathered replies are more than the quotas let in meanwhile.
-	trialTime, mostGathered = 7 * GatherTime, 8192
+	trialTime, mostGathered, mostSpared = 7 * GatherTime, 8192, 3
 	// Some modems queue for many seconds, so the pings have trialPatience. Once a third are back, the others have verdictTime.
 	trialPatience, verdictTime = 30 * time.Second, 600 * time.Millisecond
 	// A burst that takes under leastTiming can't be timed. One step's packets make a queue of under leastDrain.
@@ -36,6 +36,7 @@ type trial struct {
 	ends     time.Duration
 	admitted float64
 	gathered []letter
+	spared   int
 	// planned is how many bytes are to go between a witness's last two pings, and sent how many have. Beyond lets them exceed the limit.
 	planned, sent float64
 	beyond        bool
@@ -67,6 +68,20 @@ func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 		t.gathered = append(t.gathered, letter{from, to, bytes.Clone(packet)})
 	}
 	return kept
+}
+
+// spares reports whether a trial lets a reply pass, since an earlier one was lost and its caller has no time to wait.
+// Anyone can ask twice, so it spares too few to keep a queue from draining.
+func (c *Core) spares(to prefix.Host, nonce wire.Nonce) bool {
+	t := c.uplink.gathering
+	if t == nil || t.spared == mostSpared {
+		return false
+	}
+	sighting, _ := c.repeats.note(to, nonce)
+	if sighting.echoed {
+		t.spared++
+	}
+	return sighting.echoed
 }
 
 // send sends the last two volleys, with the burst between them.

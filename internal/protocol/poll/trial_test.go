@@ -6,6 +6,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/protocol/keyed"
 	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/protocol/wire"
 )
 
 // watcher is a voter that is being asked, whose pings the test answers.
@@ -117,6 +118,20 @@ func TestAStallInATrialCostsNoReply(t *testing.T) {
 	w.wait(true, 0)
 	if burst := w.uplink.trials[0].sent; w.replies != replies || burst > firstBurst+300+headers {
 		t.Errorf("it sends %d replies, and times %.0f bytes", w.replies, burst)
+	}
+}
+
+func TestATrialLetsAFewRepliesPassThatReplaceLostOnes(t *testing.T) {
+	w := newWatcher()
+	w.network, w.repeats = wire.NewNetwork("test"), repeats{cells: new([repeatCells]sighting)}
+	w.considerTrial(w.now, true)
+	for i := range 20 {
+		reply := wire.PollPacket{Kind: wire.TaggedReply, Nonce: wire.Nonce{byte(i)}}
+		sighting, _ := w.repeats.note(public(1), reply.Nonce)
+		sighting.echoed = i%2 == 1
+		if w.send(prefix.Host{}, public(1), &reply); w.replies != min((i+1)/2, mostSpared) {
+			t.Fatalf("%d of %d replies have left, of which every second one replaces another", w.replies, i+1)
+		}
 	}
 }
 

@@ -45,5 +45,5 @@ Of the last six lost votes, three were in a trial that chance echoes or an earli
 It is true of a split's first seconds as of any other time: 3 votes of 140,000 were lost, where 8 were before. It can't be made exact.
 
 - **A second try has no time to spare.** It may leave only after the longest round trip, or far peers would be asked twice in every poll. That is 331 ms, and its own round trip and two gatherings take up to 362 of the 369 that are left. So a stall of either machine, of 7 ms for the farthest peers, can make it late. Only a longer timeout, or sending every query twice, would cure that.
-- **A peer that times its link can spare only half of the second tries.** If its reply was lost it knows the query again, and a trial now lets three such replies pass. More would let a flooder keep the queue from draining. Behind a queue of 30 ms, that took the seeds which give under 99% of their votes from 5 of 40 to none. But the repeat of a lost *query* is, byte for byte, a first try. A flag could say so, for which 0.8.2's queries have no room. It would save about one vote in 100,000, and was not built.
+- **A peer that times its link can spare only half of the second tries.** If its reply was lost it knows the query again, and a trial now lets three such replies pass. More would let a flooder keep the queue from draining. Behind a queue of 30 ms, that took the seeds which give under 99% of their votes from 5 of 40 to none. It spares none on a limited link, and still costs a node that stalls on a thin one: 36% of the votes that fit go missing, for 31%. Sparing there too made that 39%, and sparing none after a drain undid the gain. But the repeat of a lost *query* is, byte for byte, a first try. A flag could say so, for which 0.8.2's queries have no room. It would save about one vote in 100,000, and was not built.
 - **No peer can do without timing its link.** A queue of its own and a slow path give the same pings until it changes what it sends, and [a meter of another kind](delay-steered-uplink.md) needed the same pause. A stated `uplink` makes no trials.

@@ -71,10 +71,10 @@ func (t *trial) gather(from, to prefix.Host, packet []byte) (kept bool) {
 }
 
 // spares reports whether a trial lets a reply pass, since an earlier one was lost and its caller has no time to wait.
-// Anyone can ask twice, so it spares too few to keep a queue from draining.
+// Anyone can ask twice, so it spares too few to keep a queue from draining, and none on a limited link.
 func (c *Core) spares(to prefix.Host, nonce wire.Nonce) bool {
-	t := c.uplink.gathering
-	if t == nil || t.spared == mostSpared {
+	u, t := &c.uplink, c.uplink.gathering
+	if t == nil || t.spared == mostSpared || u.limited(u.stepped) {
 		return false
 	}
 	sighting, _ := c.repeats.note(to, nonce)

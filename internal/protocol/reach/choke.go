@@ -12,7 +12,8 @@ const (
 	// Over fullShare of the answers must be late, which attackers are too few for.
 	fullShare = 0.2
 	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
-	mostFar, farAnswers = 0.4, 64
+	// Those take minutes, or a link that the node has filled would pass for a slow one.
+	mostFar, farAnswers = 0.4, 4096
 	// A table stays full for minutes, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.
@@ -25,16 +26,17 @@ type choke struct {
 	hold, filled, until time.Duration
 	// unpressed is the last step at which it was so.
 	unpressed time.Duration
-	// far is the share of the latest answers that were nearly late without any strain.
-	far float64
+	// far is the share of so many answers that were nearly late without any strain.
+	far, answers float64
 	// strained is set while it makes many tries, and overloaded if their answers are late.
 	strained, overloaded bool
 }
 
 func (g *Gate) noteSpeed(try Try) {
 	if c := &g.choke; !c.strained && try.population > 0 {
-		if c.far -= c.far / farAnswers; g.Meter.newest-try.tick >= usualAnswer {
-			c.far += 1.0 / farAnswers
+		c.answers = min(c.answers+1, farAnswers)
+		if c.far -= c.far / c.answers; g.Meter.newest-try.tick >= usualAnswer {
+			c.far += 1 / c.answers
 		}
 	}
 }

@@ -152,15 +152,10 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
 func (g *Gate) Close() bool { return g.Meter.close }
 
-// hope returns how urgent soundings are at a node that refuses, or zero. It rests only on the tries
-// of the last minute, or those since a rise. So it plays no part how long a fault has lasted, or how often it has come.
-func (g *Gate) hope() (urgency float64) {
-	m, line := &g.Meter, g.neededToStart()
-	if line >= g.Needed() || line > m.population {
-		return 0
-	}
+// present sums the settled tries of the last minute, or those since a rise. So it plays no part how long a fault has lasted, or how often it has come.
+func (m *Meter) present() (run tally) {
 	all, rarest := m.latest(m.patience, history), math.Log(riseOdds)
-	run := all
+	run = all
 	for _, since := range m.runs(m.patience) {
 		if since.live() <= all.live() || since.tries < hopeTries {
 			continue
@@ -169,6 +164,16 @@ func (g *Gate) hope() (urgency float64) {
 			run, rarest = since, rarity
 		}
 	}
+	return run
+}
+
+// hope returns how urgent soundings are at a node that refuses, or zero.
+func (g *Gate) hope() (urgency float64) {
+	m, line := &g.Meter, g.neededToStart()
+	if line >= g.Needed() || line > m.population {
+		return 0
+	}
+	run := m.present()
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
 		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
@@ -182,10 +187,10 @@ func (g *Gate) hope() (urgency float64) {
 	return 3
 }
 
-// ClearlyLacks reports whether the settled tries since a time leave no hope of a start soon.
+// ClearlyLacks reports whether the present tries, or those since a time, leave no hope of a start soon.
 func (g *Gate) ClearlyLacks(since time.Duration) bool {
-	m := &g.Meter
-	return m.since(int64(since/tick), m.patience).liesUnder(g.neededToStart(), sureDoubt)
+	m, line := &g.Meter, g.neededToStart()
+	return m.present().liesUnder(line, sureDoubt) || m.since(int64(since/tick), m.patience).liesUnder(line, sureDoubt)
 }
 
 // soundingPace is how many tries say as much as one does in a memory without the dead. The variance of a

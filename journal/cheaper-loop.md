@@ -2,6 +2,8 @@
 
 **We meant to halve the cost of the loop, the logic and sleeping. A voter's fell by under a tenth, and a flooded sampler's did not fall.** It is spread over 400 functions that each run cold. Only two changes gained over 1% of a vote: a clock without system calls, and one wake-up fewer for each poll, which slowed polls too much and was reverted.
 
+[A later attempt](cheaper-votes.md) found why, and brought the five wake-ups back.
+
 ## Problem
 
 A vote took 112 µs at 9d205b9b, of which the loop and logic were 28 and sleeping 15. 7b3a4410 took 1.04 to 1.07 of that, mostly since [each open round costs a draw](open-rounds.md). [Kept keys](kept-keys.md) remove most public-key work, and that alone does not reach 0.70.

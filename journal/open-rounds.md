@@ -1,6 +1,6 @@
 # An open round gives no rest
 
-The Go client's streams and `WhenDue` have since stopped counting as they go: see [a stock of rounds](stock.md).
+The Go client's streams and `WhenDue` have since stopped counting as they go: see [a stock of rounds](stock.md). So have schedules: see [chained polls](cheaper-votes.md#chained-polls).
 
 ## The problem
 

@@ -2,6 +2,7 @@ package reach
 
 import (
 	"iter"
+	"math"
 	"time"
 )
 
@@ -32,6 +33,8 @@ type Meter struct {
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
+	// keptBefore is as in Gate.KeptBefore.
+	keptBefore int64
 	// barred is the latest tick that no proof may include.
 	barred int64
 	// patience is the one in force.
@@ -106,7 +109,7 @@ func (m *Meter) enter(try Try, t tally) {
 
 // counts reports whether a try is still in the tallies.
 func (m *Meter) counts(try Try) bool {
-	return try.population > 0 && try.tick >= m.first() && (!try.sounding || try.tick > m.withdrawn)
+	return try.population > 0 && try.tick >= m.first() && m.at(try.tick).tries > 0 && (!try.sounding || try.tick > m.withdrawn)
 }
 
 // Answered records that a host in the prefix has answered. Call it once for a try.
@@ -125,7 +128,7 @@ func (m *Meter) Answered(try Try) {
 func (m *Meter) restart(now time.Duration) {
 	m.moveTo(now)
 	m.decide(undecided, m.newest+1)
-	m.live, m.sampled = 0, 0
+	m.live, m.sampled, m.keptBefore = 0, 0, math.MinInt32
 }
 
 // runs yields ever longer sums of the tries that are at least age ticks old, the
@@ -166,9 +169,13 @@ func (m *Meter) since(first, age int64) tally { return m.latest(age, m.newest-ag
 func (m *Meter) moveTo(now time.Duration) {
 	newest := int64(now / tick)
 	for t := max(m.newest, newest-history) + 1; t <= newest; t++ {
-		*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
+		m.clear(t)
 	}
 	m.newest = newest
+}
+
+func (m *Meter) clear(t int64) {
+	*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
 }
 
 // first returns the earliest tick that is kept and counts.

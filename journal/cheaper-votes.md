@@ -1,6 +1,6 @@
 # Cheaper votes
 
-**A vote fell from 0.75–0.79 of 0.8.2's time to about 0.69 where nodes live for a day, and from 0.91–0.94 to about 0.79 at the brief's churn.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
+**Side by side on one core, a vote fell from 0.75–0.79 of 0.8.2's time to 0.69–0.71 where nodes live for a day, and from 0.91 to 0.79 at the brief's churn. That is on the line of the musts, 0.70 and 0.80, and [alternating runs](#alternating-runs) have been less kind.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
 
 ## Problem
 
@@ -12,20 +12,24 @@
 
 ## The roofline
 
-Nodes live for a day. The shares are by `perf`, and are scaled to 112 µs for 0.8.2. The third column is from before the last change, which takes 5 µs off the first four lines together.
+Nodes live for a day. The shares are by `perf`, and are scaled to 112 µs for 0.8.2. Each of our builds had a run of its own beside that one. The limits are arithmetic.
 
-| µs a vote | 0.8.2 | fe5d76aa | d028ffc2 | Limit |
-|---|---|---|---|---|
-| The kernel's UDP | 24–26 | 23 | 25 | 13 |
-| Sleeping and the scheduler | 12 | 12 | 13 | 11 |
-| The API | 9 | 8 | 8 | 1 |
-| The loop, parsing and logic | 33 | 29 | 29 | 0 |
-| Public keys | 24–27 | 5.7 | 5.0 | 5 |
-| Seals and tags | 6 | 5.2 | 1.4 | 0.5 |
-| The collector and saves | 2.5 | 1.2 | 1.1 | 0 |
-| All | 112 | 84 | 82 | 31 |
+| µs a vote | 0.8.2, three runs | fe5d76aa | Before five wake-ups | Now | Limit |
+|---|---|---|---|---|---|
+| The kernel's UDP | 24–26 | 23 | 25 | 24 | 13 |
+| Sleeping and the scheduler | 11–12 | 12 | 13 | 10 | 9 |
+| The API | 8–9 | 8 | 8 | 8 | 1 |
+| The loop, parsing and logic | 31–33 | 29 | 29 | 27 | 0 |
+| Public keys | 24–29 | 5.7 | 5.0 | 6.2 | 5 |
+| Seals and tags | 6 | 5.2 | 1.4 | 1.2 | 0.5 |
+| The collector and saves | 2.5 | 1.2 | 1.1 | 1.1 | 0 |
+| All | 112 | 84 | 82 | 79 | 29 |
 
-The last two runs were an hour apart. The machine was then a sixth slower, and a colder machine raises our share, since both builds wake as often. In runs without `perf`, d028ffc2's first two changes took 0.79 to 0.72.
+The columns differ by less than the changes gained within one run. The first of our runs was on a quiet machine, where 0.8.2 took 160 µs under `perf`, and the second on one where it took 189.
+
+### Alternating runs
+
+Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the mend of the spacing nor five wake-ups, gave 0.81, 0.91, and 0.85 at 20 rounds. Their first pair gave 0.69, 0.81 and 0.75, and the host then drifted by a tenth. By those medians and the gains below, we expect 0.73 to 0.76, and 0.80 to 0.83. [Results](../docs/results.md) has the last runs.
 
 ## What each change gains by itself
 
@@ -35,11 +39,13 @@ The last two runs were an hour apart. The machine was then a sixth slower, and a
 | [Chained polls](#chained-polls) (835e0f4a) | 2.7% | 4.3% | 20.9 draws a second for 23.0, and 21.2 for 24.2, times what draws had in the profile |
 | [Dead hosts are no policer](#dead-hosts-passed-for-a-policer) (11d9ac48) | None | About 4% | 41.7 thread switches a second for 45.3. One run's time did not show it |
 | A poll starts in the step that rings its alarm; askers are noted with the sampler's step (1ec0bd53) | 1.5% | 1.2% | The profile, and 2 switches fewer. One run's time did not show it |
-| [Five wake-ups](#five-wake-ups-again) (316d590b) | 6.4% | About 5% | Side by side |
+| [Five wake-ups](#five-wake-ups-again) (316d590b) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
+
+At 20 rounds a second, one run of all but the last change gave 0.78.
 
 ### A tag for a box
 
-A vote was sealed with XChaCha20-Poly1305 under a key that three hashes gave. That is a fifth of a microsecond when hot, but its code is long, it allocates, and both halves ran in nearly every wake-up. Nobody had asked for secrecy: the manual says that polls are in the clear, and anyone may ask a node anything. A short Answer already rested on a SipHash tag under the kept secret, so a vote under that secret now does too. It needs no salt, which saves 8 bytes.
+A vote was sealed with XChaCha20-Poly1305 under a key that three hashes gave. That is under a microsecond when hot, but its code is long, it allocates, and both halves ran in nearly every wake-up. Nobody had asked for secrecy: the manual says that polls are in the clear, and anyone may ask a node anything. A short Answer already rested on a SipHash tag under the kept secret, so a vote under that secret now does too. It needs no salt, which saves 8 bytes.
 
 We spent a while on how to tell 0.9.0's peers apart, by a flag or by a cookie's spare bits. Then we saw that 0.9.0 has no kept keys. Boxes stay for the first query of a seat that has none.
 
@@ -60,7 +66,7 @@ We had put the churn's higher cost down to public keys. But its daemons made 45 
 | Twelve challenges that are repeated for the first time | Still came at churn, and `TestPolicerHaltsNoNodeThatIsOftenChallenged` failed |
 | **Twelve repeats, and half as many again as the step's winners** | What a policer drops piles up until that holds. The tests of policers pass unchanged |
 
-The median poll at that churn fell from 376 ms to 338, since it is now on the near side of [the cliff](cheaper-loop.md#five-wake-ups).
+The median poll at churn fell from 376 ms to 338, since it is now on the near side of [the cliff](cheaper-loop.md#five-wake-ups).
 
 ### Five wake-ups, again
 
@@ -74,7 +80,7 @@ They had been [reverted](cheaper-loop.md#five-wake-ups) because the median was 1
 | **18, 338** (another run) | 36.0 | 0.94 | 25.6 |
 | 19.5, 339 | 35.2 | 0.92 | 26.1 |
 
-By arithmetic, 18 leaves about as many polls short of the cliff as 0.8.2 has. The median was 343 ms, beside 339 without the change. **It is a real trade:** the median is 7 ms later by design, where 10 are allowed, and 2 or 3 votes in 10,000 are missing, for 1 or 2. A run on a starved machine can still put either release over the cliff. Nodes whose polls take under 190 ms, and those with 8 rounds a second or more, gather as before.
+With 18 as many polls end short of the cliff as in 0.8.2: 55.3% of 2,040, for 54.6%. The medians of that run were 347 and 341 ms, and of another 343 and 354. A third, of only 480 polls and with the played peers on one core, gave **394 for 337.** The harness adds each daemon's delay in opening its stream, of up to 25 ms. **It is a real trade:** the median is 7 ms later by design, where 10 are allowed, and 2 or 3 votes in 10,000 are missing, for 1 or 2. A short run can put either release over the cliff. Nodes whose polls take under 190 ms, and those with 8 rounds a second or more, gather as before.
 
 ## What lost
 
@@ -101,14 +107,14 @@ So packing the hot path into fewer lines or pages can gain little, and we did no
 Both are from [the list](what-can-go.md).
 
 - **A kept turn for a far caller** (7d62364a). It calls again.
-- **The node's shares of abandoned places** (ce1b4757). The node keeps one count. The server already shared open polls among processes, and now holds their unanswered queries for a round trip too. Up to 80 hasty processes leave a voter all its polls. The old shares did that for 300, and for the clients of one process.
+- **The node's shares of abandoned places** (ce1b4757). The node keeps one count. The server already shared open polls among processes, and now holds their unanswered queries for a round trip too. In a test of the server, up to 80 hasty processes leave a voter all its polls. The old shares did that for 300, and for the clients of one process.
 
 ## What stands in the way
 
-- **The kernel is 38 of 82 µs.** By the runs at 4 and 20 rounds, a packet that is sent costs about 7 µs under `perf`, and a call only 21. So larger batches gain little. On loopback a third of that is the delivery. Only fewer packets would help, and 160 of a voter's 210 are queries and votes.
+- **The kernel is about 32 of 79 µs.** By the runs at 4 and 20 rounds, a packet that is sent costs about 7 µs under `perf`, and a call only 21. So larger batches gain little. On loopback over a quarter of that is the delivery. Only fewer packets would help, and 160 of a voter's 210 are queries and votes.
 - **A wake-up costs about 1.4% of a vote,** and 21 a second are left. The median poll forbids fewer.
 - **Go's scheduler.** [A raw sleep](cheaper-loop.md#what-lost) gains 3%, but no program can know when the runtime's next timer is due.
 - **The API is 15 thread switches a second, and 10% in all.** Half of the switches are for room to write, [about 2%](api-limit.md). The rest is a confirmed `SetReply` and the reader's word that it is ready.
 - **At churn, agreements are 15%.** Keys for both directions would spare a sixth of them.
 
-With no logic and no API at all, a vote would take 0.40. So 0.5 needs three quarters of both gone.
+With no logic and no API at all, a vote would take 0.39. So 0.5 needs two thirds of both gone.

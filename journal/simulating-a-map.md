@@ -12,6 +12,17 @@
 | The attackers got a tenth of all prefixes. The caps take more from the honest ones, which are nine times as many in each AS | The judge's own count | The plan is made again with fewer, until the counted share is a tenth | A verdict |
 | The plan counted all prefixes anew at each start and stop of a node | The run stood for 9 minutes before its first second; a profile | It keeps each AS's lone prefixes as a count, and looks only at shared ones | 152 s to 7.6 for 20,000 nodes |
 
+## Among 8,000 nodes
+
+With seed 710345 and 370 s, as in the run that gave no verdict, at c95f979b and under `--memory 14`, which both runs filled:
+
+| | Attackers; mean; worst node | Slowest start; longest unsampled | CPU |
+|---|---|---|---|
+| With the map | A counted tenth; 9.8%; 11.1% | 43 s; 38 s | 4,844 s |
+| Without | 10.0%; 10.1%; 11.3% | 43 s; 34 s | 2,655 s |
+
+Every promise held in both. The attackers' prefixes lie at random in the map, so few are at the capped providers.
+
 ## What failed
 
 We twice ran 50,000 nodes on the idle cycles of a busy machine. Workers wait for each other at each step, so one that is kept from its core holds up all. Both runs also sat at their limits on memory, 54 and 75 GiB, where the collector runs without rest. They made 152 simulated seconds in 15 minutes without the map, and 34 in 12 with it, and were given up. Such a run needs the whole machine.

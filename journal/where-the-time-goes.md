@@ -37,3 +37,40 @@ One of those starved nodes was judged to have returned an honest peer without a 
 ## The same question, after the redesigns
 
 This section too was written before its run. Since the first, the gate has become [one test with one budget](laps.md), learning has lost its second mode, and samplers agree no keys. Each was meant to make a start, a cut or a heal cheaper. **Do 16 hosts now carry 100 daemons each with room to spare?** The run is the same, with the seed 830202.
+
+## The answer: still no room
+
+The run was of a0e39f95, and took 3.2 core-hours. These hosts were robbed more, with 6% stolen for 1%, and 13 were sound. **The feedback is gone, and no node stopped. But the slowest host was simply full for 170 s, and 7 of its nodes took 60 to 75 s.** Steady broke only on two hosts that were not sound. Fair and Verified held. So 50,000 daemons need 1,000 such hosts.
+
+| Seconds to serve | Nodes | Half | 90% | Last | Long tail | Limit |
+|---|---|---|---|---|---|---|
+| Cold start | 1,585 | 24.7 | 31.7 | 63.7 | 32.0 | 19 for all |
+| Restart with a good disk | 8 | 6.4 | 7.1 | 7.1 | 0 | 1.5 |
+| Heal | 1,592 | 7.0 | 12.9 | 24.3 | 11.4 | 5.6 for all |
+| Later join | 393 | 10.9 | 19.0 | 45.8 | 26.8 | 4.5 |
+
+**How the limits are counted.** A lone start is bound by round trips, by [an earlier study's arithmetic](quick-joins.md). When all of a host's 100 daemons start together, its one core is the limit. They take 136 ms each in a cold start, and 39 in a heal. Attackers, clients, the tunnel and theft leave them at most 70% of a core, by the table of cores below. That gives 19 s and 5.6 s. The 90% are at 1.7 and 2.3 times that, though a cold start's seconds leave out the work that is done before the floor can be met.
+
+| Until serving | Computing | Kernel | Wait for a core | Disk | Asleep, for peers | Host busy | CPU | Packets in |
+|---|---|---|---|---|---|---|---|---|
+| Cold start, up to 90% | 0.41% | 0.13% | 36% | 0 | 63% | 91% | 136 ms | 20,600 |
+| Its slower tenth | 0.39% | 0.14% | 80% | 0 | 20% | 98% | 199 ms | 24,600 |
+| Restart, up to 90% | 1.29% | 0.45% | 8% | 0 | 90% | 58% | 107 ms | 4,100 |
+| Heal, up to 90% | 0.40% | 0.09% | 38% | 0 | 61% | 85% | 39 ms | 3,300 |
+| Later join, up to 90% | 0.74% | 0.25% | 15% | 0.1% | 84% | 66% | 115 ms | 5,900 |
+
+| Milliseconds | Typical | Slowest 1% | 0.1% |
+|---|---|---|---|
+| A call of `Sample`; in faults | 0.5; 0.5 | 21; 18 | 115; 98 |
+| Lateness of a streamed round; in faults | 1.3; 1.3 | 21; 18 | 98; 66 |
+
+| The 16 cores, over the run | Daemons | Attackers | Clients and judge | Stolen | Tunnel and others | Idle |
+|---|---|---|---|---|---|---|
+| First run | 33% | 9% | 9% | 1% | 8% | 40% |
+| Second run | 29% | 8% | 9% | 6% | 7% | 41% |
+
+**The last were last for a slower machine.** The three slowest of the cold start were all on one host, which was 85% busy over the run where the median was 55%. They stood in the run queue for 96 to 99% of their time. In a heal the slower tenth were on all hosts, and 11% of them had a poor link, as 2% of all nodes do.
+
+**What stands in the way.** Starting together, machines are busy, so only less work for each helps. A start now gets twice the packets that it did in the first run, since it [reads each sector that has grown again](quick-joins.md), which ended a bias, and each honest list earns it a hundred hostile packets. A lone start mostly waits for peers. Of all the time that is neither idle nor stolen, nearly half is the lab's and the tunnel's.
+
+**This is not the full size.** One large run can be made, and it is kept for the final protocol.

@@ -140,7 +140,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteDoubt(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
-	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Hopeful: c.gate.Hopeful(), Serving: c.gate.Serving(now), Choked: c.gate.Choked(), Emptied: c.view.Outcomes().Full >= leastHidden})
+	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Hopeful: c.gate.Hopeful(), Sized: c.gate.Size.Stated() > 0, Serving: c.gate.Serving(now), Choked: c.gate.Choked(), Emptied: c.view.Outcomes().Full >= leastHidden})
 	c.view.Await(c.learn.Awaited())
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.

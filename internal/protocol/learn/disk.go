@@ -95,7 +95,9 @@ func (l *Learner) readDisk() {
 	firsts := l.usable(d.firsts)
 	l.audit(firsts, d.checkOf(diskPings, len(firsts)), func(passed bool) {
 		if d.taken = d.taken || passed && len(firsts) > 0; d.taken {
-			l.payAhead()
+			if !d.fresh {
+				l.payAhead()
+			}
 			for i := range l.sectors {
 				l.sectors[i].saved = true
 			}

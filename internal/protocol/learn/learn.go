@@ -40,6 +40,8 @@ type Need struct {
 	Serving   bool
 	// Hopeful says that the latest draws look like a proof.
 	Hopeful bool
+	// Sized says that peers state the size of the network.
+	Sized bool
 	// Choked says that the node has lately filled its own router or link.
 	Choked bool
 	// Emptied says that many full prefixes are silent, as when a crowd has left them.

@@ -135,7 +135,7 @@ func (l *Learner) askSeeds() {
 		if !l.need.Met {
 			retry = min(retry, needyRetry)
 		}
-		if s.State != SeedSilent && l.crawling() {
+		if s.State != SeedSilent && l.growing() {
 			retry = max(retry, answeredRetry)
 		}
 		if s.asking || l.x.Now()-s.asked < retry {
@@ -164,7 +164,7 @@ func (l *Learner) askSeed(s *seed) {
 			return
 		}
 		l.pull(*peer, exchange.Insist, report)
-		if l.awaited.Lists && !l.disk.taken && len(l.sectors) > 1 {
+		if l.Starting() && !l.disk.taken && len(l.sectors) > 1 {
 			l.pullFor(*peer, wire.Crawl, exchange.Insist, func(SeedState) {})
 		}
 	})

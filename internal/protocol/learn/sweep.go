@@ -253,6 +253,9 @@ func (l *Learner) drawKeeper(sector int) prefix.Host {
 func (l *Learner) hidden() (now, soon float64) {
 	for i := range l.sectors {
 		s, read, asked := &l.sectors[i], 0.0, 0.0
+		if s.saved && l.disk.fresh && l.need.Sized {
+			s.lanes = nil // the requirement then shows any growth
+		}
 		for _, in := range s.lanes {
 			if in.read {
 				read++
@@ -265,8 +268,10 @@ func (l *Learner) hidden() (now, soon float64) {
 			lack, each := (1-reach.FloorShare*min(l.timesFloor(s.size), 1))/float64(len(l.sectors)), leastLanes/float64(len(s.lanes))
 			if s.saved {
 				lack *= savedLack
+			} else {
+				soon += lack * math.Pow(hostileShare, each*asked)
 			}
-			now, soon = now+lack*math.Pow(hostileShare, each*read), soon+lack*math.Pow(hostileShare, each*asked)
+			now += lack * math.Pow(hostileShare, each*read)
 		}
 	}
 	return now, soon

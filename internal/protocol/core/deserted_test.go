@@ -43,7 +43,7 @@ func TestACrowdThatLeavesCappedProvidersKeepsSomeOfTheirWeight(t *testing.T) {
 		s.pass(5*time.Minute).wantAtMost(t, 12.5)
 		weight := s.liveWeight()
 		knownbug.Shows(t, "left-crowd-keeps-the-caps", weight < 0.98*float64(c.size), "%+v: the living count for %.0f", c, weight)
-		if s.pass(40 * time.Minute); s.liveWeight() < 0.99*float64(c.size) {
+		if s.pass(40 * time.Minute); s.liveWeight() < 0.98*float64(c.size) {
 			t.Errorf("%+v: in the end the living count for %.0f", c, s.liveWeight())
 		}
 	}

@@ -13,3 +13,5 @@ A second reader checked 970cfc43 and 49cdfefd.
 | `TestSoundingsThatAreCalledOffCountForNothing` | The link is slow first | Only its setup. Late answers are now what calls soundings off |
 | `TestHandfulOfAnswersIsNoProof` | The claim's new form | The same figures |
 | `TestFormats8And9KeepEachSizesWordAndLeaveTheKeyAsItWas` | Reads format 8, and writes format 9 | As strict |
+| `TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds` | Four of its six seeds have far peers | Harder, with the same limit |
+| The census of a crowd's departure (56dfd6da) | It is given the node's cap, where it had none | Only the setup, which now matches a real census. No limit changed |

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -52,7 +53,7 @@ func (s *pollShare) settleAll() {
 // so the caller's process does too. A hasty one could otherwise use up the node's, and leave others none.
 func (c *call) keepAbandoned(peers int, votes []peersample.Vote) {
 	for i := range votes {
-		if votes[i].Err == nil {
+		if err := votes[i].Err; err == nil || errors.Is(err, peersample.ErrDeclined) {
 			peers--
 		}
 	}

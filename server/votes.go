@@ -26,9 +26,11 @@ func (s *service) streamVotes(ctx context.Context, m *pb.StreamVotesRequest, sen
 		defer caller.open.Add(-1)
 		for event, err := range caller.Votes(ctx, request) {
 			if err != nil {
-				return nil, err
+				return votes, err
 			}
-			votes = event.Votes
+			if event.Arrived != nil {
+				votes = append(votes, peersample.Vote{Err: event.Arrived.Err})
+			}
 			if unsent = s.prepareReply(ctx, event, staleAt, caller); unsent != nil {
 				break
 			}

@@ -83,16 +83,21 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [laps.md](laps.md) | Under the floor a node draws each prefix once a lap. It bears 28%, and traders gain |
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
+| [traders.md](traders.md) | Fourteen orders of drawing against attackers who trade prefixes. None bears 28% among 12,000 and keeps the margin |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
+| [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
+| [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [balanced-seeds.md](balanced-seeds.md) | A seed that is the nodes' own balancer |
 | [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
 | [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |
+| [hash-chains.md](hash-chains.md) | Samplers prove later handshakes by hash chains, and agree no keys; what else was tried against a flooded sample's cost |
 | [needless-packets.md](needless-packets.md) | Every packet of a steady node by reason. Keepers' and the uplink's pings were thinned, and pulls were not |
 | [queue-or-split.md](queue-or-split.md) | The gauge tells a queue from a split, with records of real daemons |
 | [reordered-links.md](reordered-links.md) | An attempt at one rule for thin links that reorder, which failed |
 | [rarest-hosts.md](rarest-hosts.md) | Why a small crowd's rarest hosts had lost a tenth of their samples |
 | [stated-uplink.md](stated-uplink.md) | The operator can state the uplink's rate, and the slow trials go |
+| [delay-steered-uplink.md](delay-steered-uplink.md) | A meter after LEDBAT, which works on links that reorder, and why the timed one stays |
 
 ## The library and the daemon
 
@@ -129,6 +134,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [stock.md](stock.md) | Rounds that are drawn ahead and cost no draws |
 | [api-limit.md](api-limit.md) | What the API costs a vote, and why most of it stays |
 | [cheaper-loop.md](cheaper-loop.md) | What a wake-up touches, the roofline after kept keys, and why five wake-ups a poll lost |
+| [cheaper-votes.md](cheaper-votes.md) | Tags for boxes, chained polls, and dead hosts that passed for a policer; why prefetching lost |
+| [changing-the-service.md](changing-the-service.md) | A running node changes its service port and key as one pair |
+| [loud-senders.md](loud-senders.md) | Naming the loudest senders, without blaming forged sources |
 | [what-can-go.md](what-can-go.md) | What was dead, and 28 mechanisms that could go, ranked, with what each buys |
 | [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
 | [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
@@ -163,6 +171,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [slow-calls.md](slow-calls.md) | Where a call waits on a one-core host, and sightings without suspects |
 | [twice-the-size.md](twice-the-size.md) | 100,000 simulated nodes, and 50,000 at 20 rounds a second |
 | [full-size-on-hosts.md](full-size-on-hosts.md) | Hundreds of real hosts, with exact sightings |
+| [where-the-time-goes.md](where-the-time-goes.md) | The phases of the main job on 16 real hosts, beside their limits, and why the last were last |
+| [simulating-a-map.md](simulating-a-map.md) | Why the real map filled the simulator, and gave no verdict |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |

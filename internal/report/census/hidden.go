@@ -19,12 +19,15 @@ const (
 	// A prefix has gone once it has missed goneMisses draws in a row, or gossip has not brought it back within returnTime.
 	goneMisses = 3
 	returnTime = 30 * time.Second
+	// A crowd has left capped ASes if their dead take over one draw in desertedOdds.
+	desertedOdds = 50
 )
 
 // doubts returns how many prefixes may be live beyond the count, and how many of those that it has counted one by one may have gone.
 func (s *Snapshot) doubts(p *present) (hidden, forgotten int) {
-	unseen := s.silentInCaps(p) + p.silentByLoss()
-	if node := &s.subject; !s.halted() && node.Relearned != 0 && s.now-node.Relearned < evidence {
+	inCaps := s.silentInCaps(p)
+	unseen := inCaps + p.silentByLoss()
+	if node := &s.subject; !s.halted() && (node.Relearned != 0 && s.now-node.Relearned < evidence || inCaps*desertedOdds > p.live) {
 		// It has seen a crowd leave, and can't tell which prefixes that has emptied. A halted node has learned them anew.
 		unseen = math.MaxInt
 	}
@@ -62,15 +65,23 @@ func (s *Snapshot) suggest(r *Report) (_ floor.Verdict, unsure bool) {
 	return atLeast(r.Verdict(), core.RightFloor(most), s.halted())
 }
 
-// silentInCaps returns the weight that the dead take in capped ASes. The living there may fill the whole cap.
+// silentInCaps returns the weight that the dead take in capped ASes which still answer. The living there may fill the whole cap.
 func (s *Snapshot) silentInCaps(p *present) int {
-	silent := 0
+	answering, silent := map[uint32]bool{}, 0
+	for _, d := range p.winners {
+		if d.capped {
+			answering[s.rules.ASOf(d.host)] = true
+		}
+	}
+	if len(answering) == 0 {
+		return 0
+	}
 	for _, d := range p.tries {
-		if !d.answered() && s.subject.Providers[s.rules.ASOf(d.host)] > s.rules.Cap {
+		if !d.answered() && answering[s.rules.ASOf(d.host)] {
 			silent++
 		}
 	}
-	return p.live * silent / max(len(p.winners), 1)
+	return round(float64(p.live) * float64(silent) / float64(len(p.winners)))
 }
 
 // silentByLoss returns what lost packets take from an estimate. A prefix was live at every draw before its last

@@ -4,7 +4,7 @@ go 1.26.8
 
 require (
 	github.com/ethereum/go-ethereum v1.17.12
-	github.com/tessellate/peersample v0.0.0-20270110020528-a076cd703a25
+	github.com/tessellate/peersample v0.0.0-20270110090704-9583c0978658
 )
 
 require (

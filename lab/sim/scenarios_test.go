@@ -249,14 +249,15 @@ func beyondOneList(t *testing.T, name string, seconds int, laterSeed uint64) *pl
 	return p
 }
 
-// Times count from a node's start, or from when the floor can first be met.
-func TestASlowLaunchServesNineTenthsInTwentySecondsAndAllInThirtyFive(t *testing.T) {
+// Times count from a node's start, or from when the floor can first be met. The launch goes on for 15 s after that, and
+// a first view waits while the network grows, or attackers would get more of it. Nine in ten must serve 10 s later.
+func TestASlowLaunchServesNineTenthsSoonAfterItsEndAndAllInThirtyFiveSeconds(t *testing.T) {
 	skipUnlessAll(t)
 	onTwoSeedsOfThree(t, func(t *testing.T, laterSeed uint64) bool {
 		slowest := 0.0
 		wantOutcome(t, beyondOneList(t, "slow-launch", 150, laterSeed), check.Held, everyStartServes, func(t *testing.T, s *check.Summary) {
 			for _, r := range s.Recoveries {
-				if slowest = max(slowest, r.AfterFloor.Max); r.AfterFloor.P90 > 20 {
+				if slowest = max(slowest, r.AfterFloor.Max); r.AfterFloor.P90 > 15+10 {
 					t.Errorf("one %s in ten took %.1f s or more", r.Cause, r.AfterFloor.P90)
 				}
 			}

@@ -1,0 +1,7 @@
+# A slow launch
+
+`TestASlowLaunchServesNineTenthsInTwentySecondsAndAllInThirtyFive` launches 700 nodes over 75 s. Four fifths have started after 60 s, so the floor can be met 15 s before the launch ends.
+
+Since [a first view waits while the network grows](../reading-twice.md), the 90% take 20.6, 23.4 and 23.0 s on the test's three seeds, and the slowest 31.8, 33.1 and 29.6. That wait ended a bias of about a point in a launch's first rounds, so we kept it. A shorter one would bring the bias back in `tessellate`, whose launch takes 30 s.
+
+**The test is weaker:** nine in ten must now serve within 10 s of the launch's end, which is 25 s for 20. The limit of 35 s for all stays.

@@ -12,7 +12,7 @@ Learning was also three rules: a crawl along leads, a paced sweep, and a hurry o
 
 > A sector that has grown by 4% is read again, from two keepers that are drawn from the memory. A first view waits until attackers can be expected to hide under 3% of the network, for at most 30 s.
 
-A join takes two readings, a restart one, and a launch as many as it needs until the network stops growing. It needs no stated size, so early seats no longer do. The first view is drawn while the last reading is on its way. A draw that has had no answer also asks the hosts that this reading brings for its prefix, and so is not made in vain.
+A join takes two readings, a restart at most one, and a launch as many as it needs until the network stops growing. It needs no stated size, so early seats no longer do. The first view is drawn while the last reading is on its way. A draw that has had no answer also asks the hosts that this reading brings for its prefix, and so is not made in vain.
 
 Four things had to be added, each after a measurement.
 
@@ -27,21 +27,51 @@ Four things had to be added, each after a measurement.
 
 These are points over the attackers' share of the prefixes, in the simulator. *Padded* has 7 hostile seeds of 8, a third of the peers 700 ms away, `pounce`, `shortlist` with padding, and lists 1.5 s late. *Lies* has `tessellate`'s tactics and its launch of 30 s. Floods were small or off. Launches have errors of 0.03 to 0.08, and the others of 0.06 to 0.25.
 
-BIAS
+| Attack; prefixes | Code; seed | Launch | Empty disk | Later join | Good disk |
+|---|---|---|---|---|---|
+| Padded to 0.6; 1,667 | fe5d76aa; 1 | **1.2** | **0.4** | **0.5** | 0.1 |
+| | e22d0429; 74211 | 0.14 | 0.0 | 0.1 | 0.1 |
+| | Just before it; 7411 | 0.24 | | | |
+| Padded to 1; 356 | fe5d76aa; 7402 | **1.1** | **0.6** | **1.1** | |
+| | e22d0429; 74212 | 0.0 | 0.0 | −0.2 | |
+| Lies; 2,000 | fe5d76aa; 1 | **1.0** | 0.1 | 0.2 | 0.1 |
+| Lies; 3,780 | e22d0429; 74214 | −0.2 | −0.1 | −0.3 | 0.1 |
+
+One run of 260 real daemons at 13103c8a gave [**0.43** ± 0.16 after 73 empty disks](changed-tests/reading-again.md#on-real-daemons), where its whole run gave 0.26. It was not repeated. Nothing was run at 50,000 nodes.
 
 ## Where a start's time goes
 
 Seconds from the start until each event: median, 90% and slowest. The node wrote them down, by a patch that is not committed.
 
-TIME
+| | First list | The floor is known | The last reading is asked for | It has come | Proof | Lists |
+|---|---|---|---|---|---|---|
+| A daemon's join among 12,000, 9 times | 0.2; 0.2; 0.2 | 3.8; 4.0; 4.0 | 4.0; 4.1; 4.1 | 5.3; 5.4; 5.4 | 6.2; 6.4; 6.4 | 339 |
+| Its restart | 0.2; 0.2; 0.2 | 0 | 0 | 1.1; 1.2; 1.2 | 2.2; 2.4; 2.4 | 22 |
+| *Lies* among 3,780: 327 joins, from the end of the launch on | 0.6; 0.8; 2.3 | 3.9; 8.2; 21.0 | 4.9; 12.0; 28.5 | 6.6; 13.9; 30 | 8.9; 19.0; 36.8 | 89 |
+| 126 restarts | 0.6; 0.7; 1.7 | 0.1 | 0 | 1.4; 3.2; 7.5 | 2.8; 4.2; 12.7 | 14 |
+| The launch | 0.6; 0.7; 2.2 | 13.9; 26.7; 30.7 | 22.5; 29.9; 30 | 23.8; 29.9; 30 | 28.8; 37.1; 40.4 | 175 |
+
+The first list is an attacker's. The row of joins has the last 23 or so nodes of the launch in it, which are its slowest. The daemons ran beside a simulation at low priority.
 
 A join is now six round trips in a row and a first view: ping a seed, pull it, ping keepers, pull them, audit, and then the second reading beside the draws. A round trip to a peer that rests takes about 0.75 s, of which the network is a fifth. The node's own CPU is 0.19 s of a join's 6.4, and its own steps were 0.3 s, until it took steps of 83 ms in its first 4 s. So **the peers' rests stand in the way of 5 s,** and the least for this design is 3.75 + 2.25 s.
 
-The slowest are far nodes, whose first ping takes over a second. Their lists come late, and they make no sprint, since so many of their requests are repeated. The other slow joins came in the network's first 90 s, when no peer states a size, so they drew 60 a second.
+The slowest are otherwise far nodes, whose first ping takes over a second. Their lists come late, and they make no sprint, since so many of their requests are repeated. The other slow joins came in the network's first 90 s, when no peer states a size, so they drew 60 a second.
 
 ## What it costs
 
-COST
+| | 0.8.2 | fe5d76aa | e22d0429 |
+|---|---|---|---|
+| A daemon's join among 12,000, through the library: seconds; CPU ms; packets out | 12.3; 111; 2,840 | 5.9; 134; 4,010 | 6.3; **184; 5,590** |
+| Its restart | 8.0; 75; 1,640 | 2.8; 69; 1,530 | 2.6; 77; 1,080 |
+| *Lies*, empty disk: median, slowest seconds | 12.6, 16.3 | 6.9, 17.3 | 7.7, 14.5 |
+| A later join, many of them before any size is stated | 12.7, 22.6 | 10.4, 18.6 | 11.1, 18.6 |
+| A good disk | 8.4, 15.5 | 3.2, 9.0 | 3.1, 12.9 |
+| The launch | 23.4, 46.2 | 23.5, 43.8 | **29.0**, 40.6 |
+| *Padded*, among 1,667: medians after an empty disk, and a good one | | 9.0, 4.3 | **12.4, 7.9** |
+
+The first two columns of *lies* are of 2,000 prefixes and the last of 3,780, so they compare only roughly. With the real map, at e504ea03 among 1,630, the medians were 7.4 s after an empty disk and 3.5 after a good one.
+
+On 16 real hosts of 100 daemons, a0e39f95 received twice the packets in a launch, flood included, and its restarts took 6.4 s for 4.5. Since then a fresh disk is read no further once peers state a size, and seeds are asked for keepers only at first. That took a simulated launch from 4,330 packets out to 3,890. It has not been measured on those hosts here. A pace of 2 lists a second, for 3, saved 5% more and cost 1.3 s.
 
 A memory from a fresh disk is no longer audited, as a paused node's is not. If two thirds of it are dead, a start takes 13.5 s in the model, for under 11.
 

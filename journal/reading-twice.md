@@ -63,13 +63,13 @@ The slowest are otherwise far nodes, whose first ping takes over a second. Their
 |---|---|---|---|
 | A daemon's join among 12,000, through the library: seconds; CPU ms; packets out | 12.3; 111; 2,840 | 5.9; 134; 4,010 | 6.3; **184; 5,590** |
 | Its restart | 8.0; 75; 1,640 | 2.8; 69; 1,530 | 2.6; 77; 1,080 |
-| *Lies*, empty disk: median, slowest seconds | 12.6, 16.3 | 6.9, 17.3 | 7.7, 14.5 |
-| A later join, many of them before any size is stated | 12.7, 22.6 | 10.4, 18.6 | 11.1, 18.6 |
-| A good disk | 8.4, 15.5 | 3.2, 9.0 | 3.1, 12.9 |
-| The launch | 23.4, 46.2 | 23.5, 43.8 | **29.0**, 40.6 |
+| *Lies*, empty disk: median, slowest seconds | 13.2, 19.1 | 6.9, 17.3 | 7.7, 14.5 |
+| A later join, many of them before any size is stated | 13.1, 21.8 | 10.4, 18.6 | 11.1, 18.6 |
+| A good disk | 8.3, 16.0 | 3.2, 9.0 | 3.1, 12.9 |
+| The launch | 24.8, 44.8 | 23.5, 43.8 | **29.0**, 40.6 |
 | *Padded*, among 1,667: medians after an empty disk, and a good one | | 9.0, 4.3 | **12.4, 7.9** |
 
-The first two columns of *lies* are of 2,000 prefixes and the last of 3,780, so they compare only roughly. With the real map, at e504ea03 among 1,630, the medians were 7.4 s after an empty disk and 3.5 after a good one.
+*Lies* is among 3,780 prefixes on seed 74214, but for the middle column, which is among 2,000. With the real map, at e504ea03 among 1,630, the medians were 7.4 s after an empty disk and 3.5 after a good one.
 
 On 16 real hosts of 100 daemons, a0e39f95 received twice the packets in a launch, flood included, and its restarts took 6.4 s for 4.5. Since then a fresh disk is read no further once peers state a size, and seeds are asked for keepers only at first. That took a simulated launch from 4,330 packets out to 3,890. It has not been measured on those hosts here. A pace of 2 lists a second, for 3, saved 5% more and cost 1.3 s.
 

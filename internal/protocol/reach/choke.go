@@ -9,16 +9,18 @@ import "time"
 const (
 	// The signs are sought among the tries of recentTicks that have had repeatTicks for their repeats, if there are strainedTries.
 	repeatTicks, strainedTries = 10, 100
-	// Over fullShare of the answers must be late, which attackers are too few for.
+	// Over fullShare of the answers must be late.
 	fullShare = 0.2
 	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
 	// Those take minutes, or a link that the node has filled would pass for a slow one.
 	mostFar, farAnswers = 0.4, 4096
-	// A table stays full for minutes, and most shortfalls are brief. So for routerTime such a node stops at its floor.
+	// Attackers can seem to fill a link only in a cut that leaves under deepShare.
+	deepShare = 0.6
+	// A table stays full for flowTime, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.
-	routerTime, clearTime  = time.Hour, time.Minute
-	firstHold, longestHold = 35 * time.Second, 400 * time.Second
+	flowTime, routerTime, clearTime = 100 * time.Second, time.Hour, time.Minute
+	firstHold, longestHold          = 35 * time.Second, 400 * time.Second
 )
 
 type choke struct {
@@ -53,11 +55,19 @@ func (g *Gate) watchLink() {
 		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), now
 		// It may now draw its soundings' prefixes, which must not count twice in a proof.
 		c.until, g.Meter.barred = now+c.hold, g.Meter.newest
+	case g.Choked() && now < c.filled+firstHold && g.stillCut():
+		c.hold, c.until = 0, now
 	case now-c.filled >= routerTime || now-c.unpressed >= clearTime:
 		c.hold = 0
 	case g.Meter.verdict == enough:
 		c.until = now + c.hold
 	}
+}
+
+// stillCut reports whether the few tries since a choke have failed as the many did. The late answers were then the attackers', in a deep cut.
+func (g *Gate) stillCut() bool {
+	run := g.Meter.since(int64(g.choke.filled/tick)+1, g.Meter.patience)
+	return run.tries >= strainedTries && run.tries <= 2*strainedTries && run.liesUnder(deepShare*g.Size.known(), lineSurprise)
 }
 
 // hasRoom reports whether a node may start under its floor. One that has choked must first have made a pressed one's tries for a while.
@@ -70,3 +80,6 @@ func (g *Gate) Overloaded() bool { return g.choke.overloaded }
 
 // Choked reports whether the node is held to its usual draws.
 func (g *Gate) Choked() bool { return g.advanced < g.choke.until }
+
+// Crowded reports whether its router may still be full, and so pass no more new flows than the usual draws need.
+func (g *Gate) Crowded() bool { return g.choke.hold > 0 && g.advanced < g.choke.filled+flowTime }

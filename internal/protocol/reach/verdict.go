@@ -98,15 +98,21 @@ func (g *Gate) judge() {
 		mayLack *= math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
 	}
 	found, short := m.findShortfall(line, behind, mayLack)
+	stops := short
 	if !short && m.verdict == enough && line != floor {
 		found, short = m.findShortfall(floor, m.behindFloor, allowance)
-		if short && (!g.onProbation() || found.ofMemory || found.live >= (line.count+floor.count)/2) {
-			m.verdict, m.oldest = pressed, max(m.oldest, found.first)
-			return
-		}
+		stops = g.onProbation() && !found.ofMemory && found.live < (line.count+floor.count)/2
 	}
-	if short {
+	if !short {
+		return
+	}
+	if before := m.latest(m.newest-found.first+1, changeTicks); m.verdict == enough && before.live() >= ampleFloors*floor.count && !found.ofMemory {
+		m.keptBefore = found.first
+	}
+	if stops {
 		g.stop(found)
+	} else {
+		m.verdict, m.oldest = pressed, max(m.oldest, found.first)
 	}
 }
 
@@ -117,9 +123,6 @@ func (g *Gate) stop(found finding) {
 	}
 	if g.Pressed() && found.live >= unfairShare*g.Size.known() {
 		m.owed = mostOwed
-	}
-	if before := m.latest(m.newest-found.first+1, changeTicks); m.verdict == enough && before.live() >= ampleFloors*g.Needed() && !found.ofMemory {
-		m.keptBefore = found.first
 	}
 	// A memory that is still too small says nothing against the tries so far.
 	if g.Open() || !found.ofMemory {

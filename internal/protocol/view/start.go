@@ -104,7 +104,7 @@ func (v *View) hastens() bool { return v.gate.Hopeful() && !v.gate.Open() }
 
 // haste returns how many draws a second the host's cores and link leave for a first view.
 func (v *View) haste() float64 {
-	if v.gate.Choked() && v.x.Repeating() {
+	if v.gate.Choked() && v.x.Repeating() || v.gate.Crowded() && len(v.sounded) == 0 {
 		return leastHaste
 	}
 	return leastHaste + v.x.Spare()*(hastyDraws-leastHaste)
@@ -144,7 +144,7 @@ func (v *View) sprint(seconds float64) float64 {
 	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && !v.awaited.Long
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
-	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !says(v.hooks.VotesLackRoom)
+	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Crowded() && !says(v.hooks.VotesLackRoom)
 	if !s.sprints {
 		return 0
 	}

@@ -1,5 +1,7 @@
 # Telling a full router from a cut
 
+[One test](one-test.md) has replaced these rules. The figures here are of their time.
+
 ## Problem
 
 A node that serves without [draws by need](draws-by-need.md) should serve no less with them. Behind a small router [it did not](need-at-full-size.md#a-second-reading): 71% for 76, 50 for 53 and 45 for 52, and on one thin link 44 for 49.

@@ -1,5 +1,7 @@
 # One budget for soundings
 
+[One test](one-test.md) has replaced these rules. The figures here are of their time.
+
 ## The problem
 
 A cut cost three times the steady CPU, just when all of a node's neighbours were in it too. And in a loss a node was to send at most 200 packets a second, or 100 among up to 2,000 prefixes. The first build of [laps](laps.md) sent 240 while it stopped and proved again. Soundings had one allowance, counted in tries, and a proof's haste had none.

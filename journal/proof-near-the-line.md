@@ -1,5 +1,7 @@
 # The proof near the line
 
+[One test](one-test.md) has replaced these rules. The figures here are of their time.
+
 ## The problem
 
 After half of the prefixes were lost, service was to return within 30 s of 72% being back, or 45 s among 12,000. The line is at 70 to 70.5%, so a proof has under two points to go by. The first build took 17 / 29 / 43 s at the median among 300 / 2,000 / 12,000 prefixes, and 32 / 39 / 65 s at the slowest of 12.

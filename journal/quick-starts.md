@@ -124,7 +124,7 @@ In `TestHasteBuysAttackersNeitherSamplesNorRounds`, attackers who answer at 3 s 
 
 Such a node stops each time, just as its link returns, and needs a whole view. It served as few as 54% of its rounds. Now the stress study's `flapping-links` gives 83% (seed 5), the model 79 to 94% for each of 12 nodes, and 8 real daemons 84%.
 
-With a third of the peers 700 ms away it is only 65 to 78%, and a busy host makes no sprint. Keeping the seats from before a short cut would cure both. It was not built, since those seats would outlive the proof that they rest on.
+With a third of the peers 700 ms away it is only 65 to 78%, and a busy host makes no sprint. Keeping the seats from before a short cut would cure both. That was [built later](one-test.md#a-link-that-comes-and-goes).
 
 ## A full host
 

@@ -164,6 +164,10 @@ A debt that is counted in time does not shrink when the ration rises again, so t
 
 So callers with CPU to spare would make a tenth fewer polls among overloaded peers. And with the overdraft ending at a wait of 1 s, one of two schedules of large rounds got none of 40 polls. With 2 s they shared, but the depths of 40 and 60 each failed the farm by a hair. The accounts do all of it.
 
+### 14. Hearings: gone
+
+Late answers took their place, and homes do [as well or better](one-test.md#full-routers). Drawing sounded prefixes stays, since homes lose ten points without it.
+
 ### Kept
 
 | | Why it earns its place |

@@ -1,6 +1,6 @@
 # A node that stops in a deep loss can take minutes to serve again
 
-Open in a loss of over 25%. A node that stops just under its line [must make up the answers that it has lacked](../proof-near-the-line.md), which at 28% lost takes about 80 s. A newcomer must first hear of nearly every live prefix: at that depth 12 of 301 simulated starts among 2,000 took over a minute. `TestNodeThatStopsNearItsLineCanTakeOverAMinuteToServeInALossOf28Percent` shows the first.
+Open in a loss of over 25%. A node that stops just under its line [must first gain 72 answers on it](../one-test.md#the-rule), which at 28% lost takes over a minute. A newcomer must first hear of nearly every live prefix: at that depth 12 of 301 simulated starts among 2,000 took over a minute. `TestNodeThatStopsNearItsLineCanTakeOverAMinuteToServeInALossOf28Percent` shows the first.
 
 The slow start at the floor is fixed, since a node now sounds there too: `TestStartAtTheFloorAmongAsManyDeadTakesUnderAMinute`.
 

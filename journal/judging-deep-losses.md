@@ -75,6 +75,35 @@ These are `deep-loss` with `population.prefixes` set: 7 or 9 minutes of the full
 
 Not run: 2,000 or 12,000 prefixes with a map or at 20 rounds a second; silence or a return among 2,000; traders among over 300 in the simulator, for which the core's model stood in; anything at 50,000 nodes. A run of 12,000 takes 28 minutes on six cores, and 34 GiB.
 
+### Losses, once the gate was one test
+
+These followed [the 80 draws from 750 prefixes on](traders.md) and the new gate. Each is one run under the full attack, with the loss at about 90 s. Under the real map the loss is of the count, and attackers hold a counted tenth. A run of under 6 minutes has no full window, so its worst one is in brackets. *All* is the requests and the replies, which the flood mostly sets.
+
+| Prefixes; loss | Code; seed | Served; worst 5 s | Worst window; margin | Requests; all, at the median node (the busiest) |
+|---|---|---|---|---|
+| 300; 25% | e0b4c9e6; 76002 | 100%; 100%, no node short or late | 13.7%; 13.2 | 61 (86); 144 (193) |
+| 300; 29% | 57e43cc9; 83005 | 99.45%; 98.6% | 14.3%; 9.8 | 64 (82); 149 (185) |
+| 300; 28%, `trade` | 57e43cc9; 83008 | 100%; 100% | 14.3%; 9.9 | 66 (83); 155 (185) |
+| 300; 28%, map | 57e43cc9; 83007 | 99.69%; 99.1% | 13.4%; 14.1 | 62 (84); 150 (187) |
+| 300; 18%, `flicker`, a split, 20 rounds a second | e0b4c9e6; 76002 | 99.83%; 96.4% | 7.1% | 63 (83); 145 (188) |
+| 2,000; 29% | the old gate; 73002 | 99.96%; 99.7% | 14.3%; 10.2 | **123 (177)**; 252 (342) |
+| 2,000; 29% | 57e43cc9; 83002 | 99.78%; 99.6% | (14.0%) | **136 (203)**; 268 (354) |
+| 2,000; 27%, map | 57e43cc9; 83004 | 97.7%; 96.8% | (13.6%) | |
+| 2,000; 18%, `flicker`, a split | 57e43cc9; 83003 | 98.98%; **88.8%** | (9.1%) | |
+| 2,000; 28% at 60 s, a split, 20 rounds a second | e0b4c9e6; 76003 | **91.5%; 82.8%** | (13.9%) | |
+| 12,000; 26%, map, 20 rounds a second | b3534386; 73020 | **94.0%; 89.1%** | (13.1%) | |
+| 12,000; 25%, 28%, a split | 57e43cc9; 83001 | **94.3%; 21.7%** | (13.4%) | |
+
+- **The return among 12,000 is missed, and may be a regression.** The loss was 25% from 85 s, at which one node fell short, and 28.1% from 125 s. The halves were split from 150 to 170 s. Only 9% served 40 s later, and 21% after 50 s. The earlier run had 92% after 35 s, but its split came 190 s after the loss, when the dead had been forgotten. We did not run both gates on one scenario. In the core's model at 28.8% lost, the median return took 70 s on 87191b2c.
+- **Among 2,000,** 90 to 94% served 30 s after the return. When attackers fell silent again 45 s later, a tenth of the nodes stopped, and the run ended while that still grew. The old gate served 99.5% in a run like it (71003).
+- **The stops at a loss just after a launch** were the probation's. 49cdfefd ended them among 300, and 2,000 was not run again.
+- **Under the map, the scenario had been wrong:** its attackers held 10.7 to 11.2% of the count, and its loss of 28% of the /16s was 25 to 27% of the count. No line can allow for a tenth of the /16s, since the floor does not either, and a cloud's tenant can raise their number at will. With both put right, the worst window among 300 was 13.8%, in three runs. The lots raise the line, so among 12,000 one node in nine refuses at 26% of the count. The judge does not know that, and calls it broken.
+- **0.8.2** sends 128 requests a second among 300 prefixes at 24% lost, and 253 packets with its replies (83009).
+- **Nobody starved** in the runs that were long enough to tell. None had a cloud's tenants, for which the core's test stands in.
+- **On real daemons** every promise held: for 120 with 27.5% lost, restarts, a split and a loss of 35% (b3534386; 79001), and for 100 with a third far, cuts in five rhythms and pauses. There a link that was down 4 s in 20 served 54%.
+
+Not run: a full window or the packets among 12,000; silent attackers there; a map among 2,000 at 28%, or at 20 rounds a second. Simulating 220 s of 12,000 prefixes took 63 minutes of CPU, and 140 s with the map and 20 rounds took 90.
+
 ### Starts, in the simulator
 
 This is the attackers' share of the first 10 s, less their share of the prefixes, in points and ±0.07: after an empty disk, and after a good one. The goal is 0.3. All are variants of `haste`.

@@ -81,3 +81,46 @@ It also blunted our own judges, whose attackers do not adapt. In `neighbours`, w
 **So no rule about the lab's mix makes a node cheaper for an attacker who chooses.** The flood of challenges is the row that tells.
 
 An invitation that a node remembers would stop every unasked push. But a flood of challenges could push honest hosts' invitations out of the table, which would be a new attack on crowds.
+
+## Where it ended
+
+**A flooded sample misses its must for a day, and the flood of challenges misses it at the churn.** The other rows pass side by side, and miss in alternating runs. Those were three of `bench/costs` in a fresh machine, at bc7c8417, which still [took dead hosts for a policer](cheaper-votes.md). Their host drifted by a tenth, so the script can now run both releases on one core at once. Each such figure is one run on a busy machine, at a fresh seed.
+
+| µs, run by run | 0.8.2 | bc7c8417 | Medians' share | Side by side, later | Must |
+|---|---|---|---|---|---|
+| `flood-day` | 37.4, 33.1, 34.5 | 29.4, 33.1, 31.7 | 0.92 | 0.84 | 0.80 |
+| `flood-churn` | 44.6, 41.7, 39.4 | 39.0, 43.2, 42.8 | 1.03 | 0.83; 0.90 | 0.95 |
+| `challenges-day` | 61.2, 58.8, 58.3 | 52.9, 58.1, 57.6 | 0.98 | 0.90 | 0.95 |
+| `challenges-churn` | 68.5, 67.0, 65.6 | 66.1, 71.1, 71.0 | 1.06 | 0.99 | 0.95 |
+| `shares-day` | 61.8, 59.4, 57.9 | 58.5, 63.3, 61.9 | 1.04 | 0.99 | 1 |
+| `trickle-day` | 29.5, 27.8, 27.5 | 24.1, 25.9, 25.3 | 0.91 | | 1 |
+| `calm-day` | 25.2, 23.1, 23.5 | 18.6, 20.1, 19.0 | 0.81 | | |
+| `vote-day` | 108.6, 98.7, 102.9 | 75.2, 85.6, 83.4 | 0.81 | | 0.70 |
+| `vote-churn` | 113.7, 108.9, 106.8 | 92.1, 99.4, 101.9 | 0.91 | | 0.80 |
+| `vote20-day` | 53.3, 49.5, 52.3 | 40.0, 45.0, 44.6 | 0.85 | | 0.85 |
+
+At an age of an hour, side by side at ea020e12, a flooded sample took 0.86 through the library, 0.87 through JSON and 0.88 through gRPC. Among 24 prefixes it took 1.05 and 0.95. There only 47% of the handshakes are short, for 0.8.2's 81%, since contests' winners have no place in the memory. That daemon also had 8 to 12 more thread switches a second, which we did not trace. In `versus`, in turn, a sample took 15.3 µs for 0.8.2's 19.3. discv5 was not run again.
+
+### What stands in the way
+
+By `perf`, in percent of each build's own time, with 0.8.2 first. The first column's build still had the limit on announcements, which took 3 off its requests.
+
+| | The lab's flood, for a day | At the churn | Challenges, at the churn | What sets it |
+|---|---|---|---|---|
+| Checking signatures | 22; 9 | 20; 14 | 15; 10 | Attackers, contests, first meetings, and every ninth |
+| Signing | 3; 2 | 3; 3 | 10; 11 | An Answer that 0.8.2 can read has room for 16 leaves |
+| Chains and their table | 0; 4 | 0; 4 | 0; 3 | 16 hashes a meeting, and three cold lines |
+| The kernel reads | 14; 17 | 13; 15 | 9; 9 | 355 packets a second, whose buffers another core has written |
+| The kernel sends | 15; 17 | 16; 16 | 29; 29 | A reply to each request |
+| Handling requests | 11; 8 | 11; 10 | 12; 12 | Cold look-ups |
+| Draws, lists, dealing and the loop | 22; 25 | 23; 23 | 16; 16 | The same. No function of ours has over 2% |
+| The API, and sleeping | 8; 9 | 10; 9 | 6; 5 | |
+| The collector, saves and the log | 6; 8 | 5; 7 | 4; 5 | Three fifths of the garbage are the verifier's tables |
+
+Under a flood of challenges, the kernel and the signatures are half of the time, and the attacker chooses them. Free checking would take that row only to 0.89. For a day it would take the lab's flood to 0.77, and a tenth of the draws are attackers, who can always have theirs checked.
+
+**A voter at the churn** makes an agreement for half of its seats, which is 18 µs a vote by arithmetic. No library is faster, and a chain hands over no secret. A key for both directions would spare a seventh of them, but a stolen ID would then let the thief be everyone.
+
+**Memory** is 1.07 to 1.10 of 0.8.2's, where the goal is 1. The table is 1.2 MiB of that. gRPC's reflection keeps 0.35 MiB alive, and so takes 0.55. Its library does that work as the program starts, so only a reflection service of our own could put it off.
+
+Not tried: chains for contests' winners, which would mend small networks; and the ID in a link's Answer, which would take a sampler's entry from 56 bytes to 24.

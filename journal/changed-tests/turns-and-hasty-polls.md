@@ -13,7 +13,7 @@ The reader wrote neither change. It read the tests' differences from fe5d76aa, a
 
 Among 13 daemons on loopback, six processes asked one for polls of 20 and of 1,000 with a timeout of 1 ms, from three threads each. 644 of their 5,120 calls were refused. A voter beside them had all 12 votes in each of 40 polls.
 
-A reader of `Polls` that stalls, and a policer, were not tried.
+At two daemons among 12,000 prefixes, a reader of `Polls` slept for 1.3 to 2 s after every 20th result. Results kept coming, and none was marked as too soon. Two of 10,400 places had an address and an expiry of the last 20 rounds. One host that is drawn twice in a step would do that, about as often, but it was not confirmed. A policer was not tried.
 
 ## Votes with a tag
 

@@ -91,7 +91,7 @@ An invitation that a node remembers would stop every unasked push. But a flood o
 | `flood-day` | 37.4, 33.1, 34.5 | 29.4, 33.1, 31.7 | 0.92 | 0.84 | 0.80 |
 | `flood-churn` | 44.6, 41.7, 39.4 | 39.0, 43.2, 42.8 | 1.03 | 0.83; 0.90 | 0.95 |
 | `challenges-day` | 61.2, 58.8, 58.3 | 52.9, 58.1, 57.6 | 0.98 | 0.90 | 0.95 |
-| `challenges-churn` | 68.5, 67.0, 65.6 | 66.1, 71.1, 71.0 | 1.06 | 0.99 | 0.95 |
+| `challenges-churn` | 68.5, 67.0, 65.6 | 66.1, 71.1, 71.0 | 1.06 | 0.99; 0.96 | 0.95 |
 | `shares-day` | 61.8, 59.4, 57.9 | 58.5, 63.3, 61.9 | 1.04 | 0.99 | 1 |
 | `trickle-day` | 29.5, 27.8, 27.5 | 24.1, 25.9, 25.3 | 0.91 | | 1 |
 | `calm-day` | 25.2, 23.1, 23.5 | 18.6, 20.1, 19.0 | 0.81 | | |

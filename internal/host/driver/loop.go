@@ -1,5 +1,7 @@
 package driver
 
+import "github.com/tessellate/peersample/internal/trial"
+
 import (
 	"context"
 	"runtime"
@@ -53,7 +55,7 @@ type loop struct {
 	// due is when the step under way was meant to begin.
 	due core.Instant
 	// courtesy is how long that step has stood back for callers.
-	courtesy time.Duration
+	courtesy, overrun time.Duration
 }
 
 func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
@@ -82,6 +84,9 @@ func (l *loop) run(context.Context) {
 		}
 		now, sleep := l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets))
 		l.checkSent(now)
+		if trial.On("L") {
+			l.overrun = max(0, now-began-sleep)
+		}
 		if l.due = max(now, began+sleep); !l.pacer.sleep(began, now, sleep) {
 			return
 		}
@@ -183,7 +188,7 @@ func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lookAtDate(l.lockLast(now))
 	defer l.mu.Unlock()
 	l.core.Reseed(l.Entropy)
-	l.core.SetLate(now - max(l.due, l.pacer.alarm))
+	l.core.SetLate(l.overrun + now - max(l.due, l.pacer.alarm))
 	if l.polls != nil {
 		l.polls.BeginStep(now, l.due)
 	}

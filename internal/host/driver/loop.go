@@ -1,7 +1,5 @@
 package driver
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"context"
 	"runtime"
@@ -55,7 +53,7 @@ type loop struct {
 	// due is when the step under way was meant to begin.
 	due core.Instant
 	// courtesy is how long that step has stood back for callers.
-	courtesy, overrun time.Duration
+	courtesy time.Duration
 }
 
 func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
@@ -84,9 +82,6 @@ func (l *loop) run(context.Context) {
 		}
 		now, sleep := l.Now(), l.spacing.shorten(began, l.voting.fit(pause, began), len(l.out.packets))
 		l.checkSent(now)
-		if trial.On("L") {
-			l.overrun = max(0, now-began-sleep)
-		}
 		if l.due = max(now, began+sleep); !l.pacer.sleep(began, now, sleep) {
 			return
 		}
@@ -188,7 +183,7 @@ func (l *loop) prepare(now core.Instant, samplerDue bool) {
 	l.lookAtDate(l.lockLast(now))
 	defer l.mu.Unlock()
 	l.core.Reseed(l.Entropy)
-	l.core.SetLate(l.overrun + now - max(l.due, l.pacer.alarm))
+	l.core.SetLate(now - max(l.due, l.pacer.alarm))
 	if l.polls != nil {
 		l.polls.BeginStep(now, l.due)
 	}

@@ -1,7 +1,5 @@
 package driver
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"runtime"
 	"sync/atomic"
@@ -68,10 +66,6 @@ func (p *pacer) giveWay(now core.Instant, clock func() core.Instant) {
 		p.giveWayAt = now + firstStretch
 	case p.giveWayAt == 0:
 		p.giveWayAt = now + stretch
-	case now >= p.giveWayAt && trial.On("V"):
-		p.sleeper.Sleep(100 * time.Microsecond)
-		runtime.Gosched()
-		p.giveWayAt = clock() + 2*stretch
 	case now >= p.giveWayAt:
 		p.sleeper.Sleep(1) // after Close the next sleep fails too
 		runtime.Gosched()

@@ -1,7 +1,5 @@
 package exchange
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"cmp"
 	"time"
@@ -81,7 +79,7 @@ func (x *Exchange) chooseProof(r *request) {
 
 // addProof completes a challenge. Only its first try is short, since the peer may have changed.
 func (x *Exchange) addProof(r *request, p *wire.Packet) {
-	if r.short = r.short && (r.tries == 1 || trial.On("S") && r.tries < 4); r.short {
+	if r.short = r.short && r.tries == 1; r.short {
 		p.Short, p.Ticket, p.Room = true, r.kept.Ticket, wire.ShortAnswerSize(r.To, r.kept.ServiceKey)
 		if r.kept.Chained {
 			p.Flags, p.Ticket = p.Flags|wire.Chained, wire.Ticket(x.keys.chains.Link(r.kept.Chain(), r.To))

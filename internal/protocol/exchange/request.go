@@ -1,7 +1,5 @@
 package exchange
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"encoding/binary"
 	"slices"
@@ -270,8 +268,7 @@ func (x *Exchange) retryRequests() {
 	q := &x.requests
 	// When most replies are late, an early retry would only add to the queue.
 	// On a full host the peers are as late as the node, and the repeats alone would keep it full.
-	starved := q.starved() || trial.On("R") && q.full > 0.5
-	slow := x.Slow() || starved
+	slow := x.Slow() || q.starved()
 	for i := len(q.open) - 1; i >= 0; i-- {
 		r := &q.open[i]
 		switch {
@@ -297,7 +294,7 @@ func (x *Exchange) retryRequests() {
 			if last && r.Tries == Insist && slow && !r.putOff {
 				r.due = x.now + slowLastWait
 			}
-			repeats := r.Tries != Once && r.tries == repeatTry && !(trial.On("Q") && starved && r.Tries == Insist)
+			repeats := r.Tries != Once && r.tries == repeatTry
 			insists := r.Tries == Insist && (last || !slow)
 			r.putOff = r.putOff || r.Tries == Insist && !repeats && !insists && !x.Slow()
 			if (repeats || insists) && (r.Moot == nil || !r.Moot()) {

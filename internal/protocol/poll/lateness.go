@@ -1,7 +1,5 @@
 package poll
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import "time"
 
 // A node that is short of CPU knows it by one sign, which no peer can fake: its steps end late.
@@ -36,7 +34,7 @@ type lateness struct {
 	// One was last overloaded by a whole usualGap at behindAt.
 	behindAt time.Duration
 	// thawedUntil ends the time for catching up.
-	thawedUntil, lateAt time.Duration
+	thawedUntil time.Duration
 }
 
 func newLateness(now time.Duration) lateness {
@@ -52,9 +50,6 @@ func (c *Core) EndStep(now time.Duration) {
 	l.late = l.overdue(now) || !a.present(now) && a.inbox.lanes[sure].size > 0
 	if l.overloaded = l.late && !l.lavish; l.overloaded && (l.overloadedAt <= l.due || l.newlyLate(now)) {
 		l.countOverload(now)
-	}
-	if l.late {
-		l.lateAt = now
 	}
 	l.due, l.began, l.lavish = Never, Never, false
 }
@@ -105,9 +100,7 @@ func (l *lateness) lateAgain(now time.Duration) bool {
 func (l *lateness) readUntil(now time.Duration) time.Duration { return min(now, l.began) }
 
 // spare reports whether there is time for more than what must be done.
-func (l *lateness) spare(now time.Duration) bool {
-	return !l.late && (!trial.On("E") || now > l.lateAt+time.Second/2) && now-l.readUntil(now) < WorkTime
-}
+func (l *lateness) spare(now time.Duration) bool { return !l.late && now-l.readUntil(now) < WorkTime }
 
 // Work answers a batch of the queries that found no time as they were read, unless an application takes them.
 // It reports whether there may be more.

@@ -1,7 +1,5 @@
 package poll
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"time"
 
@@ -99,9 +97,6 @@ func (q *quota) judge(now time.Duration, from prefix.Host, group prefix.Key, kin
 // withinSure charges a prefix's own quota. A share takes twice as long to answer as any other
 // query, and counts twice, so that a flood of them can't make more work that must be done.
 func (q *quota) withinSure(now time.Duration, group prefix.Key, kind wire.Kind, allowance uint32) bool {
-	if trial.On("H") && kind == wire.ShareQuery {
-		return false
-	}
 	within := q.counts.Charge(now, uint64(group), ofPrefix, allowance)
 	if within && kind == wire.ShareQuery {
 		q.counts.Charge(now, uint64(group), ofPrefix, allowance)

@@ -1,7 +1,5 @@
 package poll
 
-import "github.com/tessellate/peersample/internal/trial"
-
 import (
 	"errors"
 	"math"
@@ -213,7 +211,7 @@ func (r *ration) review(polls *cohort, behind bool) {
 	span, calm := polls.until-polls.from, polls.until-r.strainedAt
 	room := polls.room()
 	used, seconds := float64(polls.queries)/span.Seconds(), min(span, longestReview).Seconds()
-	if r.least = max(leastRation, ownShare*float64(polls.replies)/span.Seconds()); !behind || trial.On("C") {
+	if r.least = max(leastRation, ownShare*float64(polls.replies)/span.Seconds()); !behind {
 		r.least = max(r.least, usualPace)
 	}
 	switch {

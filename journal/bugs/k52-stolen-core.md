@@ -1,6 +1,6 @@
 # A node that waits seconds for its core can take that for a cut
 
-Fixed (K52), to one theft in 600 that follows a loss of the link: see [below](#the-rest). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
+Fixed (K52) in virtual time, [but for one theft in 25](#the-rest) that begins just as a loss of the link ends. Real daemons can still say `cut_off` [after a theft of 90%](../limits-of-a-core.md#theft). Found by staging on one machine the theft that [slowed nodes on 500 hosts](../full-size-on-hosts.md#who-was-slow).
 
 ## How it showed
 
@@ -64,16 +64,17 @@ A stall also keeps lost challenges from being repeated in time. Without a loss, 
 
 We printed the meter's ticks at each such stop. The gate had stopped on one step's draws, of which the loss had left 1 of 15 answered, or 8 of 30, and the stall had kept the repeats back.
 
-So a step that comes over 2 s after the last now gives up each open tick that has had under half of the answers that are needed. Those draws are not counted and give no seat, even if a round has seated one meanwhile. A loss of 50% still shows at once. A deeper one shows at the first step that is in time, and a node that has none runs out of seats.
+So a step that comes over 4 s after the last now gives up each open tick that has had under half of the answers that are needed. Those draws are not counted and give no seat, even if a round has seated one meanwhile. A loss of 50% still shows at once. A deeper one shows at the first step that is in time, and a node that has none runs out of seats.
 
 | Thefts of 10 s taken for a cut, in virtual time | No loss | Just after a second without a link | A second later | One stall of 4 to 6 s, just after |
 |---|---|---|---|---|
 | Before, with the new gate | 0 of 600 | 48 of 200 | 11 of 200 | 30 of 30 |
-| Giving up the ticks with no answer at all | 0 of 600 | 3 of 100 | 0 of 100 | 5 of 30 |
+| Giving up the ticks with no answer at all, after 2 s | 0 of 600 | 3 of 100 | 0 of 100 | 5 of 30 |
 | The same after 1.5 s | 0 of 600 | 12 of 200 | 1 of 200 | |
-| **Under half** | 0 of 200 | 1 of 400 | 0 of 200 | 0 of 720, on 24 seeds |
+| Under half, after 2 s (ee384b5d) | 0 of 200 | 1 of 400 | 0 of 200 | 0 of 720, on 24 seeds |
+| **Under half, after 4 s** | 0 of 100 | 8 of 200 | 2 of 100 | 0 of 240, on 8 seeds |
 
-The one that is left was not traced.
+Waits of 2 s are usual on a full host, where the rule may have [put off the notice of a cut](../limits-of-a-core.md#a-cut-is-noticed-late). A needless stop is the lesser harm, so 4 s was shipped.
 
 **A wrong guess:** that any tick which falls short could be given up, since it then seats nobody. The ticks that stay would be the lucky ones, and the attackers' share of a tick's winners does not depend on its luck. So the gate would see a whole network while it seated a biased view. At half of the mark, a tick of 15 draws is given up once in a hundred at a reach of 65%.
 

@@ -116,7 +116,8 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
-	if c.gate.Since(now) > SendTime {
+	// Shorter waits are usual on a full host, where giving up draws could put off the notice of a cut.
+	if c.gate.Since(now) > 2*SendTime {
 		c.view.Redraw(false)
 	}
 	c.gate.SetLots(c.memory.Lots())

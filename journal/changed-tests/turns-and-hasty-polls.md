@@ -19,7 +19,9 @@ At two daemons among 12,000 prefixes, a reader of `Polls` slept for 1.3 to 2 s a
 
 The tag of a vote and that of an Answer are under one secret. A vote's message starts with its length, whose first byte is under 5, and a transcript with a letter, so neither can pass as the other. A reply of the other kind than its query asks for is refused. The reader found no hole.
 
-The audit's trial `outage` ran at d9aeb87f: 80 voters, six of them of 0.8.2, behind a link that forged 350 proofs a second. **All 1,752,680 votes were true, and all 4,122,780 samples had the right ID.** It had three cores, which starved it for up to 11 s, so its checks of time failed, and say nothing.
+The audit's trial `outage` ran at d9aeb87f: 80 voters, six of them of 0.8.2, behind a link that forged 350 proofs a second. **All 1,752,680 votes were true, and all 4,122,780 samples had the right ID.** It had three cores, which starved it for up to 11 s, so its checks of time failed.
+
+It ran again at f2b3280a, on four cores of a machine whose load was 195. All 2,109,280 votes were true, and it served through the loss. **But when the 18 came back it was starved, with stalls of up to 17 s, and all 80 still refused at times 60 to 80 s later.** We don't know whether the machine or the daemons' own work caused that. A fifth of its Answers were boxed, which is more than its changes of ID explain. It needs a run on idle cores.
 
 ## Longer pauses
 

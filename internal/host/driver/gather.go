@@ -48,6 +48,8 @@ type demand struct {
 	hastyUntil core.Instant
 	// extra is how much longer than poll.GatherTime the mean pause may be, and linger is that of poll.Request.
 	extra, linger time.Duration
+	// spaced says that the node holds packets back. That delays votes already, so it takes the least allowance.
+	spaced bool
 }
 
 // noteOwn takes a poll that is about to start, and sets how long it lingers.
@@ -68,6 +70,9 @@ func (d *demand) pause(now core.Instant, counters *poll.Counters, took time.Dura
 		if now >= d.hastyUntil && d.own >= leastOwn {
 			pace := max(d.polls/(2*demandTime).Seconds(), usualPace)
 			allowance := max(min(float64(d.took)/d.polls/allowanceParts, float64(mostAllowance)*usualPace/pace), float64(leastAllowance))
+			if d.spaced {
+				allowance = float64(leastAllowance)
+			}
 			cut := float64(timersCut) * (pace - usualPace)
 			d.extra = time.Duration(max(2*allowance*d.own/(d.own+d.others)-cut, 0))
 			d.linger = min(time.Duration(allowance)-leastAllowance, mostLinger)

@@ -112,3 +112,13 @@ func TestAFastScheduleAddsNoMoreWaitingThanASlowOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatSpacesItsPacketsTakesTheLeastAllowance(t *testing.T) {
+	for spaced, want := range map[bool]time.Duration{false: mostAllowance, true: leastAllowance} {
+		d := demand{spaced: spaced}
+		d.noteOwn(0, &poll.Request{Timeout: time.Second, Peers: make([]poll.Peer, leastOwn)})
+		if pause := d.pause(0, &poll.Counters{Replies: leastOwn}, time.Second); pause != poll.GatherTime+want || spaced == (d.linger > 0) {
+			t.Errorf("spaced (%v), it pauses for %v and lingers for %v", spaced, pause, d.linger)
+		}
+	}
+}

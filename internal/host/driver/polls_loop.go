@@ -86,6 +86,7 @@ func (l *loop) advancePolls(now core.Instant) {
 		runtime.Gosched()
 		now, p.standingBy = l.lockLast(l.Now()), false
 	}
+	p.demand.spaced = now < l.spacing.until
 	if l.voting.gather = p.demand.pause(now, &p.Counters, p.Durations.Sum); p.LinkStrained() {
 		l.voting.gather = poll.GatherTime // the link's gauge allows for no more
 		l.space(now)

@@ -1,6 +1,6 @@
 # Cheaper votes
 
-**Side by side on one core, a vote fell from 0.75–0.79 of 0.8.2's time to 0.69–0.71 where nodes live for a day, and from 0.91 to 0.79 at the brief's churn. That is on the line of the musts, 0.70 and 0.80, and [alternating runs](#alternating-runs) have been less kind.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
+**Side by side on one core, a vote fell from 0.75–0.79 of 0.8.2's time to 0.67–0.71 where nodes live for a day, and from 0.91 to 0.76–0.79 at the brief's churn. That is on the line of the musts, 0.70 and 0.80, and [alternating runs](#alternating-runs) have been less kind.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
 
 ## Problem
 
@@ -27,6 +27,15 @@ Nodes live for a day. The shares are by `perf`, and are scaled to 112 µs for 0.
 
 The columns differ by less than the changes gained within one run. The first of our runs was on a quiet machine, where 0.8.2 took 160 µs under `perf`, and the second on one where it took 189.
 
+### The last runs
+
+| Side by side, on fresh seeds | Share of 0.8.2 | Median poll, ms: ours; 0.8.2's |
+|---|---|---|
+| A day (22e32c41) | 0.67 | 343; 339 |
+| At 20 rounds a second | 0.77 | 458; 483 |
+| Churn | 0.79 | **394; 376** |
+| Churn, two runs of d5eb9440 | 0.76, 0.78 | 343; 375, and 376; 392 |
+
 ### Alternating runs
 
 Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the mend of the spacing nor five wake-ups, gave 0.81, 0.91, and 0.85 at 20 rounds. Their first pair gave 0.69, 0.81 and 0.75, and the host then drifted by a tenth. By those medians and the gains below, we expect 0.73 to 0.76, and 0.80 to 0.83. [Results](../docs/results.md) has the last runs.
@@ -37,7 +46,7 @@ Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the me
 |---|---|---|---|
 | [A tag for a box](#a-tag-for-a-box) (4a9000e4) | 5.7%, and 3% of the bytes | 4% | Two runs at once; the profile |
 | [Chained polls](#chained-polls) (835e0f4a) | 2.7% | 4.3% | 20.9 draws a second for 23.0, and 21.2 for 24.2, times what draws had in the profile |
-| [Dead hosts are no policer](#dead-hosts-passed-for-a-policer) (11d9ac48) | None | About 4% | 41.7 thread switches a second for 45.3. One run's time did not show it |
+| [Dead hosts are no policer](#dead-hosts-passed-for-a-policer) (11d9ac48) | None | 7%, with the five wake-ups that it allows | Side by side: 39 thread switches a second for 44. An earlier run without those showed only the switches |
 | A poll starts in the step that rings its alarm; askers are noted with the sampler's step (1ec0bd53) | 1.5% | 1.2% | The profile, and 2 switches fewer. One run's time did not show it |
 | [Five wake-ups](#five-wake-ups-again) (316d590b) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
 
@@ -68,6 +77,8 @@ We had put the churn's higher cost down to public keys. But its daemons made 45 
 
 The median poll at churn fell from 376 ms to 338, since it is now on the near side of [the cliff](cheaper-loop.md#five-wake-ups).
 
+**It is not wholly mended.** The dead come in bunches, and four daemons still saw the sign three times in 70 s, as with 31 repeats for 12 winners. A shorter hold for this sign is the next thing to try, behind a real policer.
+
 ### Five wake-ups, again
 
 They had been [reverted](cheaper-loop.md#five-wake-ups) because the median was 19 ms later at churn, which we took for bad luck on the cliff. It was the spacing. Both builds were over the cliff there, and the median is then one pause later: 373 ms with six wake-ups, and 392 with five. We saw the same again before the mend, 396 for 377.
@@ -81,6 +92,8 @@ They had been [reverted](cheaper-loop.md#five-wake-ups) because the median was 1
 | 19.5, 339 | 35.2 | 0.92 | 26.1 |
 
 With 18 as many polls end short of the cliff as in 0.8.2: 55.3% of 2,040, for 54.6%. The medians of that run were 347 and 341 ms, and of another 343 and 354. A third, of only 480 polls and with the played peers on one core, gave **394 for 337.** The harness adds each daemon's delay in opening its stream, of up to 25 ms. **It is a real trade:** the median is 7 ms later by design, where 10 are allowed, and 2 or 3 votes in 10,000 are missing, for 1 or 2. A short run can put either release over the cliff. Nodes whose polls take under 190 ms, and those with 8 rounds a second or more, gather as before.
+
+One later run at churn had so much spacing that the median was 17 ms over 0.8.2's again. So a node that spaces its packets now gathers as before (d5eb9440). A build that is spaced as often as 0.8.2 then gave 379 ms for 392.
 
 ## What lost
 
@@ -107,7 +120,7 @@ So packing the hot path into fewer lines or pages can gain little, and we did no
 Both are from [the list](what-can-go.md).
 
 - **A kept turn for a far caller** (7d62364a). It calls again.
-- **The node's shares of abandoned places** (ce1b4757). The node keeps one count. The server already shared open polls among processes, and now holds their unanswered queries for a round trip too. In a test of the server, up to 80 hasty processes leave a voter all its polls. The old shares did that for 300, and for the clients of one process.
+- **The node's shares of abandoned places** (ce1b4757). The node keeps one count. The server already shared open polls among processes, and now holds their unanswered queries for a round trip too. In a test of the server, up to 80 hasty processes leave a voter all its polls. The old shares did that for 300, and for the clients of one process. At first a stream of votes that was left early held all its places, which made a test fail one time in five.
 
 ## What stands in the way
 

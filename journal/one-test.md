@@ -49,7 +49,9 @@ These are of one real core among 2,000 modelled prefixes with crowds, in seconds
 | The same among 12,000 | | 24 (35) | 20.5 (**54.3**) |
 | 33%, 28% | | 76 (over 90) | 23 (55) |
 
-The last column is of fresh seeds. A return has a longer tail than it had, since its proof is stricter. With 28.8% lost, a tester measured medians of 46 s among 2,000 and 70 s among 12,000.
+The last column is of fresh seeds. A return has a longer tail than it had, since its proof is stricter. With 28.8% lost, a tester measured medians of 46 s among 2,000 and 70 s among 12,000. **In the simulator only 21% of 12,000 served 50 s after a split of 20 s** (57e43cc9), where the limit is 45 s and the former gate had 92% after 35. That was not traced or repeated. False chokes, which were mended afterwards, and the stricter proof are the suspects.
+
+**On a core that has half of the CPU that it needs, a cut of half is noticed after up to 29 s,** where 0.8.2 took 16. Late answers call the soundings off there, and a stop takes twice the tries that 0.8.2's did. That is not mended.
 
 A sudden loss stopped 0, 4 and 20 of 2,000 modelled gates among 10,000 prefixes in its first minute, at 25.8, 28 and 28.8% lost.
 
@@ -78,7 +80,7 @@ A link that is down for 4 s stops its node just as it returns. The node then dre
 | A whole view | 76 to 85 | 74 to 88 | 66 to 89 |
 | Kept seats | 92 to 94 | 89 to 93 | 85 to 90 |
 
-In the simulator five of 120 nodes with a third of their peers far served 82%, before a node that is pressed a moment before it stops kept its seats too. **On 100 real daemons a tester measured 54% with that code,** among other cuts and pauses.
+In the simulator five of 120 nodes with a third of their peers far served 82%, before a node that is pressed a moment before it stops kept its seats too. **On 100 real daemons a tester measured 54% with that code,** among other cuts and pauses. With the final code five of 120 real daemons served 88%, in one run (seed 93001).
 
 It has a price. Total cuts that are timed to each start get 11.4% of a whole network's samples, for 10.0 to 10.6, since the spells are more. Keeping seats at any count over the floor was worse: the kept slots left too few for a proof at 85%, and such cuts got 12.8% for 12.4.
 
@@ -98,7 +100,7 @@ A cut makes no answer late, and a full table or link does, since some repeats ge
 
 A full table passes only as many new flows as the usual draws need, so no first view fits unless its flows are open. That is why `sounded.go` stays. The exchange's share leaves out extra draws, so it showed a full router 5 s late, or never.
 
-In a split, attackers who answer late are over a fifth of the answers. So 5 of 340 simulated nodes choked there, and such a node stops at its floor for an hour. That may be why 11% of 2,000 stopped at a later fall to 72%, which was not traced. A choke is now taken back if the slow tries after it count under 60% too.
+In a split, attackers who answer late are over a fifth of the answers. So 5 of 340 simulated nodes choked there, and such a node stops at its floor for an hour. That may be why 11% of 2,000 stopped at a later fall to 72%, which was not traced. A choke is now taken back if the slow tries after it count under 60% too, and the late share must be a fifth over the node's usual one. Real peers rest, so that may hide more full routers than the model's do.
 
 What the hearings did better: a pressed node whose link is down for a few seconds now takes that for a full one, and waits 35 s. And a node with over two fifths of slow answers never notices its router. No real router was tried.
 

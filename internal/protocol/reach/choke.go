@@ -9,7 +9,7 @@ import "time"
 const (
 	// The signs are sought among the tries of recentTicks that have had repeatTicks for their repeats, if there are strainedTries.
 	repeatTicks, strainedTries = 10, 100
-	// Over fullShare of the answers must be late.
+	// The late share of the answers must be fullShare over its usual.
 	fullShare = 0.2
 	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
 	// Those take minutes, or a link that the node has filled would pass for a slow one.
@@ -46,7 +46,7 @@ func (g *Gate) noteSpeed(try Try) {
 func (g *Gate) watchLink() {
 	c, now, run := &g.choke, g.advanced, g.Meter.latest(repeatTicks, recentTicks)
 	c.strained = g.Meter.latest(0, repeatTicks+recentTicks).tries >= 2*strainedTries
-	c.overloaded = run.tries >= strainedTries && run.early < (1-fullShare)*run.answered && c.far < mostFar
+	c.overloaded = run.tries >= strainedTries && float64(run.early/run.answered) < 1-fullShare-c.far && c.far < mostFar
 	if !g.Pressed() {
 		c.unpressed = now
 	}

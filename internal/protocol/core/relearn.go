@@ -71,7 +71,7 @@ func (c *Core) relearn(now Instant, winners int) {
 			c.memory.Vouch(c.x.Rules.Of(host), host)
 		}
 	}
-	c.gate.Restart(now)
+	c.gate.Afresh(now)
 }
 
 // hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.

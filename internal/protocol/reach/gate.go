@@ -73,6 +73,12 @@ func NewGate(now time.Duration, size Size) *Gate {
 // Restart forgets the proof, and every draw so far.
 func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 
+// Afresh is Restart for a new memory. The dead of the last one delayed answers as a full link does, so a choke is forgotten too.
+func (g *Gate) Afresh(now time.Duration) {
+	g.Restart(now)
+	g.choke.hold, g.choke.until = 0, now
+}
+
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
 func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {

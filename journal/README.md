@@ -39,6 +39,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [full-core.md](full-core.md) | Fewer polls at their source while nodes are short of CPU. It supersedes the withheld budget in gathering.md and quotas-by-pace.md |
 | [bursts.md](bursts.md) | Why many daemons on few cores broke while half idle |
 | [capacity.md](capacity.md) | The most daemons that 32 cores carry, and why voters at four polls a second gained nothing |
+| [limits-of-a-core.md](limits-of-a-core.md) | Why a launch of voters got dearer, what skipping polls frees, why only calls break among samplers, and what is left of a theft |
 | [quotas-by-pace.md](quotas-by-pace.md) | Quotas that follow the pace, and even shares of what is left |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [quorums.md](quorums.md) | Polls that end at the deciding vote, timed with AvalancheGo's Snowman |
@@ -84,6 +85,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
 | [traders.md](traders.md) | Fourteen orders of drawing against attackers who trade prefixes. None bears 28% among 12,000 and keeps the margin |
+| [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |

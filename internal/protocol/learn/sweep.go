@@ -53,6 +53,8 @@ type sector struct {
 	// size counts its prefixes in the memory, and gains those that have lately come.
 	size  int
 	gains float64
+	// gained is the host of the last.
+	gained prefix.Host
 	// latest are hosts of the prefixes that were heard of last, the newest first. Attackers are learned first, and soon have no more.
 	latest [leastLanes]prefix.Host
 	// The present reading began at grew. It has the lanes, and asked is when a keeper was last asked in one.
@@ -128,7 +130,11 @@ func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
 	if gain := l.isNews(novelty) || novelty == memory.FreePlace && l.hostsAreGains(); !gain || l.memory.CappedAS(host) != 0 {
 		return
 	}
-	s.noteLatest(host)
+	// Draws may drop one host and lists bring it back for ever, which is no growth however small the sector.
+	if s.noteLatest(host); host == s.gained {
+		return
+	}
+	s.gained = host
 	if s.gains++; s.gains > grownShare*float64(s.size) && (s.gains > fewPrefixes || !l.need.Met) {
 		l.crawl.grew, s.saved = l.x.Now(), false
 		l.readAgain(s)

@@ -128,3 +128,7 @@ go test ./internal/protocol/reach -run NoHistoryMakes -history-seed 910000 -hist
 ```
 
 The histories held on the fresh seeds 902100 to 902299 and 910000 to 910149. Their judge now allows no start under 68%, and between that and 70% only one spell, which is pressed. A history takes 1.2 s, where it took 4.5. Its nodes now rest as real ones do, and a tally has four fields, which the compiler keeps in registers.
+
+## A choke that was the dead's
+
+Drawing slowly while a router may be full (fe5cda3e) made a node refuse for 23 s after a great crowd had left, where its test allows 20. The hosts that still answered were those asked later, so their answers seemed late, and the node took that for a full link. A fresh start now forgets the choke, and it refuses for 14 s. Nobody else has tried that on daemons.

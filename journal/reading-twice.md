@@ -101,6 +101,10 @@ Only the last was built. The others were weighed by arithmetic.
 | Voiding all but the last 0.5 s of draws after a reading | +0.28 for +0.33, so late hosts were not the cause of a launch's bias |
 | More seats before the first round while early seats lag | Joins took 1.6 s longer, and as many rounds echoed; see below |
 
+## One host that passed for growth
+
+Among 30 nodes, a copy of another's disk took over 20 s to serve on a third of the seeds. Its twin answers with its own key, so draws dropped that host, and each list brought it back. Twice was 4% of the sector, which was read again and again. Leaving out the hosts that were lately lost did not help, since only silent ones are. Now the same host twice in a row is one gain, and 20 seeds pass. **That is a guard, and not the rule:** two such hosts would still cost the wait of 30 s. Counting only a sector's net growth would end it, but must be measured against padded lists.
+
 ## Left
 
 - Lists that are over 6 s late, or a launch that outlasts a node's first 30 s, leave it with the floor's bound alone.

@@ -87,7 +87,7 @@ Floods, liars, AS maps, NATs, IPv6 and scale were not checked. One node in six c
 
 ### A short freeze before a long step
 
-Of 160 daemons, 25 had their steady clock stopped, by a build overlay, or their date set, twice each. Ages were held to the latest handshake on the wire.
+Of 160 daemons, 22 had their steady clock stopped, by a build overlay, or their date set, twice each. Ages were held to the latest handshake on the wire.
 
 | Freeze, then step | Passed the check when over 30 s old, on a0e39f95 | On d33c24bf |
 |---|---|---|

@@ -51,10 +51,10 @@ func simulate(t testing.TB, p *plan.Plan, o Options) *check.Summary {
 	return summary
 }
 
-// everyFault is short and lightly flooded, and takes every path of the simulator.
+// everyFault is short and lightly flooded, and takes every path of the simulator. At its churn a first view waits for 30 s.
 const everyFault = `
 nodes = 160
-duration = "24s"
+duration = "40s"
 start_within = "2s"
 churn = 0.5
 population = {ipv6 = 0.2, forwarded = 0.1, cone = 0.05, symmetric = 0.05}

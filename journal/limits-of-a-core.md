@@ -153,3 +153,21 @@ The daemons' own work is so 17 s of the core in the cold start, and 7.4 s in the
 - **A stream can't be drawn earlier.** A peer is dealt with 3.5 s left, and a bunch takes up to 0.5 s off the lead of 3. A daemon that gets no turn for 2.75 s loses a round.
 - **A flooded voter on a full core** can't read its packets. Only a filter in the kernel, or a larger share of the core, would help.
 - **A daemon with a quarter of the CPU that it needs finishes no step,** since the flood comes faster than it reads. After 8 s it proves its reach again, at twice the usual cost.
+
+## Beside 0.8.2, on 32 cores
+
+`bench/capacity`, with one lab for both, in three alternating runs of 9d205b9b and cfd3ac83 on a fresh machine. Each run had 2,000 voters on all cores, and then the other cases together. A cell has the promises that broke, and the slowest node's samples a second. The hypervisor's theft varied so much that **only the third pair is a fair one.**
+
+| | 0.8.2: first | Second | Third | Now: first | Second | Third |
+|---|---|---|---|---|---|---|
+| Stolen among the 2,000 voters; among 180 samplers | 19%; 12% | 5%; 2% | 0 | 24%; 4% | 10%; 0 | 0 |
+| 2,000 voters on 32 cores | Both, 0 | Both, 0 | Steady, 4 | Steady, 0 | Steady, 4 | Steady, 66 |
+| Their slow nodes | 2,072 | 2,094 | 2,056 | 2,067 | 2,041 | **66** |
+| Their typical poll; slowest 1%, in s | 1.8; 6.3 | 1.3; 3.9 | 0.7; 1.7 | 1.2; 4.7 | 0.8; 2.0 | 0.7; 0.9 |
+| 1,650 voters on 24 cores | Both, 0 | Steady, 0 | Steady, 12 | Both, 0 | Steady, 66 | Steady, 66 |
+| 180 samplers on a core | Both, 0 | Steady, 0 | Steady, 48 | Both, 0 | Steady, 80 | **None, 80** |
+| 200 | Both and independence, 0 | Both, 0 | Steady, 30 | Both, 0 | Steady, 76 | **None, 80** |
+| 250 | Both, 0 | Both, 0 | Both, 0 | Both, 0 | Steady, 76 | Both, 62 |
+| 275 | Both, 0 | Both, 0 | Both, 0 | Both and independence, 0 | Both, 68 | Both, 26 |
+
+*Both* is Steady and Recovers. **No size held in three runs of three.** On cores that are not robbed, a tenth past the limit now costs the slowest node under a fifth of its rounds, where 0.8.2's lost 62 to 85%. The first run of samplers broke with only 4% stolen, when all the machine's cores were slow, and we did not trace that.

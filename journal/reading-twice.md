@@ -101,6 +101,18 @@ Only the last was built. The others were weighed by arithmetic.
 | Voiding all but the last 0.5 s of draws after a reading | +0.28 for +0.33, so late hosts were not the cause of a launch's bias |
 | More seats before the first round while early seats lag | Joins took 1.6 s longer, and as many rounds echoed; see below |
 
+## Beside 0.8.2
+
+`bench/cmd/starts` among 12,000 prefixes, in three alternating runs of 9d205b9b and 4df91ba5 on a fresh machine. These are median (slowest) seconds through all ways in.
+
+| | 0.8.2 | Now |
+|---|---|---|
+| Join | 12.1 (13.1); 12.4 (13.4); 12.1 (14.0) | 6.4 (6.6); 6.4 (6.6); 6.4 (6.9) |
+| Restart | 7.6 (8.3) in each | 2.6 (2.8); 2.6 (2.7); 2.6 (2.8) |
+| Heal | 8.0 (8.5); 7.8 (8.6); 8.1 (8.7) | 3.9 (5.1); 4.0 (5.2); 4.0 (5.1) |
+
+A join takes the node 199 to 212 ms of CPU, for 183 to 195.
+
 ## One host that passed for growth
 
 Among 30 nodes, a copy of another's disk took over 20 s to serve on a third of the seeds. Its twin answers with its own key, so draws dropped that host, and each list brought it back. Twice was 4% of the sector, which was read again and again. Leaving out the hosts that were lately lost did not help, since only silent ones are. Now the same host twice in a row is one gain, and 20 seeds pass. **That is a guard, and not the rule:** two such hosts would still cost the wait of 30 s. Counting only a sector's net growth would end it, but must be measured against padded lists.

@@ -38,6 +38,10 @@ A run must be as rare at 68% as one in 10⁹ tries, and lie a standard error ove
 
 The budget holds a node to 200 only over minutes. During these returns the median node sent 200 to 330 packets a second, which is how a whole memory took 21 s.
 
+## A mend that has not landed
+
+In cd836136 a node with hope pings the prefixes that it has dropped. On fresh seeds the model's median is then 22 s for 31 at 28%, and 28 s for 76 at 28.8%. None of 120 nodes started at 67.95%. But the slowest still took 92 s, and the busiest minute had 351 packets a second for 306. It has not run in the simulator or on daemons.
+
 ## Repeating this
 
 ```sh

@@ -18,6 +18,10 @@ In the model, steps begin up to a second late and peers answer up to 2.5 s late.
 
 A node that had its soundings called off or cut to a quarter stopped, for the next 30 s, at any change that lay 2.5 standard errors under its line. That took the model to 9.1 s, and stopped none of 60 such nodes in 40 s at a loss of 25%. But real daemons still took 27 and 28 s, in two runs.
 
+## A mend that has not landed
+
+In 2f93f766 a node that can't make soundings stops at shorter odds, and one that must void tries among late replies loses its proof. The last daemon then stopped after 13.2 and 13.0 s, in two runs with a lighter load than those above, and after 16.1 s with 66% stolen. Thefts may then cause more refusals, which was not measured, and no test depends on the second rule.
+
 ## Test
 
 `TestStarvedNodeNoticesASplitInHalvesLate` shows the first cause. None has the second.

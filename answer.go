@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/driver"
+	"github.com/tessellate/peersample/internal/node/host/driver"
 )
 
 // DefaultReplyExpiry is how long a reply stands unless SetReply is told otherwise.

@@ -3,10 +3,10 @@ package peersample
 import (
 	"cmp"
 
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // The parts of a census. Their JSON form is that of `peersample census --json`.

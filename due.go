@@ -7,8 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // maxHeld is more rounds than any valid stream has under way.
@@ -17,9 +18,6 @@ const maxHeld = int((MaxAhead+leastLate)/MinInterval) + 2
 // leastLate is how late a reader may be for a round, however short the interval. A busy host holds
 // any process up for several short intervals now and then, and its reader then catches up.
 const leastLate = DefaultInterval
-
-// hungAfter is how long beyond an interval a loop may be busy before its stream is no longer read.
-const hungAfter = 5 * time.Second
 
 // WhenDue reads a stream ahead, and yields each round when it is due.
 //
@@ -165,7 +163,7 @@ func (h *held) missed(now time.Time) bool {
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
 func (h *held) restWhileHung(ctx context.Context) {
 	h.mu.Lock()
-	if !h.busySince.IsZero() && time.Since(h.busySince) > h.interval+hungAfter {
+	if !h.busySince.IsZero() && time.Since(h.busySince) > h.interval+fresh.HungAfter {
 		h.back, h.restingSince = make(chan struct{}), time.Now()
 	}
 	back := h.back

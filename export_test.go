@@ -1,14 +1,7 @@
 package peersample
 
 import (
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
-)
-
-const (
-	HungAfter  = hungAfter
-	StaleAfter = fresh.Grace
-	VotingTime = votingTime
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // NewestFileIsInForce is false from when a peer gives a file until the sampler's next step.

@@ -1,14 +1,20 @@
 package peersample
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/links"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // MaxNeighbours is the most neighbours that a node keeps.
@@ -152,4 +158,110 @@ func without(peers, others []Peer) (rest []Peer) {
 
 func (p *Peer) isDialledAs(other Peer) bool {
 	return p.Addr == other.Addr && p.ID == other.ID && p.ServicePort == other.ServicePort && p.ServiceKey == other.ServiceKey
+}
+
+// askAgainAfter paces the calls to a daemon that is away.
+const askAgainAfter = 2 * time.Second
+
+// Follower is how an application connects to its neighbours.
+type Follower struct {
+	// Count is the number of neighbours, from 1 to MaxNeighbours.
+	Count int
+	// Dial is called for each new neighbour, in a goroutine of its own. Its context ends when the peer
+	// is a neighbour no more, and it must then return. Until then it, or the stack that it has told,
+	// should dial again whenever the connection fails. Don't dial another peer instead.
+	Dial func(context.Context, Peer)
+	// HangUp, if set, is called after that context has ended and Dial has returned.
+	// It comes before the Dial of a peer that has only moved.
+	HangUp func(Peer)
+	// Logger is told when the source fails, or the neighbours may be unfair. The default is slog.Default.
+	Logger *slog.Logger
+}
+
+// Follow keeps an application connected to the neighbours from source. While that refuses, is away or
+// has just restarted, the last neighbours stay. Once ctx ends or the source is closed, it hangs up on all, and returns that error.
+func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
+	request := NeighboursRequest{Count: f.Count}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	if f.Dial == nil {
+		return fmt.Errorf("%w: the follower has no Dial", ErrInvalidRequest)
+	}
+	dialled := links.Outbound[Peer]{Dial: f.Dial, HangUp: f.HangUp, Same: (*Peer).isDialledAs}
+	defer dialled.Replace(ctx, nil)
+	for warned := false; ; {
+		for hood, err := range source.Neighbours(ctx, request) {
+			if ctx.Err() != nil || errors.Is(err, ErrClosed) {
+				return cmp.Or(ctx.Err(), err)
+			}
+			troubled := err != nil || hood.Refusal != nil && dialled.Len() > 0 // every node refuses as it starts
+			if troubled && !warned {
+				cmp.Or(f.Logger, slog.Default()).Warn("no verified neighbours: the last ones are kept, and attackers' share of them has no bound",
+					"kept", dialled.Len(), "error", cmp.Or(err, hood.Refusal))
+			}
+			if warned = troubled; len(hood.Peers) > 0 {
+				dialled.Replace(ctx, hood.Peers)
+			}
+		}
+		select {
+		case <-time.After(askAgainAfter):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// InboundGate shares out the places that an application has for peers who dial in, so that Sybils who
+// come first can't keep the others out. While there is room it admits everyone. After that a newcomer
+// takes the place of a caller from whichever provider holds the most, and there from the prefix and then the
+// subnet that do. A prefix is its own provider if no AS map lists it.
+//
+// So a caller whose provider holds no place gets one, unless every place has a different provider.
+// That does not make callers fair: trust only neighbours. It is safe for concurrent use.
+type InboundGate struct {
+	places links.Inbound
+	node   Grouper
+}
+
+// Grouping is how a node groups addresses. The zero value is that of a public network without an AS map.
+type Grouping struct {
+	// These are as in Config.
+	IPv4PrefixBits, IPv6PrefixBits int
+	// ASMap is the one in force, or nil.
+	ASMap *ASMap
+}
+
+// ASMap is an AS map that a node has read. Its Lookup(netip.Addr) returns the number of an address's
+// provider, or zero, and its SHA256() is the hash of its file. It is safe for concurrent use.
+type ASMap = asmap.Map
+
+// Grouper is a *Node, or the client of a daemon.
+type Grouper interface{ Grouping() Grouping }
+
+// Grouping returns the node's at present. A nil node has the zero value.
+func (n *Node) Grouping() (g Grouping) {
+	if n != nil {
+		n.driver.Do(func(*core.Core, core.Instant) {
+			unit := n.policy.Counting.Rules
+			g = Grouping{cmp.Or(unit.Bits4, prefix.DefaultBits4), cmp.Or(unit.Bits6, prefix.DefaultBits6), n.policy.Counting.ASMap}
+		})
+	}
+	return g
+}
+
+// NewInboundGate admits nobody if there are no places. It goes by the node's Grouping, as that changes, or without a node by the zero value.
+func NewInboundGate(places int, node Grouper) *InboundGate {
+	return &InboundGate{places: links.Inbound{Places: places}, node: cmp.Or[Grouper](node, (*Node)(nil))}
+}
+
+// Admit reports whether a new connection may stay. Ask once its handshake has proved the address.
+// If so, call leave when it has ended. A later Admit that gives its place away calls hangUp, which should not wait.
+func (g *InboundGate) Admit(from netip.Addr, hangUp func()) (leave func(), ok bool) {
+	grouping := g.node.Grouping()
+	rules := prefix.Rules{Bits4: grouping.IPv4PrefixBits, Bits6: grouping.IPv6PrefixBits}
+	if grouping.ASMap != nil {
+		rules.AS = grouping.ASMap.Lookup
+	}
+	return g.places.Admit(from, &rules, hangUp)
 }

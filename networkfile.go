@@ -7,9 +7,9 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/enforce"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/enforce"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 // The errors of Publish wrap one of these.

@@ -27,20 +27,20 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/address"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/host/names"
-	"github.com/tessellate/peersample/internal/host/seeds"
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/enforce"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/spread"
-	"github.com/tessellate/peersample/internal/report/advice"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/host/address"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/host/names"
+	"github.com/tessellate/peersample/internal/node/host/seeds"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/enforce"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/keyed"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/spread"
+	"github.com/tessellate/peersample/internal/node/report/advice"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // reviewEvery is how often changes that need no haste are looked for.
@@ -220,6 +220,24 @@ func (n *Node) stepped(c *core.Core, now core.Instant) {
 		n.seeds.TryOthers(c, now, status.Seeds)
 	}
 	n.changed.Raise()
+}
+
+// state copies what is to be saved.
+func (n *Node) state(withMemory bool) (s store.State) {
+	m := &s.Memory
+	n.driver.Do(func(c *core.Core, _ core.Instant) {
+		s.Files = n.policy.Kept()
+		if !withMemory {
+			return
+		}
+		kept, hosts, most := c.Keep()
+		m.Usual, m.Met, m.Hosts = kept.Usual, kept.Met, store.NewHosts(most)
+		for host := range hosts {
+			m.Hosts = m.Hosts.Append(host)
+		}
+	})
+	m.Network, m.SavedAt = n.config.Network, n.config.WallClock()
+	return s
 }
 
 func (n *Node) logChanges(ctx context.Context) {

@@ -39,6 +39,12 @@ func (p *Peer) ServiceAddr() netip.AddrPort {
 	return netip.AddrPortFrom(p.Addr.Addr(), p.ServicePort)
 }
 
+// Expired reports whether the peer may no longer be used at now.
+func (p *Peer) Expired(now time.Time) bool {
+	// Go's monotonic clock stops during a suspend, and the wall clock can be set back. So both must agree.
+	return !p.ExpiresAt.After(now) || !p.ExpiresAt.After(now.Round(0))
+}
+
 // ID is a node's Ed25519 public key.
 type ID [32]byte
 
@@ -53,6 +59,15 @@ func ParseID(text string) (ID, error) {
 		return ID{}, fmt.Errorf("node ID %q: want %d hexadecimal digits", text, 2*len(ID{}))
 	}
 	return ID(b), nil
+}
+
+// MarshalText writes the key in hexadecimal.
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText is the inverse of MarshalText.
+func (id *ID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseID(string(text))
+	return err
 }
 
 // Prefix is the unit of fairness. Prefixes can be compared with ==.
@@ -106,3 +121,6 @@ func (k ServiceKey) Bytes() []byte { return []byte(k.bytes) }
 
 // String returns the key in hexadecimal.
 func (k ServiceKey) String() string { return hex.EncodeToString(k.Bytes()) }
+
+// MarshalText writes the key in hexadecimal.
+func (k ServiceKey) MarshalText() ([]byte, error) { return []byte(k.String()), nil }

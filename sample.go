@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // Sampler is what an application needs. A *Node is one, and so is the client
@@ -31,6 +33,10 @@ var (
 	// ErrCutOff: the node reaches too few of its usual or required prefixes.
 	ErrCutOff = core.ErrCutOff
 )
+
+// ErrExpired refuses a round or a poll that has grown too old before it could be handed over.
+// A pause of the process, or a date that is set forward, causes it now and then.
+var ErrExpired = errors.New("expired: the round was too old when it arrived")
 
 // Errors that trying again does not cure.
 var (
@@ -103,6 +109,11 @@ type Round struct {
 	DueAt time.Time
 }
 
+// Expired reports whether any peer has. What is left of such a round is not a fair sample.
+func (r Round) Expired(now time.Time) bool {
+	return slices.ContainsFunc(r.Peers, func(p Peer) bool { return p.Expired(now) })
+}
+
 // Sample returns count verified peers, drawn fairly among prefixes. It never
 // waits for the network: a node that cannot be fair refuses with ErrTooFewPeers,
 // ErrCatchingUp or ErrCutOff.
@@ -135,9 +146,6 @@ func (c *Client) SampleRound(request Request) (Round, error) { return c.SampleIn
 func (c *Client) SampleInto(buffer []Peer, request Request) (Round, error) {
 	return c.node.deal(c.caller(&c.samples), buffer, request, 0)
 }
-
-// votingTime is how long after a round is due its connections are still needed.
-const votingTime = time.Second
 
 // deal returns a round that is due at most ahead from now.
 func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead time.Duration) (Round, error) {
@@ -179,7 +187,7 @@ func (n *Node) describe(p *core.Peer, wall time.Time, now core.Instant, ahead ti
 		Prefix:      Prefix{Range: n.rules.Range(p.Host), AS: p.AS},
 		Age:         age,
 		ExpiresAt:   wall.Add(core.Validity - age),
-		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + votingTime),
+		KeepUntil:   wall.Add(max(0, p.Until-now) + ahead + fresh.VotingTime),
 		ServicePort: p.ServicePort,
 		ServiceKey:  ServiceKey{p.ServiceKey},
 	}

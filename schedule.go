@@ -8,11 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/latest"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
 
 // PollSchedule asks for a poll at each interval. Its Query is copied as it starts: use NextQuery for one that changes.
@@ -53,6 +54,11 @@ type PollEvent struct {
 	// The quickest votes come first, so only the result is a fair sample. A reader that is far behind
 	// gets it without the last single votes, or ErrExpired as the Refusal if it is too late for that too.
 	Arrived *Vote
+}
+
+// Expired reports whether any peer of the event has.
+func (e PollEvent) Expired(now time.Time) bool {
+	return e.PollResult.Expired(now) || e.Arrived != nil && e.Arrived.Peer.Expired(now) || e.Asked != nil && e.Asked.Expired(now)
 }
 
 // mostMadeUp is how many missed polls start late: at the usual interval, those of a stall of a second.
@@ -105,6 +111,8 @@ type scheduler struct {
 	client   *Client
 	user     *driver.User
 	end      func()
+	// query, unless it is nil, takes the place of the schedule's.
+	query *latest.Query
 	// began is when the first poll was due, and started is the number of the latest.
 	began   core.Instant
 	started uint64
@@ -149,6 +157,7 @@ func newScheduler(ctx context.Context, c *Client, schedule PollSchedule) *schedu
 		client:    c,
 		user:      user,
 		end:       end,
+		query:     latest.Of(ctx),
 		schedule:  schedule,
 		began:     now - schedule.Behind,
 		makeUp:    true,
@@ -248,13 +257,17 @@ func (s *scheduler) start(number uint64) *scheduledPoll {
 		request.Query = s.schedule.NextQuery()
 		s.slowQuery = s.node.driver.Now()-called > fresh.Grace/2
 	}
-	p := &scheduledPoll{number: number, refusal: request.Validate(), sign: s.node.driver.LastSign(), began: s.node.driver.Now()}
-	if p.refusal == nil {
+	p := &scheduledPoll{number: number, sign: s.node.driver.LastSign(), began: s.node.driver.Now()}
+	wall := s.node.config.WallClock()
+	if s.query != nil {
+		request.Query = *s.query.Load()
+	}
+	if p.refusal = request.Validate(); p.refusal == nil {
 		var buffer []Vote
 		if last := len(s.spare) - 1; last >= 0 {
 			buffer, s.spare = s.spare[last], s.spare[:last]
 		}
-		p.openPoll, p.refusal = s.client.startPoll(s.user, buffer, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
+		p.openPoll, p.refusal = s.client.startPoll(s.user, wall, buffer, request, poll.Request{Eager: s.schedule.EachVote, Changed: s.changed.Raise})
 	}
 	return p
 }

@@ -7,11 +7,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // ErrNoMinPrefixes is wrapped by the error for a missing floor.
@@ -150,6 +150,50 @@ func (n *Node) PrepareReload(config Config) (apply func() error, _ error) {
 func (n *Node) SetServing(serving bool, expiry time.Duration) {
 	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetServing(serving, leaseEnd(now, expiry)) })
 	n.changed.Raise()
+}
+
+// SetStandby says whether the node is on standby, as it should be while its application syncs.
+// It then samples, polls and answers as ever, and counts for its peers' floor. But they return it only
+// as far as the other nodes fall short of that floor, or of four fifths of the network. So any
+// number may be on standby at once, whereas a network halts if about a quarter of it is set to not serving.
+//
+// After a positive expiry the setting becomes the opposite, so SetStandby(false, 10*time.Second) is a lease.
+// A node that answers no polls in a network that votes (see Config.Votes) is on standby whatever this says.
+func (n *Node) SetStandby(standby bool, expiry time.Duration) {
+	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetStandby(standby, leaseEnd(now, expiry)) })
+	n.changed.Raise()
+}
+
+// SetVotes replaces Config.Votes, until the next Start.
+func (n *Node) SetVotes(votes bool) {
+	n.driver.Do(func(c *core.Core, _ core.Instant) { c.SetNetworkVotes(votes) })
+	n.changed.Raise()
+}
+
+// leaseEnd returns zero for a setting that does not expire.
+func leaseEnd(now core.Instant, expiry time.Duration) core.Instant {
+	if expiry > 0 && now+expiry > now {
+		return now + expiry
+	}
+	return 0
+}
+
+// LeaveTime is how long a node that is set to not serving may still be asked for its vote.
+const LeaveTime = core.Validity
+
+// Leave takes the node out of others' samples, and waits for LeaveTime. An application that
+// answers polls until then, and only then calls Close, costs nobody a vote.
+func (n *Node) Leave(ctx context.Context) error {
+	n.SetServing(false, 0)
+	defer n.driver.Turns.Take()()
+	select {
+	case <-time.After(LeaveTime):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.driver.Done():
+		return ErrClosed
+	}
 }
 
 // ResetReach accepts the network that the node now reaches as the usual one,

@@ -1,15 +1,18 @@
 package peersample
 
 import (
+	"encoding/json"
 	"net/netip"
+	"strconv"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/loud"
-	"github.com/tessellate/peersample/internal/host/seeds"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/presence"
-	"github.com/tessellate/peersample/internal/report/advice"
+	"github.com/tessellate/peersample/internal/node/host/loud"
+	"github.com/tessellate/peersample/internal/node/host/seeds"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/presence"
+	"github.com/tessellate/peersample/internal/node/report/advice"
 )
 
 // Status describes a node for its operator. Its JSON has the names of `peersample status --json`.
@@ -99,6 +102,41 @@ type Status struct {
 	// PollDurations says how long the node's polls have taken.
 	PollDurations PollDurations `json:"-"`
 }
+
+// PollStatus says how a node takes part in votes.
+type PollStatus struct {
+	// Answering says that an application answers polls: it has set a reply, or takes queries.
+	Answering bool `json:"answering"`
+	// NetworkVotes is Config.Votes.
+	NetworkVotes bool `json:"networkVotes"`
+	// Standby says that the node is on standby: as it was set, or since it is not answering in a network that votes.
+	Standby bool `json:"standby"`
+	// StandbyShare is the share of the node's latest draws that were on standby.
+	StandbyShare float64 `json:"standbyShare"`
+	// WithdrawnPrefixes have lately replied that they are not serving. They do not count for the floor.
+	WithdrawnPrefixes int `json:"withdrawnPrefixes"`
+	// Bottleneck is what has lately made the node shed queries or refuse polls, or empty.
+	Bottleneck Bottleneck `json:"bottleneck"`
+}
+
+// Bottleneck is what keeps a node from answering every query, or from making every poll.
+type Bottleneck = poll.Bottleneck
+
+// The bottlenecks.
+const (
+	// BottleneckUplink: the node holds replies back, since its link does not carry them all.
+	BottleneckUplink = poll.Uplink
+	// BottleneckApplication: the application answers fewer queries than come.
+	BottleneckApplication = poll.Application
+	// BottleneckCPU: the node is short of CPU, and refuses polls with ErrOverloaded or drops queries.
+	BottleneckCPU = poll.CPU
+	// BottleneckPeers: many of its peers are, so it refuses polls with ErrOverloaded.
+	BottleneckPeers = poll.Peers
+	// BottleneckFlood: callers ask more than their quotas allow.
+	BottleneckFlood = poll.Flood
+	// BottleneckOpenPolls: the node's own polls are refused with ErrTooManyPolls.
+	BottleneckOpenPolls = poll.OpenPolls
+)
 
 // Sender is a Source of packets, which is an address or a range of them, and how many it sends PerSecond.
 type Sender = loud.Sender
@@ -230,7 +268,7 @@ func (n *Node) Status() Status {
 		ServiceKey:         service.ServiceKey,
 		Address:            c.Address.AddrPort(),
 		Observed:           c.Observed.AddrPort(),
-		Unconfirmed:        c.Trial == presence.Unconfirmed,
+		Unconfirmed:        c.Probation == presence.Unconfirmed,
 		PortRewritten:      c.PortRewritten,
 		Seated:             c.Seated,
 		SeatingPrefixes:    c.Seating,
@@ -280,4 +318,52 @@ func seedStatus(r seeds.Result) SeedStatus {
 		s.State = SeedState(r.State.String())
 	}
 	return s
+}
+
+// MarshalJSON writes durations as the API does, such as "12.5s".
+func (s Status) MarshalJSON() ([]byte, error) {
+	type fields Status
+	text := struct {
+		fields
+		Uptime       seconds  `json:"uptime"`
+		For          seconds  `json:"stateAge"`
+		LastStep     seconds  `json:"lastStepAge"`
+		LastSeated   *seconds `json:"lastSeatedAge,omitzero"`
+		LastStranger *seconds `json:"lastStrangerAge,omitzero"`
+	}{fields: fields(s), Uptime: seconds(s.Uptime), For: seconds(s.For), LastStep: seconds(s.LastStep)}
+	if s.Seated {
+		text.LastSeated = new(seconds(s.LastSeated))
+	}
+	if s.HadStranger {
+		text.LastStranger = new(seconds(s.LastStranger))
+	}
+	return json.Marshal(text)
+}
+
+type seconds time.Duration
+
+func (s seconds) MarshalText() ([]byte, error) {
+	milliseconds := time.Duration(s).Round(time.Millisecond).Milliseconds()
+	return append(strconv.AppendFloat(nil, float64(milliseconds)/1000, 'f', -1, 64), 's'), nil
+}
+
+// MarshalJSON writes a list of "ipv4" and "ipv6".
+func (f Families) MarshalJSON() ([]byte, error) {
+	names := []string{}
+	if f.IPv4 {
+		names = append(names, "ipv4")
+	}
+	if f.IPv6 {
+		names = append(names, "ipv6")
+	}
+	return json.Marshal(names)
+}
+
+// MarshalJSON writes one flat object.
+func (c Counters) MarshalJSON() ([]byte, error) {
+	type fields Counters
+	return json.Marshal(struct {
+		fields
+		PollCounters
+	}{fields(c), c.Polling})
 }

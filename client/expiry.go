@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // The client tells ages by its own steady clock, and by how long the daemon says that things took. It never

@@ -6,7 +6,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
 )
 
 // regroupEvery is how often the client asks whether the daemon's grouping has changed.

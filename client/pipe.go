@@ -187,7 +187,7 @@ func (e *pipeEnd) interrupt() {
 // leave ends a paced stream with word of the rounds that were dropped, if there are any.
 func (e *pipeEnd) leave(dropped int) {
 	if dropped > 0 {
-		_, _ = e.Write(pipe.AppendPace(nil, pipe.Pace{Missed: dropped})) // if it fails, the daemon has gone
+		_, _ = e.Write(pipe.AppendAsk(nil, pipe.Ask{Missed: dropped})) // if it fails, the daemon has gone
 	}
 	e.hangUp()
 }
@@ -202,9 +202,9 @@ func (e *pipeEnd) send(request any) (err error) {
 
 // ask lets the daemon send so many more events of a paced stream, and tells it of the rounds that were dropped.
 func (e *pipeEnd) ask(events, dropped int) {
-	frames := pipe.AppendPace(nil, pipe.Pace{Missed: dropped, WantsMore: true})
+	frames := pipe.AppendAsk(nil, pipe.Ask{Missed: dropped, WantsMore: true})
 	for range events - 1 {
-		frames = pipe.AppendPace(frames, pipe.Pace{WantsMore: true})
+		frames = pipe.AppendAsk(frames, pipe.Ask{WantsMore: true})
 	}
 	_, _ = e.Write(frames) // the next read finds any failure
 }

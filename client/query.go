@@ -9,7 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
 )
 
 // queryWait is how long results may wait for a new query to reach the daemon.

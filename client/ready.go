@@ -18,7 +18,7 @@ import (
 const (
 	// readyWait is how long the daemon holds each call of WaitReady but the first. Its refusal keeps the obstacle fresh.
 	readyWait = 2 * time.Second
-	// retryEvery is the pace of calls to a daemon that is absent, or that holds none.
+	// retryEvery is the time between calls to a daemon that is absent, or that holds none.
 	retryEvery = 100 * time.Millisecond
 )
 

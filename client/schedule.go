@@ -15,8 +15,8 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
 )
 
 // Polls does what [peersample.Node.Polls] does. A slow reader loses whole results, and is never
@@ -147,7 +147,7 @@ func (s *pollStream) run(ctx context.Context) error {
 			if m.Arrived != nil {
 				continue
 			}
-			setter.ahead = m.turn.pace.distance() > 0 && clock.Now()-began < s.schedule.Interval
+			setter.ahead = m.turn.flow.distance() > 0 && clock.Now()-began < s.schedule.Interval
 			select {
 			case <-next: // a poll has fallen due meanwhile, and will start at once
 				if err := renewQuery(); err != nil {
@@ -175,13 +175,13 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 	if err != nil {
 		return false, err
 	}
-	pace := &pace{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
-	defer func() { end.leave(pace.end()) }()
-	pace.ask = func(events int) { end.ask(events, 0) }
-	pace.measure = func() { go func() { pace.measured(c.streamPolls.measure(ctx)) }() }
+	flow := &flow{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
+	defer func() { end.leave(flow.end()) }()
+	flow.ask = func(events int) { end.ask(events, 0) }
+	flow.measure = func() { go func() { flow.measured(c.streamPolls.measure(ctx)) }() }
 	origin := origin{earliest: c.now()}
 	_ = end.send(request) // the first read finds any failure
-	pace.start(end.trip, c.at.Network == "tcp")
+	flow.start(end.trip, c.at.Network == "tcp")
 	for m := new(pb.StreamPollsResponse); ctx.Err() == nil; m.Reset() {
 		if err := end.receive(m); err != nil {
 			return begun, broken(ctx, err)
@@ -197,7 +197,7 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 			message.began = origin.dateByNumber(s.schedule.Interval, event.Number)
 		}
 		if message.origin = origin; event.Arrived == nil {
-			message.turn = pace.arrived(event.Number)
+			message.turn = flow.arrived(event.Number)
 		}
 		select {
 		case messages <- message:

@@ -18,9 +18,9 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 const (
@@ -332,7 +332,7 @@ func TestADaemonsWordThatAPollExpiredIsPassedOnHoweverLate(t *testing.T) {
 		return true
 	}}
 	expired := peersample.PollEvent{Number: 2, Refusal: ErrExpired}
-	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(pace).arrived(2)})
+	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(flow).arrived(2)})
 	if !goesOn || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
 		t.Errorf("the reader got %v", got)
 	}

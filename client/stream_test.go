@@ -16,7 +16,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 var (

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // A daemon of 0.8 states no elapsed_ms. This file works out the least that it can be.

@@ -12,9 +12,9 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // formerDaemon streams as 0.8.2 does: it states no times, and its numbers leap with its date.

@@ -85,6 +85,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
 | [traders.md](traders.md) | Fourteen orders of drawing against attackers who trade prefixes. None bears 28% among 12,000 and keeps the margin |
+| [unseen-freezes.md](unseen-freezes.md) | Freezes on slow links, and why ages have no standing slack |
+| [last-wrong-answers.md](last-wrong-answers.md) | A late query, seats that only seemed early, polls after a step, and one lost packet |
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
@@ -173,7 +175,9 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [slow-calls.md](slow-calls.md) | Where a call waits on a one-core host, and sightings without suspects |
 | [twice-the-size.md](twice-the-size.md) | 100,000 simulated nodes, and 50,000 at 20 rounds a second |
 | [full-size-on-hosts.md](full-size-on-hosts.md) | Hundreds of real hosts, with exact sightings |
-| [where-the-time-goes.md](where-the-time-goes.md) | The phases of the main job on 16 real hosts, beside their limits, and why the last were last |
+| [where-the-time-goes.md](where-the-time-goes.md) | The phases of the main job on 16 and 500 real hosts, beside their limits, and why the last were last |
+| [layout.md](layout.md) | Where things live, the one meaning of pace, claim and trial, and the paths that older commits need |
+| [manual-for-a-newcomer.md](manual-for-a-newcomer.md) | A manual that a newcomer can follow, and the figures that were measured again for it |
 | [simulating-a-map.md](simulating-a-map.md) | Why the real map filled the simulator, and gave no verdict |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
@@ -194,7 +198,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [judging-deep-losses.md](judging-deep-losses.md) | The judge's lines for a loss of 28%, the attackers of laps and of quick starts, and every run's figures |
 | [modelled-population.md](modelled-population.md) | Real daemons age for hours in virtual time, so that their hits are not forced |
-| [record-of-0.9.md](record-of-0.9.md) | Four records of real daemons under faults, and the scripts of earlier bugs, under the rules of 0.9 |
+| [record-of-0.9.md](record-of-0.9.md) | Testers' records of real daemons under faults, why an upgrade collapsed, and the last mends tried on daemons |
+| [final-checks-of-0.9.md](final-checks-of-0.9.md) | The 98 scripts of earlier bugs, a stolen core, every release's stored state, and the installs |
 | [changed-tests/](changed-tests) | Second readers' verdicts on the tests that 0.9 replaced |
 
 ## Superseded

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A node without a map gave four /10s of one provider [22%](bugs/k6-one-cloud.md). A node with one sorted a large AS's ranges into [buckets](as-cap.md), each of which was a prefix. But a /16 and an AS overlap, so one key can't say both "each /16 once" and "each AS capped". Every rule for a shared /16 broke one of them, and the last, with its guests, left four open bugs: [38% for a small AS](bugs/cloud-escapes-cap.md), [15% for a tenth of the /16s](bugs/map-raises-other-shares.md), and halts [in small networks](bugs/guests-under-eight.md) and [at the upgrade](bugs/upgrade-with-map-halts.md). We had written that no rule keeps both the cap and 15%. That was true only of groupings.
+A node without a map gave four /10s of one provider [22%](bugs/closed/k6-one-cloud.md). A node with one sorted a large AS's ranges into [buckets](as-cap.md), each of which was a prefix. But a /16 and an AS overlap, so one key can't say both "each /16 once" and "each AS capped". Every rule for a shared /16 broke one of them, and the last, with its guests, left four open bugs: [38% for a small AS](bugs/closed/cloud-escapes-cap.md), [15% for a tenth of the /16s](bugs/closed/map-raises-other-shares.md), and halts [in small networks](bugs/closed/guests-under-eight.md) and [at the upgrade](bugs/closed/upgrade-with-map-halts.md). We had written that no rule keeps both the cap and 15%. That was true only of groupings.
 
 ## The two caps in turn
 
@@ -15,7 +15,7 @@ The memory is keyed by plain prefix. A draw picks a prefix, and then a quota may
 | The worst AS tried, % | 38.6; 3.0 | 11.5; 2.3 | 2.5; 2.2 |
 | Every AS in the ten most shared /16s, % | 30.2; 20.6 | 8.2; 4.8 | 2.0; 1.0 |
 
-[Results](../docs/results.md#as-maps) has the product's figures. On four daemons, the attacker in four /10s now gets a mean of 2.0% with a map, and 21.4% without.
+[Results](earlier-figures.md#as-maps-as-of-091) has the product's figures. On four daemons, the attacker in four /10s now gets a mean of 2.0% with a map, and 21.4% without.
 
 ## Token buckets or weights
 

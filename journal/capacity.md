@@ -40,7 +40,7 @@ On a second machine we also read the lab's own CPU time and some 45 daemons' cou
 
 - **The lab is not the limit.** Its own process takes at most 5% of the cores.
 - **The bursts set the limit, and not the steady load.** dc743fb's cores are hardly fuller in a start than afterwards, so it holds until its steady load fills them. Ours have room when steady, but are as full in a start or a heal, when a daemon draws and checks twice as many seats.
-- **Past the limit we fall harder.** Once the cores are full, nodes go on drawing at twice the pace, and ping and repeat three times as often. At 1,800 the cores stayed over 90% busy for 45 s after the heal. The rule that raises the draws [was found later](bugs/k60-misses-double-draws.md).
+- **Past the limit we fall harder.** Once the cores are full, nodes go on drawing at twice the pace, and ping and repeat three times as often. At 1,800 the cores stayed over 90% busy for 45 s after the heal. The rule that raises the draws [was found later](bugs/open/k60-misses-double-draws.md).
 - **The ration deepens the break, but does not cause it.** We had guessed that it did, since it skips the polls that dc743fb makes late. Without it a seventh as many nodes were slow, but Steady broke at the same size. That is one pair of runs. We kept the ration, since without it a host that can't carry four polls a second has no way to shed load.
 - **The cost of a daemon rises with their number,** from 12 to 15 ms a second. Virtual cores that share physical ones would explain that, but the machine does not say whether they do.
 

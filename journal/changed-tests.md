@@ -441,11 +441,11 @@ A model reader that wrote none of these read each diff. It planted no faults. Th
 | `cures` is 25 s longer; the second shift starts at 380 s | Stricter; as strict, since b3da1c1 started it at 390. |
 
 **This reader changed one check before its run, and that needs another.** A node that has just begun to serve now returns peers on standby, as the manual says. In `polls` one application stops for 70 s while others restart,
-so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge. [That excuse has since been removed](bugs/k33-audit-checks.md#first-views).
+so five checks would have taken that peer for one that had left. They now let a node return it while refusing and for 30 s after its first round. A dead, frozen or not-serving peer is excused nothing, and a test shows each edge. [That excuse has since been removed](bugs/closed/k33-audit-checks.md#first-views).
 
 ## The weakened checks, restored
 
-A model reader that wrote none of the earlier changes went through what was still weaker. [k35-looser-tests](bugs/k35-looser-tests.md) and [k33-audit-checks](bugs/k33-audit-checks.md) say what became of each. Its own changes need another reader:
+A model reader that wrote none of the earlier changes went through what was still weaker. [k35-looser-tests](bugs/closed/k35-looser-tests.md) and [k33-audit-checks](bugs/closed/k33-audit-checks.md) say what became of each. Its own changes need another reader:
 
 | Change | Why it should be as strict |
 |---|---|
@@ -455,7 +455,7 @@ A model reader that wrote none of the earlier changes went through what was stil
 | The slowest node of a slow launch keeps 35 s on two seeds of three | **One run may now take up to 60 s.** In return all three have a limit of 20 s for nine tenths of their nodes. |
 | `TestCensusOfAHaltedNetwork` may go back to waiting once | It could do so any number of times. |
 
-These gaps remain. `TestVisitStopsNobody` lacks the two cases of [k19-passing-crowd](bugs/k19-passing-crowd.md), and the tests of cuts keep the 40 s of [k21-late-notice](bugs/k21-late-notice.md). The other items under [What is still weaker](#what-is-still-weaker) were not looked at again, but for the last, which is mended.
+These gaps remain. `TestVisitStopsNobody` lacks the two cases of [k19-passing-crowd](bugs/closed/k19-passing-crowd.md), and the tests of cuts keep the 40 s of [k21-late-notice](bugs/open/k21-late-notice.md). The other items under [What is still weaker](#what-is-still-weaker) were not looked at again, but for the last, which is mended.
 
 ## A second reading, from b4fec10 to a57fc92
 
@@ -463,12 +463,12 @@ A model reader that wrote none of these read the diffs of the files below. Its o
 
 | File | Verdict |
 |---|---|
-| reach/size_test.go | Rightly changed: floors for one family went, and only word of a loss drops the usual size. **Growth takes longer in the product too,** up to a day for 48 minutes ([k19](bugs/k19-passing-crowd.md)), so the old 2 hours can't hold. The test allowed 6, and now 5. Spans that are a sixth longer fail it. |
+| reach/size_test.go | Rightly changed: floors for one family went, and only word of a loss drops the usual size. **Growth takes longer in the product too,** up to a day for 48 minutes ([k19](bugs/closed/k19-passing-crowd.md)), so the old 2 hours can't hold. The test allowed 6, and now 5. Spans that are a sixth longer fail it. |
 | reach/floor_test.go, core/families_test.go, census/family_test.go, policy_test.go | Rightly changed or gone with the floors for one family. A negative floor is still refused in two tests. |
 | exchange/answer_test.go, wire/wire_test.go | Rightly changed: no signature is shared. The bounds on bytes stand, and fixed vectors hold the paths that older peers send. |
-| netfile/chain_test.go | **Weaker:** the one change of publishers had left `TestFilesOfOneSerialEndTheSameInAnyOrder`. With it that test fails, at [a known cost](bugs/rival-undoes-key-change.md) within the manual. `TestAChangeAmongFilesOfOneSerialStaysAndTheNextSerialUnitesAll` now says what each order must end in. The rest follows `publishers-at` and the bound on leaps. |
+| netfile/chain_test.go | **Weaker:** the one change of publishers had left `TestFilesOfOneSerialEndTheSameInAnyOrder`. With it that test fails, at [a known cost](bugs/closed/rival-undoes-key-change.md) within the manual. `TestAChangeAmongFilesOfOneSerialStaysAndTheNextSerialUnitesAll` now says what each order must end in. The rest follows `publishers-at` and the bound on leaps. |
 | sim/scenarios_test.go | Stricter for `floor-tenth`, `floor-half-cut` and silent liars. The slow launch and the exodus are as strict: one seed of three may miss a limit that no promise asks for, and the other limits hold on all. None missed: 26.2 to 31.6 s against 35, and 13.9 to 14.4% against 15. |
-| sim/flows_test.go | Rightly changed, with [fewer draws](bugs/k3-few-draws.md). The other limits stand. |
+| sim/flows_test.go | Rightly changed, with [fewer draws](bugs/closed/k3-few-draws.md). The other limits stand. |
 | networkfile_test.go | **Weaker:** it no longer gave a new cap to a node that refuses. Restored. The rest is stricter, or follows `shrunk-at`. |
 | settings_test.go | Rightly changed: a floor alone no longer drops the usual size, and is not saved. |
 | poll_overload_test.go | As strict or stricter, in poll_uplink_test.go. Recovery is judged against the queries asked, and passes against the old 333 too. |
@@ -512,7 +512,7 @@ A model reader that wrote none of these read the diffs of the files below. Its o
 | ForgottenSideIsFoundAgainWithoutASeed | 11 of 37 | **The test was wrong** once min-reach became four fifths: its cut left exactly what is required. It now makes that cut at two thirds, as it used to, and one of an eighth at the default. It passed 100 streams. This needs another reader. |
 | SmallNetworkCountsWhatACutHasLeft | 11 of 37, of 60 cuts each | The product counts 15 for 9, or 31 to 32 for 20, from 5 s into a refusal. The limits are 14 and 30. That is the tail of an open bug, so they were left. |
 | HostsOnStandbyKeepNoNeighbourOut | 2 of 100 | Three voters among 250 hosts on standby get 0.1% of the samples, where a whole prefix gets 1%. They seldom keep a place in the memory, so one can go unsampled for 20 minutes. Left as it is. |
-| The tests of uplinks named ALink… | 1 of 8 | On seed 7 a link that swings by 1 s gave 84% of its votes from 10 s after congestion, and later all. That is [a known cost](bugs/swings-prolong-holding-back.md), so the 10 s hold by the seed. Left as it is. |
+| The tests of uplinks named ALink… | 1 of 8 | On seed 7 a link that swings by 1 s gave 84% of its votes from 10 s after congestion, and later all. That is [a known cost](bugs/closed/swings-prolong-holding-back.md), so the 10 s hold by the seed. Left as it is. |
 
 ## Second readings, from bb82af6 on
 
@@ -521,12 +521,12 @@ Each was read by a model that had not written it. Those not listed were judged a
 | Test | Verdict |
 |---|---|
 | SplitRangesGainOnlyAQuarterOfACap, for AMapNeverSplitsARange | **Weaker, and follows the product:** a range can be in two prefixes, and all such together gain a quarter of a cap. |
-| NoLargeASPassesItsCap… | **Weaker, by an open bug:** [a provider in up to 16 ranges](bugs/cloud-escapes-cap.md) is held only to those. |
+| NoLargeASPassesItsCap… | **Weaker, by an open bug:** [a provider in up to 16 ranges](bugs/closed/cloud-escapes-cap.md) is held only to those. |
 | ALinkWithRoomAndAShortQueueGivesItsVotes | It meets 99% with callers that repeat as the product does. With the old callers it gives 98%, and no test holds that point. |
 | RoundsOfASmallNetworkShareAsManyPeersAsIndependentOnes | At 400 prefixes it pools eight seeds, after one gave -2.1% for a limit of 1.5%. Over 20 the mean is -0.02%, with a deviation of 1.0. **It no longer bounds one run.** |
 | The tests that use `newVoters` | They wait 5 s after a join, so none polls in its last bursts. |
 | HostsOnStandbyKeepNoNeighbourOut | It runs eight nodes, and is stricter on share. It asked that four of them sample each voter, and on the reader's advice asks for six. |
-| HostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo | Its author: stricter on safety, and **weaker on liveness,** since the old test demanded the striking off that [forked](bugs/split-in-stages.md). |
+| HostsThatGoAFewAtATimeAreMissedHoweverSlowlyTheyGo | Its author: stricter on safety, and **weaker on liveness,** since the old test demanded the striking off that [forked](bugs/closed/split-in-stages.md). |
 
 ## Second readings, from c31735d on
 
@@ -556,7 +556,7 @@ These follow [draws by need](draws-by-need.md), which moved the least reach from
 
 ## The roll's farewells
 
-These follow [a fix](bugs/restart-in-split.md), and need another reader.
+These follow [a fix](bugs/closed/restart-in-split.md), and need another reader.
 
 | Test | Change |
 |---|---|
@@ -761,7 +761,7 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 
 ## The chain's application and store
 
-- The record of real validators forbade any repeated height, and allowed gaps. It now forbids gaps, and allows only the last height once more, as the first after a start ([why](bugs/crash-skips-execute.md)).
+- The record of real validators forbade any repeated height, and allowed gaps. It now forbids gaps, and allows only the last height once more, as the first after a start ([why](bugs/closed/crash-skips-execute.md)).
 - The store's tests expect the advice "move it aside" for "remove it".
 - `TestAHaltIsLoggedEachMinuteWithWhatItWaitsFor` counts minutes on a virtual clock, and has two more cases.
 - `TestAFirstStartOnAFullDiskLeavesNothingBehind` runs in a process of its own. Its limit on file sizes also hit the log that `go test` keeps, whenever that was flushed meanwhile.
@@ -770,18 +770,18 @@ A second reader compared them with those of b8c71f67. Two are as strict, and the
 
 | Test | Change |
 |---|---|
-| UsualSizeOutlastsARestartAndFadesWhileDown, DowntimeAgesTheUsualReach | They demanded [the bug](bugs/clock-erases-usual-size.md). Their successors demand that no time off lowers the size |
+| UsualSizeOutlastsARestartAndFadesWhileDown, DowntimeAgesTheUsualReach | They demanded [the bug](bugs/closed/clock-erases-usual-size.md). Their successors demand that no time off lowers the size |
 | AFadedSizeIsWonBackAtANewcomersPace | Nothing fades, so the node must learn of a doubling in the same minute |
-| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes one of over 8 s for a pause |
+| WallClocksChangeNothing | A step back still changes nothing. After one forward the node [must refuse](bugs/open/frozen-machine-serves-stale.md), and serve again in 15 s. The testbed's judge takes one of over 8 s for a pause |
 | NoDowntimeMakesAConfirmationFreshAgain | The clock now moves with the time off, which the node no longer adds up. It has three times and three errors, for one of each. A second test has the overflow |
 | ANodeReturnsAMonthLater | The publishers confirm their lower floor, as the commands do. Without that the node served only because its size had faded by the clock |
 | APollThatWasOpenInAPauseGivesNoOldPeers | It waits for the new proof between its two steps of the clock. As after any pause, the schedule drops its old poll, so the refusal is `catching_up`. It must still hold no peer |
-| AConfirmationLapsesByTheClockOrByTheTimeHeld… | Each day has two quiet hours, or the larger size would hold for a day and [stop the node](bugs/confirmation-hides-growth.md) before the lapse that is tested |
+| AConfirmationLapsesByTheClockOrByTheTimeHeld… | Each day has two quiet hours, or the larger size would hold for a day and [stop the node](bugs/closed/confirmation-hides-growth.md) before the lapse that is tested |
 | Format6KeepsDatedSizes… | Format 7 is written, and the file of format 6 must open whole |
 
 ## Revisions on every socket
 
-- Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by [a patch](finds/revisions.patch). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
+- Raw calls in server/, test/, audit/ and bench/ send revisions. So do the testers' scripts, by a patch (`journal/finds/revisions.patch` at eae55c50). In that of hung-disk-publish the callers name the revision 0, so they wait for the turn but change nothing.
 
 ## Knocks
 
@@ -794,16 +794,16 @@ These demanded a "reachable" that has no proof, or the lack of [knocks](knocks.m
 
 ## Votes
 
-- `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
+- `TestAScheduleThatOverloadLeavesNoPollSaysSo` relied on a lone schedule of large rounds getting no poll for 3 s, [which broke a promise](bugs/closed/peers-slow-large-rounds.md). Two callers now compete with it, and its checks are the same. The lone schedule is `TestAnOverloadedNodeMakesAPollASecondOfAnySize`.
 - `TestARestartOfAPeerCostsOneRoundTripOnce` is now `TestARestartOfAPeerCostsNoRoundTrip`. It replaces the expected failure `TestAFarPeerThatRestartsAsItIsAskedStillVotes`, whose stand-in made its own cookies.
 
 ## Requests that can't be met
 
-In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 prefixes, which [is now served](bugs/min-distinct-never-served.md). They ask for 4,000.
+In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 prefixes, which [is now served](bugs/closed/min-distinct-never-served.md). They ask for 4,000.
 
 ## Standby
 
-`TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/standby-takes-voters-samples.md).
+`TestFakesOnStandbyTakeNoDrawOfARememberedVolunteer` runs for one hour again, has a case of 2 s, and wants [the whole share](bugs/closed/standby-takes-voters-samples.md).
 
 ## A gate that judges only its draws
 
@@ -815,7 +815,7 @@ In `TestNodeServesOnlyAsDeepAsItsSamplesAllow` they asked for 2,000 of 3,000 pre
 | `TestNodeInALossServesWithinAMinuteOfAShortFault`, `TestMostNodesThatRestartInALossServeWithinAMinute`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | **Up to a point shallower.** They fail at their old depths |
 | `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked` | An idle node may draw more, and a new caller has 5 s to be admitted |
 | `TestCutOffSurvivesARestartUntilReset`, and its like in settings_test.go | They wait until the whole node refuses, and not only their slow caller |
-| `TestEveryBuiltinScenarioKeepsItsPromises` | The judge is stricter. Three scenarios [fail its new checks](bugs/chance-stops-at-a-quarter.md), and moved to a test that allows only those to fail |
+| `TestEveryBuiltinScenarioKeepsItsPromises` | The judge is stricter. Three scenarios [fail its new checks](bugs/closed/chance-stops-at-a-quarter.md), and moved to a test that allows only those to fail |
 | `TestWindowHasOnlyOneStartUnderTheFloor` | Gone, with the ban |
 | `TestMemoryUnderTheFloorStopsANodeAtOnce` | It is pressed at once under the floor, and stops at once under the least share |
 | `TestNodeThatHasChokedDrawsByNeedAgainInAnHour` | Stricter: within a minute |
@@ -828,7 +828,7 @@ The audit's `old disks open whole` compared the first status with the old daemon
 
 ## Catching up with a signed file
 
-Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That is [put back, with other tests and judges](bugs/k106-loosened-again.md).
+Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had one meeting in 10 s. That is [put back, with other tests and judges](bugs/closed/k106-loosened-again.md).
 
 ## Signed files
 
@@ -840,11 +840,11 @@ Since b526e99e the tests' `meet` has 20 draws a second for 20 s, where it had on
 
 ## A public node must choose a map
 
-Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. The test of the census's warning went with the warning, and its successor demands that such a node does not start. [A patch](finds/mapless.patch) makes the choice for the testers' scripts.
+Tests, benchmarks and the lab give their public nodes `asmap-sha256 = "none"`. The test of the census's warning went with the warning, and its successor demands that such a node does not start. A patch (`journal/finds/mapless.patch` at eae55c50) makes the choice for the testers' scripts.
 
 ## A memory across an upgrade
 
-`TestUpgradeKeepsTheMemory` waits until the earlier release has saved one, since that [may save none at an early stop](bugs/early-stop-saves-nothing.md).
+`TestUpgradeKeepsTheMemory` waits until the earlier release has saved one, since that [may save none at an early stop](bugs/closed/early-stop-saves-nothing.md).
 
 ## What callers leave behind
 
@@ -864,7 +864,7 @@ The record of real validators let the first height after a start on an empty or 
 
 ## Shares of a ration
 
-`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same. They come a second apart: when all came at once, the schedule had no event for 12 s. Their first polls then take 2.4 s to send, and its results went stale: [a bug](bugs/stale-polls-silence-schedule.md), which has a test of its own.
+`TestAScheduleThatOverloadLeavesNoPollSaysSo` starved a schedule by two callers of its own client, which was [a bug](bugs/closed/schedule-starves-its-sibling.md). It now has twelve other clients, and asserts the same. They come a second apart: when all came at once, the schedule had no event for 12 s. Their first polls then take 2.4 s to send, and its results went stale: [a bug](bugs/closed/stale-polls-silence-schedule.md), which has a test of its own.
 
 ## First files
 
@@ -882,7 +882,7 @@ Four expected failures are plain tests now: those of queries without cookies, re
 
 | Test | Change |
 |---|---|
-| The lab's judge, `TestALossOfAQuarterMustBeBorne…` | **Weaker.** It demanded service down to 74.5% of the running prefixes, and now down to 76% of those that have run for 20 s. [The bug stays open](bugs/chance-stops-at-a-quarter.md). `near-the-floor` and `slow-rolling-restart` must now hold without an exception, and `quarter-lost` must still serve 95% in sum |
+| The lab's judge, `TestALossOfAQuarterMustBeBorne…` | **Weaker.** It demanded service down to 74.5% of the running prefixes, and now down to 76% of those that have run for 20 s. [The bug stays open](bugs/closed/chance-stops-at-a-quarter.md). `near-the-floor` and `slow-rolling-restart` must now hold without an exception, and `quarter-lost` must still serve 95% in sum |
 | `TestEachNodeOfASmallNetworkBearsALossOfOverAFifth` | Its 22% are no longer judged among 125 nodes. Its successor takes 20.7% there, and 22% among 500 |
 | `TestANewcomersWordOutlastsARestart` | One more node stops. Its two newcomers had made the halted nodes enough to serve under their floor, so nobody warned, and it passed only while newcomers were slow to hear that |
 | `TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers` | It looked for a stop only at its last step, though the node may start again. It looks at every step |
@@ -908,7 +908,7 @@ The test of a cloud that shows its prefixes in turn has 64 slots for 16, and che
 
 ## A second reading, from 7507e34d to cf9de476
 
-A model reader that wrote none of them read every changed or removed line of the tests, harnesses, built-in scenarios and judges. It ran only what the table says. Those that are not listed are as strict or stricter, or only follow a name, a signature or a required setting. [Its own changes](bugs/k106-loosened-again.md) need another reader.
+A model reader that wrote none of them read every changed or removed line of the tests, harnesses, built-in scenarios and judges. It ran only what the table says. Those that are not listed are as strict or stricter, or only follow a name, a signature or a required setting. [Its own changes](bugs/closed/k106-loosened-again.md) need another reader.
 
 | Test | Verdict |
 |---|---|
@@ -943,7 +943,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 
 ## Plain files, and a choice of no map
 
-`TestCutInsideANumber` demanded that a plain file which ends in its floor is taken, and now that it is [refused](bugs/cut-plain-file-lowers-floor.md). Five tests' private files got the floor 8 that they had by default, and one got a last newline. `TestAFloorIsNeverMergedWithAnotherUnit` demanded that `asmap-sha256 = "none"` brings its floor along, which was [a bug](bugs/choosing-none-undoes-cure.md). `TestChoosingNoMapTakesBackNoFloor` has that case now.
+`TestCutInsideANumber` demanded that a plain file which ends in its floor is taken, and now that it is [refused](bugs/closed/cut-plain-file-lowers-floor.md). Five tests' private files got the floor 8 that they had by default, and one got a last newline. `TestAFloorIsNeverMergedWithAnotherUnit` demanded that `asmap-sha256 = "none"` brings its floor along, which was [a bug](bugs/closed/choosing-none-undoes-cure.md). `TestChoosingNoMapTakesBackNoFloor` has that case now.
 
 ## Proofs of an address
 
@@ -952,13 +952,13 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 | `TestForgedPingsDoNotMoveAHome` | Its "forger" was every peer itself, which has the request and so its secret. It now forges a ping for each request, at the right moment, without the secret |
 | The two other expected failures of presence that were fixed | They hold the right behaviour for ten minutes, at more sizes. The model's router now filters by address, where the test had made up one knock |
 | The model of presence | Its peers set Unmet and Attests and give receipts, as the daemon does, unless they are of an earlier release |
-| The script field/neighbour-advertise | [Replaced](finds/neighbour-advertise.patch). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
+| The script field/neighbour-advertise | Replaced (`journal/finds/neighbour-advertise.patch` at eae55c50). It wanted samples at a port whose packets the router hands to another node, so only an unverified sample could pass. It now wants every peer to sample the node, four fifths of a prefix's share, and no false "reachable" |
 
 ## Renewals, and the floors of other units
 
-`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` still stops, and now has a larger network beside it.
+`TestACrowdThatLeavesSomePrefixesInALossLowersTheCount` expected a failure that is [fixed](bugs/closed/crowd-loss-called-split.md). Its case is the first of `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves`, with a limit of 1% for 5%. The young node of `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` still stops, and now has a larger network beside it.
 
-`TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/own-map-lowers-all-floors.md). Its files now name the map.
+`TestNoSeriesOfUnforcedCommandsGivesAUnitAWrongFloor` needs 240 seeds for its 200 moves, since [more are refused](bugs/closed/moved-floor-unchecked.md). `TestPublishCountsUnderTheCapThatItsFloorBrings` lowered a floor by a map that only its node had, which was [a bug](bugs/closed/own-map-lowers-all-floors.md). Its files now name the map.
 
 ## A besieged host
 
@@ -966,7 +966,7 @@ A new test of the neighbours failed at 11.8%, and its bound went from 11.5% to 1
 
 ## The stated reach behind a full modem
 
-The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that three tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
+The audit's `stated reach` took a node to reach every live peer while the trial's own upload made its modem drop half or four fifths of its packets. [That was wrong](bugs/closed/reach-behind-an-upload.md). **For those 88 s, and 5 s after each upload, the check's lower bound is weaker:** it is the share that three tries get through to. The upper bound, the tolerance and all other times and nodes are as before. Two spoiled records show that it fails a lower reach, and one that stays low.
 
 The audit's two marks for an open bug are gone, with their code and its test, so `links` is stricter by one node in two checks.
 
@@ -976,12 +976,12 @@ The audit's two marks for an open bug are gone, with their code and its test, so
 
 ## Tests that passed only on their own seed
 
-`go test ./internal/protocol/core -reseed N` moves the seed of every modelled network. These are failures in 21 seeds, before any change.
+`go test ./internal/node/protocol/core -reseed N` moves the seed of every modelled network. These are failures in 21 seeds, before any change.
 
 | Test | Failures | Whose fault | Now |
 |---|---|---|---|
-| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | 7 | [The product's](bugs/outgrown-floor-less-margin.md) for the margin. It also demanded every round at 25.5% lost, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md) | Every round and the margin at 22 and 24%. **At 25.5% those of the first 6 minutes without a stop, of up to nine** |
-| `TestSlowLinkInALossIsNotTakenForAFullOne` | 1 | [The product's](bugs/slow-link-late-in-loss.md) | That seed is added |
+| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | 7 | [The product's](bugs/closed/outgrown-floor-less-margin.md) for the margin. It also demanded every round at 25.5% lost, where [nodes stop by chance](bugs/closed/chance-stops-at-a-quarter.md) | Every round and the margin at 22 and 24%. **At 25.5% those of the first 6 minutes without a stop, of up to nine** |
+| `TestSlowLinkInALossIsNotTakenForAFullOne` | 1 | [The product's](bugs/closed/slow-link-late-in-loss.md) | That seed is added |
 | `TestVainHopeCostsNoMoreDrawsThanServing` | 5 | The test's: one node's 5 minutes stray up to 34.5 draws a second | The same limit for the mean of 12 |
 | `TestFirstViewPassesOverAsManyAsTheFloorCanSpare` | 3 | The test's: 13% was about one standard error over the 12.5 that are due | The same limit for 200 views, for 20 |
 | `TestRoundsDoNotEchoWhileAUserIsShortOfSeats` | 4 | The test's: it held 200 rounds to under one echo in 200. And once a healed node began as a pressed one, which puts a new caller on trial | The same rate for 800 rounds. A heal waits up to 10 s for that state to end, in `TestSeatsOfARoundDoNotMeetAgainManyTurnsLater` too |
@@ -992,31 +992,31 @@ A second reader accepted these, but for a first form of the top row, which asser
 
 ## A second reading, from cf9de476 to 9a9f63f6
 
-A model reader that wrote none of them read the entries since the last reading up to "Proofs of an address", [that reader's own changes](bugs/k106-loosened-again.md), and every changed or removed line of the tests. It read `audit` and `test/uplink` from 7507e34d on. A test that was added and then loosened does not show between two releases, so it also listed, commit by commit, each line in which only a number changed. Those that are not in the table are as strict or stricter.
+A model reader that wrote none of them read the entries since the last reading up to "Proofs of an address", [that reader's own changes](bugs/closed/k106-loosened-again.md), and every changed or removed line of the tests. It read `audit` and `test/uplink` from 7507e34d on. A test that was added and then loosened does not show between two releases, so it also listed, commit by commit, each line in which only a number changed. Those that are not in the table are as strict or stricter.
 
 | Test | Verdict |
 |---|---|
 | `TestALinkIsNotForRequestsWithoutCookiesToTake` | **Loosened, and not listed:** 25 s to settle, for 15. Put back |
 | `TestAVoterOnAVeryThinLinkServesSoonAfterAnOutage` | **The same:** 45 s of refusals, for 30. Put back |
 | `TestAShapedLinkLosesVotesToPulsesOnlyIfItSavesUpLong` | **The same:** 85% for 90, and one more shaper was excused. Put back |
-| `TestOnAFullLinkEveryRealChallengerIsAnswered` | **The same:** 130 challenges a second, for 200. That fails, and is back as [an expected failure](bugs/full-link-sheds-answers.md) |
+| `TestOnAFullLinkEveryRealChallengerIsAnswered` | **The same:** 130 challenges a second, for 200. That fails, and is back as [an expected failure](bugs/open/full-link-sheds-answers.md) |
 | `TestHostileCrowdsLeaveAGreatCrowdItsShareOfTheMarks` | **The same:** four fifths of its share, for nine tenths. Put back. The expected failure before it was wrong, as its entry says |
 | `TestFiveSignersHandOverThoughSeveralShareAFirewall` | **The same:** 9 seeds, for 20. Put back |
 | A lone attacker among neighbours | **Loosened.** Its 11.5% is back. Sixty nodes were too few for that bound, so it has 240, those among them. They have 10.8% |
 | The model of presence: a first run from 4,096 prefixes | **Loosened,** since it hid what a restart then cost. Put back, and every test passes since peers attest. One test that was written under it now runs both ways |
 | `TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode`, `TestMissedSampleCostsFewDrawsWheneverItComes` | Not listed: 800 marks for 900, and 4 draws a missed sample for 3, within 13 minutes of their writing. The first figures were guesses, which the code failed then and fails now (881 and 3.4). No promise sets either, and they stay |
-| `TestSlowCallerThatRetriesFast…` | Its callers and losses were narrowed twice. A slower caller is [an expected failure](bugs/retrying-slow-caller-unfair.md). The first ranges were not run again |
+| `TestSlowCallerThatRetriesFast…` | Its callers and losses were narrowed twice. A slower caller is [an expected failure](bugs/closed/retrying-slow-caller-unfair.md). The first ranges were not run again |
 | A count after a crowd has left | Stricter: the bug now ends only when all eight nodes are right |
 | The audit's stream, at four rounds a second for two | **Follows the product,** which can't keep a slower caller's samples fair in a loss. `80 samples a second` counts no stream, so it is as strict. One round a second must be refused, and two have no check |
 | The audit's marks | **Weaker than they say.** They excuse any one node of `links`, by a bug whose file does not mention that trial. Three later runs held both checks, so they should go |
 | K106: `votes are true` until the next `SetReply` returns | Agreed: the old check was wrong |
 | K112: the median minute | It allows 1% over the old bounds, which its entry does not say |
 | K144: the ideal sampler under `drip` | Stricter. It goes by the node's own hostile share, but only at shunned nodes, and never under the honest prefixes |
-| `TestFourNodesAreToldThatEightAreNeeded` | It became seeded, with the same assertions. The rare step at which it failed is [explained](bugs/tests-still-by-chance.md), and not mended |
+| `TestFourNodesAreToldThatEightAreNeeded` | It became seeded, with the same assertions. The rare step at which it failed is [explained](bugs/closed/tests-still-by-chance.md), and not mended |
 
 ## The audit's check of a schedule's query
 
-It [took a new query for a replaced one](bugs/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before. A second reader agreed.
+It [took a new query for a replaced one](bugs/closed/judge-calls-new-query-replaced.md) if its first poll was recorded before its call returned. A poll whose turn comes after the next call has returned fails as before. A second reader agreed.
 
 ## Second readings by the testers of 0.8.1
 
@@ -1032,17 +1032,17 @@ Each was a model that had written none of the changes.
 
 ## A late `TakeQueries`, and two scripts of moves
 
-`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds. A second reader, a model that wrote none of this, agrees with both changes.
+`TestALateTakeQueriesOverridesALaterReply` made a plain call after a reply, which must override it. Its two successors hold a real call up, and give it up. [One passes, and one is expected to fail](bugs/closed/k40-late-take.md#tests). Three tests in `server/revision_test.go` now share their set-up, with the same seeds and bounds. A second reader, a model that wrote none of this, agrees with both changes.
 
-The testers' scripts for [the moved floor](bugs/moved-floor-unchecked.md) and for [a theft during a move](bugs/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.
+The testers' scripts for [the moved floor](bugs/closed/moved-floor-unchecked.md) and for [a theft during a move](bugs/closed/thiefs-move-needs-force.md) needed `--force` in their set-up. They were not kept, so there is no patch. `TestNoSlipAtAnyNodeGivesAnotherUnitTooLowAFloorOrAnEarlierDate` and `TestOnlyAThiefsMoveIsDisownedDuringThePublishersOwn` hold the cases.
 
 ## Narrow links on a stalled machine
 
-`TestVotersOnNarrowLinks` [blamed the voter for its machine's stalls](bugs/k95-stalled-machine.md). It now skips a case that misses its share of votes while the test's own process stands still for over 500 ms, and misses it by no more than the votes of twice that time. It is otherwise the same, and three new tests hold its limits in virtual time. A second reader found a first form without that last bound too loose, and agreed to it with the bound.
+`TestVotersOnNarrowLinks` [blamed the voter for its machine's stalls](bugs/closed/k95-stalled-machine.md). It now skips a case that misses its share of votes while the test's own process stands still for over 500 ms, and misses it by no more than the votes of twice that time. It is otherwise the same, and three new tests hold its limits in virtual time. A second reader found a first form without that last bound too loose, and agreed to it with the bound.
 
 ## A young census
 
-The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf` had no node to measure its gossip. [Two tests](bugs/young-census-too-low.md#tests) replace it, with slower gossip for longer: one of that measure, and one of the census that uses it.
+The expected failure in `TestANewcomersIntervalHoldsThePrefixesThatItHasYetToHearOf` had no node to measure its gossip. [Two tests](bugs/closed/young-census-too-low.md#tests) replace it, with slower gossip for longer: one of that measure, and one of the census that uses it.
 
 ## Bursts of gossip
 
@@ -1060,21 +1060,21 @@ By a model that wrote none of these changes.
 | Bursts of gossip | Stricter |
 | `TestReaderThatHangsOnEachRoundSoonGetsNothing`, `TestAHaltedNodeWithUnevenSteps…` | The same: their set-up has moved into functions |
 | Narrow links, with the bound | Agreed. As strict on a machine that does not stall, and looser on one that does, by at most the votes of twice its stalls. The three in virtual time can't skip |
-| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | As strict on the margin, which it judges over the whole run: the code before the fix fails it on 4 seeds of 4. **Weaker on service at 25.5%:** one unbroken span of nine is enough. That depth is beyond the promised quarter, and [its stops are an open bug](bugs/chance-stops-at-a-quarter.md) |
+| `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork` | As strict on the margin, which it judges over the whole run: the code before the fix fails it on 4 seeds of 4. **Weaker on service at 25.5%:** one unbroken span of nine is enough. That depth is beyond the promised quarter, and [its stops are an open bug](bugs/closed/chance-stops-at-a-quarter.md) |
 ## Seeds for the network in memory
 
-Every node of `harness.Network` now [follows `-seed`](bugs/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
+Every node of `harness.Network` now [follows `-seed`](bugs/closed/test-reads-a-stepping-node.md), where it had fresh randomness. A start takes a microsecond, and `Await` polls a nanosecond later. So `TestBadSeedsNeverStopANode` wants a start to take exactly that microsecond, for no time, and `TestFourNodesAreToldThatEightAreNeeded` no longer seeds and spaces its own nodes. The seed is the flag's old default.
 
 ## A swing that fades
 
 `TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` shares its body with a new test of a swing that fades. Its own periods, times and limit are the same.
 ## A second fresh start
 
-`TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/slow-leaving-crowd-halts.md). Its limit and workload are the same.
+`TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/open/slow-leaving-crowd-halts.md). Its limit and workload are the same.
 
 ## Jobs with new names
 
-`TestJobsWithNewNames…` was an expected failure of [a bug that is fixed](bugs/new-names-take-seats.md), and now demands the right behaviour at the same 1%, in 30 cases for one. Its control of jobs that retire is gone; `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` has those.
+`TestJobsWithNewNames…` was an expected failure of [a bug that is fixed](bugs/closed/new-names-take-seats.md), and now demands the right behaviour at the same 1%, in 30 cases for one. Its control of jobs that retire is gone; `TestUsersThatRetireLeaveSeatsForTheNextAtAnyDepth` has those.
 
 Second readers, who wrote none of these changes, found the tests of new names, of gossip and of seeds as strict as before. One noted that CI now tries one seed, and no steps of two nodes at one instant.
 

@@ -2,7 +2,7 @@
 
 **We meant to halve the cost of the loop, the logic and sleeping. A voter's fell by under a tenth, and a flooded sampler's did not fall.** It is spread over 400 functions that each run cold. Only two changes gained over 1% of a vote: a clock without system calls, and one wake-up fewer for each poll, which slowed polls too much and was reverted.
 
-[A later attempt](cheaper-votes.md) found why, and brought the five wake-ups back.
+[A later attempt](cheaper-votes.md) found why, and brought the five wake-ups back. They [went again](hash-chains.md#without-the-longer-allowance), since they slowed the median poll among 24 prefixes.
 
 ## Problem
 
@@ -140,7 +140,7 @@ A usual round makes two of `dealSeats`' passes, and all of it is 1.2% of a vote.
 | A tenth missed, over 5 minutes | 27 | 26.0, 1 | 26.2, 3 | 26.2, 0 |
 | A fifth on standby, over 1 minute | 40 | 36.6, 0 | 39.1, 10 | 39.0, 0 |
 
-The first is luck. **The second is a real cost of [laps](laps.md), of 7%:** a node at its floor now aims 2.5 points under its count, not 1, and with 1 the mean is 36.7 again. Both limits stay, and the means are taken over longer. On two seeds a run of misses still [outruns the margin](bugs/k79-dependent-after-a-jump.md).
+The first is luck. **The second is a real cost of [laps](laps.md), of 7%:** a node at its floor now aims 2.5 points under its count, not 1, and with 1 the mean is 36.7 again. Both limits stay, and the means are taken over longer. On two seeds a run of misses still [outruns the margin](bugs/open/k79-dependent-after-a-jump.md).
 
 ## Left
 

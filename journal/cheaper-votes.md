@@ -1,6 +1,6 @@
 # Cheaper votes
 
-**Side by side on one core, a vote fell from 0.75–0.79 of 0.8.2's time to 0.67–0.71 where nodes live for a day, and from 0.91 to 0.76–0.79 at the brief's churn. That is on the line of the musts, 0.70 and 0.80, and [alternating runs](#alternating-runs) have been less kind.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
+**Side by side on one core, a vote fell from 0.75–0.79 of 0.8.2's time to 0.67–0.71 where nodes live for a day, and from 0.91 to 0.76–0.79 at the brief's churn. That is on the line of the musts, 0.70 and 0.80, and [alternating runs](#alternating-runs) gave 0.68 and 0.76. The longer allowance, which saved a wake-up, was then taken out, since it slowed the median poll. [Without it](hash-chains.md#without-the-longer-allowance) a vote takes 0.69 and 0.82, so the churn misses.** None of that came from faster code. It came from work that was left out: a cipher, three draws a second, spacing that nothing called for, and, for a while, one wake-up in six. The goals of 0.5 and 0.6 are missed, and [the last section](#what-stands-in-the-way) says why.
 
 ## Problem
 
@@ -14,7 +14,7 @@
 
 Nodes live for a day. The shares are by `perf`, and are scaled to 112 µs for 0.8.2. Each of our builds had a run of its own beside that one. The limits are arithmetic.
 
-| µs a vote | 0.8.2, three runs | fe5d76aa | Before five wake-ups | Now | Limit |
+| µs a vote | 0.8.2, three runs | fe5d76aa | Before five wake-ups | With them | Limit |
 |---|---|---|---|---|---|
 | The kernel's UDP | 24–26 | 23 | 25 | 24 | 13 |
 | Sleeping and the scheduler | 11–12 | 12 | 13 | 10 | 9 |
@@ -38,7 +38,7 @@ The columns differ by less than the changes gained within one run. The first of 
 
 ### Alternating runs
 
-Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the mend of the spacing nor five wake-ups, gave 0.81, 0.91, and 0.85 at 20 rounds. Their first pair gave 0.69, 0.81 and 0.75, and the host then drifted by a tenth. By those medians and the gains below, we expect 0.73 to 0.76, and 0.80 to 0.83. [Results](../docs/results.md) has the last runs.
+Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the mend of the spacing nor five wake-ups, gave 0.81, 0.91, and 0.85 at 20 rounds. Their first pair gave 0.69, 0.81 and 0.75, and the host then drifted by a tenth. By those medians and the gains below, we expect 0.73 to 0.76, and 0.80 to 0.83. [Later runs](hash-chains.md#on-an-idle-machine) gave 0.68, 0.76 and 0.74, and found the median poll 26 ms slower among 24 prefixes.
 
 ## What each change gains by itself
 
@@ -48,7 +48,7 @@ Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the me
 | [Chained polls](#chained-polls) (835e0f4a) | 2.7% | 4.3% | 20.9 draws a second for 23.0, and 21.2 for 24.2, times what draws had in the profile |
 | [Dead hosts are no policer](#dead-hosts-passed-for-a-policer) (11d9ac48) | None | 7%, with the five wake-ups that it allows | Side by side: 39 thread switches a second for 44. An earlier run without those showed only the switches |
 | A poll starts in the step that rings its alarm; askers are noted with the sampler's step (1ec0bd53) | 1.5% | 1.2% | The profile, and 2 switches fewer. One run's time did not show it |
-| [Five wake-ups](#five-wake-ups-again) (316d590b) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
+| [Five wake-ups](#five-wake-ups-again) (316d590b, taken out in bb12748f) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
 
 At 20 rounds a second, one run of all but the last change gave 0.78.
 
@@ -80,6 +80,8 @@ The median poll at churn fell from 376 ms to 338, since it is now on the near si
 **It is not wholly mended.** The dead come in bunches, and four daemons still saw the sign three times in 70 s, as with 31 repeats for 12 winners. A shorter hold for this sign is the next thing to try, behind a real policer.
 
 ### Five wake-ups, again
+
+**They were [taken out again](hash-chains.md#without-the-longer-allowance) (bb12748f), since among 24 prefixes the median poll was 26 ms slower, where 10 are allowed.** The rest of this section describes the build that had them.
 
 They had been [reverted](cheaper-loop.md#five-wake-ups) because the median was 19 ms later at churn, which we took for bad luck on the cliff. It was the spacing. Both builds were over the cliff there, and the median is then one pause later: 373 ms with six wake-ups, and 392 with five. We saw the same again before the mend, 396 for 377.
 

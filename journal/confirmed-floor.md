@@ -8,8 +8,8 @@ It superseded `shrunk-at`, and every conversion of the usual size for a map.
 
 A node requires four fifths of its usual size, in case its floor is stale. That had two faults.
 
-- It halted networks whose floor was right. To a node, a crowd that has left looks like a cut under a stale floor. Three simulated cases ended in a lasting halt: 70 prefixes that are 100 by day, a peak of 75 minutes after a rolling restart, and a tenfold crowd for 12 minutes. [Real daemons](bugs/k19-passing-crowd.md) did the same.
-- `shrunk-at` erased the size, so it had to act exactly once. A node had to tell news from a file that was fetched again, restored, installed late or signed by a thief. That took three saved or remembered numbers, a wait of 10 s and a guess for each old memory format, and it still [dropped a size](bugs/restored-word-drops-size.md) or [missed a cure](bugs/upgrade-ignores-same-floor-cure.md). Converting the size for a map [had no right answer](bugs/map-in-a-visit-halts.md) either.
+- It halted networks whose floor was right. To a node, a crowd that has left looks like a cut under a stale floor. Three simulated cases ended in a lasting halt: 70 prefixes that are 100 by day, a peak of 75 minutes after a rolling restart, and a tenfold crowd for 12 minutes. [Real daemons](bugs/closed/k19-passing-crowd.md) did the same.
+- `shrunk-at` erased the size, so it had to act exactly once. A node had to tell news from a file that was fetched again, restored, installed late or signed by a thief. That took three saved or remembered numbers, a wait of 10 s and a guess for each old memory format, and it still [dropped a size](bugs/closed/restored-word-drops-size.md) or [missed a cure](bugs/closed/upgrade-ignores-same-floor-cure.md). Converting the size for a map [had no right answer](bugs/closed/map-in-a-visit-halts.md) either.
 
 The publishers know whether their floor is right, so they should say it.
 
@@ -20,7 +20,7 @@ The publishers know whether their floor is right, so they should say it.
 3. **Two days.** The file has the date on which its floor was confirmed, and for two days the floor alone counts. Meanwhile the usual size fades as ever, by half in three days.
 4. **Two days, and then only the sizes seen since the date.**
 
-All four are in a model at 8e8b28e3 (`go test ./internal/protocol/reach -run Model -v`). It runs the usual size of that commit for two weeks, at a node that counts exactly. The figures are hours of refusing under the right floor, and in the last two rows hours of serving in a cut to 55%.
+All four are in a model at 8e8b28e3 (`go test ./internal/node/protocol/reach -run Model -v`). It runs the usual size of that commit for two weeks, at a node that counts exactly. The figures are hours of refusing under the right floor, and in the last two rows hours of serving in a cut to 55%.
 
 | | Nothing published | 1 | 2 | 3 | 4 |
 |---|---|---|---|---|---|

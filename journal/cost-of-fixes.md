@@ -26,7 +26,7 @@ The method is the same. The old runs' cores waited 0.1, 2.2 and 4.8 s for their 
 
 **The medians of the first two rows are 9 and 10% higher,** and over the old range. In the first and third pairs the gap is 2 to 5%, traffic is within 1.5%, and both builds got 99.98% of the votes or more.
 
-In the second new run the fast voter got an `expired` refusal, which ends its row. That run lasted 8 s longer than any other, and its other daemons had 2 to 4% more traffic and 99.89% of the votes. That fits a stall of the whole machine, but was not traced. [A schedule now reports more such stalls](bugs/stale-polls-silence-schedule.md).
+In the second new run the fast voter got an `expired` refusal, which ends its row. That run lasted 8 s longer than any other, and its other daemons had 2 to 4% more traffic and 99.89% of the votes. That fits a stall of the whole machine, but was not traced. [A schedule now reports more such stalls](bugs/closed/stale-polls-silence-schedule.md).
 
 ## At 00e5e36d
 

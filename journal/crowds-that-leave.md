@@ -15,7 +15,7 @@ Each goes by a plain average of the latest draws. Nothing is compared with what 
 
 | | Outcome | What it costs |
 |---|---|---|
-| 3, deserted providers | Gone | After a crowd has left capped providers, the living count for 83 to 95% for minutes, at a node that serves. They were back at 97% in 1.5 to 4 minutes, and now take up to 45. Attackers stay within the floor's bound. Two open bugs merged into [this one](bugs/left-crowd-keeps-the-caps.md) |
+| 3, deserted providers | Gone | After a crowd has left capped providers, the living count for 83 to 95% for minutes, at a node that serves. They were back at 97% in 1.5 to 4 minutes, and now take up to 45. Attackers stay within the floor's bound. Two open bugs merged into [this one](bugs/open/left-crowd-keeps-the-caps.md) |
 | 8, what a newcomer has yet to hear of | Gone, with nothing in its place | None: a newcomer now [reads until lists have no news](reading-twice.md), and knows 99.8% under a floor of two fifths |
 | 20, the signs | Rule 1 | A crowd that empties under a twentieth of the prefixes goes unseen, where 3% showed. A renewal makes no first reading at once |
 | 21, bounds on hidden prefixes | Kept | See below |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node without an application went on [standby](standby.md) once most of its draws said that they vote. That took two moving averages and three thresholds. Saying so is free, so where 40 to 50% of the honest nodes voted, [attackers decided it](bugs/k7-tipped-standby.md), and went from 10% of the samples to 12.5%. The people who run a network know whether it votes.
+A node without an application went on [standby](standby.md) once most of its draws said that they vote. That took two moving averages and three thresholds. Saying so is free, so where 40 to 50% of the honest nodes voted, [attackers decided it](bugs/closed/k7-tipped-standby.md), and went from 10% of the samples to 12.5%. The people who run a network know whether it votes.
 
 ## Options
 
@@ -22,7 +22,7 @@ Its polls and replies work as before, and no sample is biased. Its idle nodes st
 
 ## Voters among hosts on standby
 
-Three voters that shared a prefix with 250 hosts on standby [got a tenth of its share](bugs/voter-among-standby.md), since the idle held its four places in the memory. Our guess was that a flag on the idle hosts' calls would end that, so that they displace nobody. It does not: they have the places already, and outrank the voters. So a host that a draw finds on standby also yields its place to the next caller without the flag.
+Three voters that shared a prefix with 250 hosts on standby [got a tenth of its share](bugs/closed/voter-among-standby.md), since the idle held its four places in the memory. Our guess was that a flag on the idle hosts' calls would end that, so that they displace nobody. It does not: they have the places already, and outrank the voters. So a host that a draw finds on standby also yields its place to the next caller without the flag.
 
 | Rule | The voters' part of their prefix's share |
 |---|---|

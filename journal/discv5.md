@@ -41,6 +41,20 @@ Against the cheaper discv5, peersample takes 21 to 24 times less CPU and about 6
 (seed 106), cached discv5 took 563 µs, 1.90 packets and 802 bytes, so the short warm-up costs it little.
 Our packets rose between the two commits because crowded nodes announce themselves more; see [speed.md](speed.md).
 
+## In one run
+
+Later ratios divided figures of different runs. Here our first version, 1accaed, and 0f64171d took three turns each on 20 cores of an idle AMD EPYC. Each turn ran `versus -systems discv5-cached`, and then its own checkout's `versus -systems peersample`, with the same seed and the default times. No sample was bad, and each system served 80 a second.
+
+| Seed | discv5, µs | 1accaed | discv5 again | 0f64171d | discv5 over ours | Ours over 1accaed |
+|---|---|---|---|---|---|---|
+| 917411 | 650 | 20.3 | 609 | 14.7 | 41.5 | 0.72 |
+| 917412 | 608 | 20.6 | 590 | 14.5 | 40.7 | 0.70 |
+| 917413 | 588 | 19.5 | 601 | 14.1 | 42.5 | 0.72 |
+| Packets; bytes | 2.02; 826 | 0.53; 121 | 2.02; 822 | 0.60; 55 | 3.4; 15 | 1.13; 0.45 |
+| Hostile | 80% | 10% | 80% | 10% | | |
+
+**discv5 takes 41 to 43 times our CPU, so the goal of 50 is missed.** That needs 12 µs. The window is a network's first minute, when every host is met for the first time and must sign.
+
 ## What went wrong on the way
 
 - **A small network flatters us.** With 100 nodes that all had clients, discv5 took 892 µs a sample (750 cached) on a quiet machine, probably

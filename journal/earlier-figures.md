@@ -1,4 +1,4 @@
-# The figures up to 0.7.0
+# Earlier figures
 
 ## Problem
 
@@ -18,14 +18,14 @@ They were made at commits from b8c71f67 to e3c2df76. Only the first three rows r
 | Rounds served in a gradual loss; the worst node | 99.4%; 14.3% | 99.5%; 14.2% at 0c86666f (640103), and then 99.8%; 14.3% |
 | Rounds served in a slow rolling restart | 99.5% | 99.5% at 0c86666f (640104), and then 99.8% |
 | Starved in five runs of a great crowd | 0 | [**3**](great-crowds.md#five-more-seeds-miss-the-requirement) |
-| `floor-half-cut` | Held | [**A wrong reason**](bugs/warned-says-catching-up.md) at one node, since mended |
+| `floor-half-cut` | Held | [**A wrong reason**](bugs/closed/warned-says-catching-up.md) at one node, since mended |
 | `launch-and-heal.toml` (640102): the median join; 99% of a heal | 12.6; 11.3 s | 12.8; 11.5 s |
 | Snowman's median | 1.0 s | 1.15 s, at the same 1.02 times the known list's |
 | Gossip's slowest 1% under attack, over that without | About the same, but 1.28 times on one seed | 1.15 and 1.16 times |
 
 ## Whose these figures are
 
-The rest of this entry is the page as it stood, with its methods.
+What follows is the page as it stood, with its methods. [The last part](#the-page-in-091) has it as it stood two releases later.
 
 | Of | Figures |
 |---|---|
@@ -117,7 +117,7 @@ The stated reach was over 10 points out in 0.29% of the rounds.
 
 ### Longer streaks
 
-A user meets its peers again after 20 rounds, so a rule that needs more in a row is less safe than arithmetic says. This is the chance that so many rounds each get 15 of 20, while 80% of 12,000 prefixes vote yes. It is from `go test ./internal/protocol/core -v -run LongStreaks -long-streaks`.
+A user meets its peers again after 20 rounds, so a rule that needs more in a row is less safe than arithmetic says. This is the chance that so many rounds each get 15 of 20, while 80% of 12,000 prefixes vote yes. It is from `go test ./internal/node/protocol/core -v -run LongStreaks -long-streaks`.
 
 | Rounds in a row | Draws a second | 20 | 30 | 40 | 60 |
 |---|---|---|---|---|---|
@@ -142,7 +142,7 @@ These simulations lose a quarter of the prefixes. The promise is 95% of the surv
 Among the 50,000 the loss came at 50 s, and every promise held. 33,860 nodes filled a window, and the slowest start of the launch took 43.9 s. 0.7.0 has not been run with a deeper loss at that size.
 
 The sweep puts a real core among 12,000 modelled prefixes, with crowds and poor links, but without churn or a flood. It has six nodes for 11 minutes at each of 31 depths from 10 to 50%, in each of seven kinds of loss:
-`go test ./internal/protocol/core -v -run EveryDepth -sweep 6 -sweep.seed 500`. These are its plain cuts. The *margin* is the least number of standard errors between a full window's mean and 15%.
+`go test ./internal/node/protocol/core -v -run EveryDepth -sweep 6 -sweep.seed 500`. These are its plain cuts. The *margin* is the least number of standard errors between a full window's mean and 15%.
 
 | Lost | 10% | 19% | 21% | 23% | 25% | 26% | 27% | 28% |
 |---|---|---|---|---|---|---|---|---|
@@ -153,7 +153,7 @@ The sweep puts a real core among 12,000 modelled prefixes, with crowds and poor 
 | Router entries of a closed node, at a timeout of 30 s | 830 | 980 | 1,310 | 1,750 | 2,530 | 3,060 | 2,200 | 1,270 |
 
 In slow eclipses, dips, timed cuts, restarts, and two kinds of silence by attackers, no window that was half filled passed 14.3%. The least margin of a full one was 5.7, at 27%, and an earlier sweep had 5.4 there. By arithmetic, one of 50,000 nodes passes 15% in a given 5 minutes with a chance of 0.4% at a margin of 5.86, and 5% if all were at 5.4.
-A window that a refusal leaves half filled has a margin of about 4, as it has at the floor, so [some of those pass 15%](bugs/k2-timed-cuts.md).
+A window that a refusal leaves half filled has a margin of about 4, as it has at the floor, so [some of those pass 15%](bugs/open/k2-timed-cuts.md).
 
 Real daemons under `bench/cmd/steady`, with the floor raised to stand for the loss (`arg=--min-prefixes=12800` is 25%), and peers that draw as often:
 
@@ -181,7 +181,7 @@ The hosts of one prefix divide its samples, so a crowd is where nodes starve. Th
 | `crowd-2500.toml`, seeds 99344, 76210, 69163, 13112 and 64156: 2,500 in one /16 | 0 | 92 to 120 s |
 | That, on seed 99344, built so that [no list marks a host](great-crowds.md#a-second-reading), as among many hostile crowds | **1** | 125 s |
 
-That crowd is near the limit. Its long waits suggest that one node starves in five such runs, and with ideal independent draws one would in 25. Among 50,000 nodes at four rounds a second, even and independent draws can cover [about 3,500 in a prefix](bugs/k15-crowd.md#the-largest-crowd-that-can-be-covered), and ours about 2,800. Both figures are computed. Where each of 2,000 was due only 9.7 samples, **6** starved.
+That crowd is near the limit. Its long waits suggest that one node starves in five such runs, and with ideal independent draws one would in 25. Among 50,000 nodes at four rounds a second, even and independent draws can cover [about 3,500 in a prefix](bugs/open/k15-crowd.md#the-largest-crowd-that-can-be-covered), and ours about 2,800. Both figures are computed. Where each of 2,000 was due only 9.7 samples, **6** starved.
 
 ## Cost
 
@@ -359,7 +359,7 @@ Attackers can keep the prefixes that hold a victim's slots, and trade the rest o
 |---|---|---|---|---|
 | Hostile neighbours | 8.7% | 11.7% | 14.7% | 30.5% |
 
-`go test ./internal/protocol/core -v -run NewSeedsBound -neighbours.hours 24 -neighbours.seed 811 -neighbours.period 1h`.
+`go test ./internal/node/protocol/core -v -run NewSeedsBound -neighbours.hours 24 -neighbours.seed 811 -neighbours.period 1h`.
 
 ## Gossip
 
@@ -389,7 +389,7 @@ Among 4,000 simulated nodes, flooded by attackers who withhold files and lie abo
 
 ## Census
 
-Among 500 simulated nodes, every census signalled a growth of a tenth within 104 s, and a holder of over 5% within 87 s: `go test ./internal/report/census -v -run AnArrival -nodes 500 -seed 3`. After [a loss of 40%](census-in-a-loss.md), the count was typically 3.6% out at 30 s.†
+Among 500 simulated nodes, every census signalled a growth of a tenth within 104 s, and a holder of over 5% within 87 s: `go test ./internal/node/report/census -v -run AnArrival -nodes 500 -seed 3`. After [a loss of 40%](census-in-a-loss.md), the count was typically 3.6% out at 30 s.†
 
 ## AS maps
 
@@ -409,7 +409,7 @@ These use the map of 2025-12-04, with one honest node in each /16. Each cell is 
 | The longest that an honest tenant of Amazon went unsampled | 7; 9 minutes | 3; 3 minutes | 20; 58 s |
 | Minutes simulated | 30 | 10 | 5 |
 
-The expected figures are from `go test ./internal/policy/asmap -v -run Over4Percent`, which needs that map. The others are one run each of `go -C bench run ./cmd/cloudshare -asmap FILE -place routes|addresses -nodes N -sim cloud16 -duration D`.
+The expected figures are from `go test ./internal/node/policy/asmap -v -run Over4Percent`, which needs that map. The others are one run each of `go -C bench run ./cmd/cloudshare -asmap FILE -place routes|addresses -nodes N -sim cloud16 -duration D`.
 
 With no attacker in their cloud, tenants waited a second. One in each of its /24s leaves a tenant as little as 1/256 of the draws behind those waits, so that it can wait for hours. That is by expected shares, and was not simulated.
 
@@ -420,3 +420,320 @@ With `sim --sampler basalt` at 50,000 nodes and a tenfold flood, published BASAL
 ## Independent check
 
 The [black-box check](../audit) kills, pauses, cuts off and restarts real daemons under load, in networks of up to 160 prefixes. In its last whole run, on an overloaded machine, **370 of 385** checks held. Fourteen of the rest were in trials that were starved of cores, and held when those were run again. In the other, a voter on too thin a link understated its reach. [The journal](fault-check.md) has every run.
+
+## The page in 0.9.1
+
+By eae55c50 the page had again grown, to 4,450 words, and most of its figures were of 0.7 and 0.8. It now holds only those of 0.9. This is the whole page as it stood. Its first paragraph is wrong in part: `git blame` shows that the first table of Joining, all of Outages and Cost, Gossip and go-ethereum were of 0.9.
+
+What peersample was measured to do, and how to measure it again. The first run under Fairness, the sweep of losses, the crowd of 2,500 and the audit are of 0.8. Unless it says otherwise, every other figure is of 0.7, and each is from one run on an AMD EPYC virtual machine. **Bold** marks a missed goal or a broken promise.
+
+A simulation is `peersample-lab sim SCENARIO --nodes N --seed S --measures`, and scenario files are in `lab/sim/testdata`. It is [judged](../lab/docs/judging.md) by [the four promises](../docs/threat-model.md#what-is-promised): Fair, Verified, Steady and Recovers. A node *starves* if nobody samples it for 2 minutes.
+
+### Fairness, as of 0.9.1
+
+`tessellate` is the full attack. Attackers have four identities for each honest node, in 10% of the prefixes. They tell [every lie](../lab/docs/attacks.md), and send a hundred times the honest gossip. 3% of the nodes are replaced each minute. The promise is at most 15% at the worst node, and among 50,000 an ideal sampler gets about 12%.
+
+| Nodes | Rounds a second | Seed | Mean hostile | Worst node, 5 minutes | Oldest sample | Starved | Verdict |
+|---|---|---|---|---|---|---|---|
+| 50,000 | 4 | 901709 | 10.1% | 11.8% | 26.5 s | 0 | Every promise held |
+| 100,000 | 4 | 404512 | 10.2% | 12.0% | 26.5 s | 0 | Every promise held |
+| 50,000 | 20 (`twenty-rounds-50000.toml`) | 409077 | 10.1% | 11.7% | 26.5 s | 0 | Every promise held |
+
+The last two runs [predate](twice-the-size.md) the latest changes to outages. Among 100,000, the longest wait to be sampled was 99 s.
+
+### Consensus parameters, as of 0.9.1
+
+A quorum's odds assume that rounds are independent. These are of the first run under Fairness, by [the lab's measures](../lab/docs/judging.md#independence).
+
+| | peersample | Independent draws |
+|---|---|---|
+| Prefixes in 20 rounds, as a share of the expected: mean; worst | 1.000; 0.916 | 1.000; 0.960 |
+| Rounds that share over half of their peers with an earlier one | 0 | 0 |
+| Lucky streaks in 100,000: whole run; a node's first minute | 7.3; 7.5 | 7.2; 7.7 |
+
+The reach that a round states was over 10 points out in 0.24% of the rounds.
+
+#### Longer streaks, as of 0.9.1
+
+An application meets its peers again after 20 rounds, so a rule that needs more in a row is less safe than arithmetic says. This is the chance that so many rounds each get 15 of 20, while 80% of 12,000 prefixes vote yes. It is from `go test ./internal/node/protocol/core -v -run LongStreaks -long-streaks`.
+
+| Rounds in a row | Draws a second | 20 | 30 | 40 | 60 |
+|---|---|---|---|---|---|
+| Independent draws | | 1.3e-2 | 1.6e-3 | 1.9e-4 | 3.1e-6 |
+| Four rounds a second | 20 | the same | 1.8 times | 3.9 times | 22 times |
+| With `draws-per-second = 40` | 40 | the same | the same | 1.1 times | 1.7 times |
+| 20 rounds a second | 30 | the same | 1.1 times | 2.2 times | 12 times |
+| With `draws-per-second = 40` | 40 | the same | the same | 1.3 times | 4.6 times |
+| Four a second, with [no name](../docs/reference.md#names) | 89 | the same | the same | the same | the same |
+
+### Joining, as of 0.9.1
+
+The promise is to serve within 60 s. `bench/cmd/starts -daemons 3 -seed 74213` times nine real daemons for each size of network, among stand-in peers under the flood. This is one run of e22d0429 beside 0.8.2, on a busy machine. A busy host, a network under 90 s old, or [lists that are held up](reading-twice.md#what-it-costs) make it slower.
+
+| Seconds until it serves | Prefixes | Median | Slowest | 0.8.2: median; slowest | Goal |
+|---|---|---|---|---|---|
+| A join | 24 | 4.5 | 5.0 | 8.9; 9.3 | 5 |
+| | 600 | 4.7 | 5.7 | 8.8; 9.6 | 5 |
+| | 12,000 | **6.4** | 6.5 | 12.1; 12.7 | 5 |
+| A restart | 24 to 12,000 | **2.6** | 2.9 | 7.6 to 7.8; 8.3 | 2.5 |
+| The end of a split | 24 | **4.5** | 5.0 | 9.2; 10.7 | 2.5 |
+| | 600 | **4.0** | 4.4 | 8.0; 9.8 | 2.5 |
+| | 12,000 | **4.1** | 4.6 | 8.3; 8.6 | 2.5 |
+
+The rows for 50,000 simulated nodes are of 0.8.2, and were not rerun. In a launch the nodes start over 30 s, so the first wait about 22 s for enough others.
+
+| Seconds until a node serves | Nodes | Median | 99% | Slowest | Goal |
+|---|---|---|---|---|---|
+| A launch, in the first run under Fairness | 50,000 | 23.2 | 36.9 | 50.4, or 33.6 from when the floor could be met | All in 50 from then |
+| A later join, in that run | 50,000 | **15.0** | 22.7 | 30.5 | A median of 8 |
+| A restart with a good disk, in that run | 50,000 | 8.2 | 10.5 | 11.9 | |
+| The end of a split, in that run | 50,000 | 7.0 | **12.2** | 25.1 | 99% in 7 |
+| A launch with three fifths behind closed routers (`closed-routers.toml`, seed 640131) | 2,500 | 24.2 | 40.2 | 42.5 | All in 50 |
+
+### Outages, as of 0.9.1
+
+These are simulated under the full attack, with churn, as variants of `deep-loss`. *Served* leaves out each start's first minute. Brackets mark a run too short for a full window. [The journal](judging-deep-losses.md#losses-once-the-gate-was-one-test) has each run's seed and code, those with real daemons, and what was not run.
+
+| Prefixes | Lost | Served; in the worst 5 s | Worst node | Margin | Requests a second, and with replies: median node; busiest |
+|---|---|---|---|---|---|
+| 300 | 29% | 99.5%; 98.6% | 14.3% | 9.8 | 64, 149; 82, 185 |
+| 300, with an AS map | 28% | 99.7%; 99.1% | 13.4% | 14.1 | 62, 150; 84, 187 |
+| 2,000 | 29% | 99.8%; 99.6% | (14.0%) | | **136**, 268; **203**, 354 |
+| 2,000, with a map | 27% | 97.7%; 96.8% | (13.6%) | | |
+| 2,000 | 18%, silent attackers, a split | 99.0%; **88.8%** | (9.1%) | | |
+| 12,000, with a map, at 20 rounds a second | 26% | **94.0%; 89.1%** | (13.1%) | | |
+| 12,000 | 25%, 28%, a split | **94.3%; 21.7%** | (13.4%) | | |
+
+After a split ends at 72%, nine in ten serve within 30 s among 2,000 prefixes. **Among 12,000, only 21% did after 50 s,** where the loss had come just before the split. Release 0.8.2 sends 128 requests a second among 300 prefixes at 24% lost, and 253 packets with its replies.
+
+The sweep puts a real core among modelled prefixes, with crowds and poor links, but without churn or a flood. Churn hides about 0.8 points more. These are seven nodes among 12,000 prefixes, for 11 minutes at each depth:
+`go test ./internal/node/protocol/core -v -run LapsMargins -laps 7 -sweep.seed 84001 -laps.depths 19,22,25,28,28.8,29.8`. The *margin* is the least number of standard errors between a full window's mean and 15%.
+
+| Lost | 19% | 22% | 25% | 28% | 28.8% | 29.8% |
+|---|---|---|---|---|---|---|
+| Requests served | 100% | 100% | 100% | 100% | 100% | **22%** |
+| Worst node, 5 minutes | 13.1% | 13.2% | 13.6% | 14.2% | 14.3% | 14.3% |
+| Margin | 7.6 | 10.2 | 11.8 | 10.4 | 9.6 | |
+| Packets sent a second; in the busiest minute | 83; 163 | 134; 236 | 143; 248 | 152; 299 | 154; 307 | 165; 347 |
+| Router entries of a closed node, at a timeout of 30 s | 1,340 | 2,790 | 2,850 | 2,950 | 2,820 | 2,860 |
+
+With dips, timed cuts, restarts and silent attackers, the least margin of a full window was 6.8. One that a refusal leaves half filled has as little as 4.5, and [a few of those pass 15%](bugs/open/k2-timed-cuts.md).
+
+### Crowds, as of 0.9.1
+
+The nodes of one prefix divide its samples, so a crowd is where they starve.
+
+| Scenario | Seeds | Starved | Longest wait to be sampled |
+|---|---|---|---|
+| `crowd-2500.toml`: 2,500 of 5,000 nodes in one /16, for 6 minutes | [Ten](full-contests.md#results), at 1825ab52 | **2** in all | 95 to **140 s** |
+| `one-address.toml --duration 6m`: 150 nodes on one address | 640107 | 0 | 36 s |
+| `next-door.toml`: two fakes in a node's own /24 | 640107 | 0 | 10 s |
+| `neighbours --nodes 400 --duration 6m`: a /24 in a /16 full of fakes | 640107 | 0 | 29 s |
+
+Ideal draws would starve 0.4 in those ten runs, and **the requirement of at most one is missed**. Among 50,000 nodes at four rounds a second, ideal draws cover about 3,500 in a prefix, and ours at best 2,800: [by computation](bugs/open/k15-crowd.md#the-largest-crowd-that-can-be-covered), one of so many starves in each run.
+
+### A stale floor, as of 0.9.1
+
+The promises need [a floor that fits the network](../docs/threat-model.md#the-floor). Under half of the right one, they held through cuts (`floor-half-cut`, 300 nodes, seed 640106). Under a tenth, the worst node's first 10 s were 17% hostile (`floor-tenth --duration 90s`, 500 nodes, seed 640105). Attackers alone meet that floor, so **a newcomer that hears only of them draws nobody else**.
+
+### AS maps, as of 0.9.1
+
+An attacker has all 2,875 of Amazon's /16s, and each honest node a /16 at a random address. With the map of 2025-12-04: `go -C bench run ./cmd/cloudshare -asmap FILE -place addresses -sim cloud16 -seed 640116 -nodes N -duration D`.
+
+| Honest nodes; minutes | Mean hostile | Worst node, 2 minutes | Longest that an honest tenant of Amazon went unsampled |
+|---|---|---|---|
+| 40; 30 | 3.2% | 3.4% | **7.6 minutes** |
+| 1,000; 5 | 2.0% | 2.8% | 51 s |
+
+An attacker in each of the cloud's /24s could make that wait **hours**, by arithmetic. In networks of those sizes, no AS that we tried can expect over 3.8%, and a tenth of the /16s, each in its own AS, up to 11.5%: `go test ./internal/node/policy/asmap -v -run Over4Percent`.
+
+### BASALT, as of 0.9.1
+
+`sim --sampler basalt` runs [the published algorithm](baselines.md), which keeps a well-ranked address whether or not it answers. These runs have 500 nodes for 6 minutes, and seed 640108.
+
+| | BASALT | peersample |
+|---|---|---|
+| Worst node under a tenfold flood (`flood-10`) | 11.4% | 11.9% |
+| Lucky streaks there, as a multiple of independent draws' | 8.7 | 0.9 |
+| Worst node if attackers also name dead addresses (`poison`) | 98.4% | 11.3% |
+
+### Real hosts, as of 0.9.1
+
+`peersample-lab host tessellate --nodes 25000 --seed 520402 --gather 250ms --relay` ran 25,000 daemons on [500 one-core virtual machines](../lab/README.md#on-your-own-hosts), joined by tunnels. Their processors differ up to twofold. **50,000 have not run,** since 1,000 hosts were not available.
+
+| | |
+|---|---|
+| Fair | Held: 10.1% hostile, and 11.8% at the worst node |
+| Verified | Held: the oldest sample was 28.6 s old |
+| Steady | **Broken:** 159 nodes on 9 hosts fell under 80 samples a second, the slowest to 64 |
+| On the 481 hosts with under a tenth stolen and no stall of 0.25 s | **7** of those nodes |
+| Recovers | Held: the slowest start took 46.7 s, and no node starved |
+| The median host's CPU: whole run; busiest 10 s | 31%; **58%**. The goals are under 35% and 55% |
+| A steady node, each second, under the flood | 110 packets and 25 KB out; 340 and 83 KB in |
+| The busiest seed's peak, each second | 1.9 MB out; 10.4 MB in |
+
+Each slow node's host had [over half of its core stolen](full-size-on-hosts.md#who-was-slow) by the hypervisor, for a second or more.
+
+With `real-faults-16.toml` (seed 520401), some of 16 such hosts were paused, lost power, were destroyed or were cut off. Every promise held. With 100 daemons on a core, [**Steady broke**](slow-calls.md).
+
+### Independent check, as of 0.9.1
+
+The [audit](../audit) kills, pauses, cuts off and restarts real daemons at 4 and 20 rounds a second, in up to 160 prefixes. In a whole run at 00e5e36d, **498 of its 500 checks held**. No sample was unfair or unverified, and no vote wrong. Behind a full modem, one node stated a lower reach for a second than the judge allows. One stream marked one seat as too soon. [The journal](fault-check.md#a-whole-run-at-00e5e36d) has both.
+
+### Cost, as of 0.9.1
+
+`bench/costs` runs daemons [of a typical age](modelled-population.md), each as one of 50,000 nodes in 12,000 prefixes, at four rounds a second. Votes have 32 bytes. Medians are of [three runs](hash-chains.md#where-it-ended) of bc7c8417, in turn with 0.8.2 on an idle machine, whose speed drifted by a tenth. Single runs of later builds had both releases side by side on one core of a busy machine, and can be 0.03 out.
+
+| The daemon | Nodes live for | Median (range) | Of 0.8.2's | Side by side | Required |
+|---|---|---|---|---|---|
+| A vote, with no flood | A day | 83 µs (75 to 86), or 0.7% of a core | **0.81** | 0.69 to 0.71 | 0.70 |
+| | Half an hour | 99 µs (92 to 102) | **0.91** | 0.79 | 0.80 |
+| At 20 rounds a second | A day | 45 µs (40 to 45) | 0.85 | 0.78 | 0.85 |
+| A sample under the lab's flood | A day | 32 µs (29 to 33), or 0.3% of a core | **0.92** | **0.84** | 0.80 |
+| | Half an hour | 43 µs (39 to 43) | **1.03** | 0.83 to 0.90 | 0.95 |
+| Under as many challenges | A day | 58 µs (53 to 58) | **0.98** | 0.90 | 0.95 |
+| | Half an hour | 71 µs (66 to 71) | **1.06** | **0.96 to 0.99** | 0.95 |
+| If each offers a share and a chain | A day | 62 µs (59 to 63) | **1.04** | **0.99** | 0.95 |
+| A voter's traffic | A day | 108 GB a month | 0.79 | | 0.85 |
+| A voter's own memory | A day | 9.8 MiB | 1.10 | | 1.2 |
+
+A daemon peaks at about 28 MiB with the program, which the daemons of a host share.
+
+| Of 0.8.2's, where nodes live for a day | Library | JSON | gRPC | Go client, among 24 prefixes |
+|---|---|---|---|---|
+| A vote, at 580a7539 | 0.74 | 0.78 | 0.81 | 0.91 |
+| A flooded sample, side by side | 0.86 | 0.87 | 0.88 | 0.95 to 1.05 |
+
+In calls back to back, the TypeScript client gets a round in 0.10 ms, where the Go client takes 0.07. A streamed round costs them 350 and 130 µs of CPU ([method](typescript-client.md#cost)).
+
+`bench/cmd/versus` runs 1,000 identities of the library in one process, 80% of them in 10% of the prefixes, without a flood. We give four samples for each draw, and discv5 one.
+
+| For each sample | Hostile | CPU, µs | Packets | Bytes |
+|---|---|---|---|---|
+| peersample, in one run | 10% | 15.3 | 0.60 | 54 |
+| Our first version, 1accaed, in three earlier ones | 10% | 20.5 to 22.6 | 0.52 | 121 |
+| go-ethereum v1.17.10 discv5, pings cached, in two of those | 80% | 552 to 595 | 2.0 | 824 |
+
+That is **36 to 39 times** less CPU, where the goal is 50.
+
+### Polling, as of 0.9.1
+
+A voter polls 20 peers four times a second. The mean node answers 80 queries a second, and one that is alone in its prefix 333. With round trips of 20 to 300 ms, the median poll in `steady` takes 333 ms, and over 99.9% of the votes arrive.
+
+`bench/cmd/polling [-polled 333]` adds 1% loss, and includes the application and packet headers. Its figures and the next section's are of 0.7.
+
+| | Polls | The libp2p adapter |
+|---|---|---|
+| The mean node: share of a core; GB a month | 1.3%; 160 | 37%; 1,810 |
+| Alone in its prefix | 2.0%; 373 | 71%; 4,660 |
+
+Both get 98.5 to 99.2% of their votes within 500 ms. The counted hostile share is under 0.2 points over the sampled one.
+
+### What each pace costs, as of 0.9.1
+
+`bench/cmd/steady -flood 0 -daemons 1 -duration 35s -rounds R` runs one of 50,000 nodes that all keep that pace. A voter adds `-use vote`, and one that is alone in its prefix `-challenges 85`. Queries have 40 bytes, and replies 200. Each voter gave and got over 99.9% of its votes.
+
+| Rounds a second | Node | Share of a core | Of 0.6.0's | KB a second: in; out | Uplink, with headers | Entries in a router | With [the rule](../docs/volunteer.md#a-small-router) |
+|---|---|---|---|---|---|---|---|
+| 4 | Sampler | 0.20% | 0.71 | 9; 9 | 0.09 Mbit/s | 1,200 | 80 |
+| | Mean voter | 0.95% | 0.63 | 33; 33 | 0.32 | 5,700 | 400 |
+| | Lone voter | 1.7% | 0.68 | 67; 104 | 1.0 | 15,000 | 1,100 |
+| 20 | Sampler | 0.34% | 0.89 | 13; 13 | 0.12 | 1,800 | 120 |
+| | Mean voter | 2.4% | 0.54 | 137; 136 | 1.3 | 8,500 | 1,400 |
+| | Lone voter | 4.9% | 0.54 | 259; 469 | 4.3 | 22,000 | 3,800 |
+| 50 | Sampler | 0.50% | 0.81 | 13; 13 | 0.12 | 1,800 | 120 |
+| | Mean voter | 5.1% | 0.48 | 324; 323 | 3.1 | 8,500 | 1,400 |
+| | Lone voter | 9.9% | 0.48 | 589; 1,108 | 10 | 22,000 | 3,800 |
+
+The entries are arithmetic, for a reachable node behind Linux, and leave out pings. Each draw by the node or of it takes one: 40 a second at four rounds and 60 at more, or 105 and 158 at a lone node. An entry lasts for 30 s, or 142 s if its seat is polled. With the rule it lasts for 2 s after each packet. [The journal](router-tables.md) has what a router held.
+
+Under a flood, [a lone voter with a slow application, or a node that is short of time at 50 rounds](quotas-by-pace.md#costs-and-limits), **gives only some of its votes**.
+
+### Traffic, as of 0.9.1
+
+In the first run under Fairness, a serving node wrote to 2,600 addresses in 30 s, which can [fill a small router](../docs/volunteer.md#a-small-router). A third party that attackers named in their lists, and forged as their source, got 21 MB/s from the whole network. Real hosts has a node's packets and bytes under the flood.
+
+### One large machine, as of 0.9.1
+
+`bench/capacity LOAD N` starts real daemons under attack, kills a tenth for 10 s, and splits and heals them. Its three minutes are too short to judge Fair and Recovers in full. The same lab drove both releases, on 32 idle virtual cores. Most sizes had [one run](capacity.md), and in these only Steady broke.
+
+| Load | Most that held; fewest that broke | 0.6.0 | Slowest 1%; 0.1% at the first size, ms | The same in faults |
+|---|---|---|---|---|
+| Samplers | 3,900; **3,900**, on another machine | 2,400; 3,000 | 20; 180 | 18; 37 |
+| Voters, 4 polls a second | **1,575; 1,650**, in one run of two | 1,600; 1,750 | 721; 786 | 721; 786 |
+| Voters, 20 | 850; 900 | 470; 520 | 786; 852 | 786; 852 |
+
+A round is timed from when it is asked for or due, and a poll from when it was to begin. A poll that lacks a vote waits out its timeout. For polls the fault is the kill alone.
+
+**At four polls a second the machine carries no more voters than of 0.6.0.** They keep it 60% busy, for 86%, but a start or a heal of all at once fills it at the same size. Overloaded nodes then skip polls. **The goal of 100 voters a core is missed, and that of 200 samplers is not shown.**
+
+The samplers' limit [varies](capacity.md#samplers): other machines held 4,720 of 0.7.0 and 3,000 of 0.6.0, and both releases collapsed on a busy host. In such runs the judge also found **stale samples**, which we put down to [its own delays](late-rounds.md). With those mended it [finds none](judged-again.md) in collapsed runs of up to 630 daemons.
+
+### A full core, as of 0.9.1
+
+`bench/cmd/overload -rates 20,40,60,80,120,160 -span 15s -rest 11s` runs 27 daemons on one core, beside 3 attackers who are never short of CPU. Round trips are 20 to 300 ms, with 1% loss. Each row includes the load's sudden start. Nearly all other polls are refused as `overloaded`.
+
+| Polls asked for, a second | With 15 votes: median of three runs (range) | Of those made, over 100 ms past the timeout | Longest poll |
+|---|---|---|---|
+| 540 | 540 | 0 | 0.75 s |
+| 1,620 | 1,359 (1,167 to 1,384) | **1.7 to 4.1%** | 1.09 s |
+| 3,240 | 1,184 (1,123 to 1,441) | **5.5 to 6.5%** | 1.17 s |
+| 4,320 | 1,070 (912 to 1,317) | **6.6 to 8.5%** | 1.41 s |
+
+At 3,240, over twice the best load, 86 to 96% as many polls were good as at the best, where 80% is wanted. Attackers had at most 0.6 points more of the votes than of the samples. Every daemon served every round of samples, and was well again 0.1 s after the load. A late poll [waits for the core](full-core.md#the-rest).
+
+### Snowman, as of 0.9.1
+
+[`bench/snowman`](../bench/README.md) runs the Snowman of AvalancheGo 1.15.0 on `Votes`: 15 votes of 20, in 20 polls in a row. It uses virtual time, with round trips of 25 to 310 ms, 0.5% loss and no rival blocks. The same engine also runs on a model of a known list of validators, and the goal is 1.05 times that.
+
+| Time to finality | All answer | A tenth are silent | Just after a tenth die |
+|---|---|---|---|
+| All of 100 nodes poll (seed 640111): median; times the list's | 1.15 s; 1.02 | 1.26 s; 1.03 | 1.24 s; 1.01 |
+| Their slowest 1%; the list's | 1.5; 1.4 s | 3.1; 3.1 s | 2.5; 3.0 s |
+| 30 of 600 poll (seed 640117): times the list's median | **1.09** | **1.08** | 1.03 |
+
+No vote was wrong, and no poll refused. A node reads its socket every 4 ms while such a poll is open, which [takes much more CPU](quorums.md#what-each-change-gains). Others read it every 31 ms, which slows the last row. **The goal is also missed** for a minute after a burst of losses, while nodes space their packets.
+
+### The example chain, as of 0.9.1
+
+In 224 simulations with two lying signers, [the example chain](../examples/chain) never forked, and went on within 91 s of each fault: `go -C examples/chain test ./finality -seeds 2 -timeout 1h -v`. Where silent daemons are sampled, each poll waits out its timeout, and a block can take **over the goal of 4 s**.
+
+### Lasting neighbours, as of 0.9.1
+
+Eight nodes each kept 64 neighbours for 8 simulated hours, under the attackers of `liars`, among 50,000 scripted nodes with churn and splits. The goal is within a point of 10%, with no drift. `go test ./lab/sim -v -timeout 0 -run NeighboursStay -stage.nodes 50000 -stage.runs 8 -stage.hours 8 -stage.seed 640120`.
+
+| Hostile | Hours 0 to 2 | 2 to 4 | 4 to 6 | 6 to 8 | All |
+|---|---|---|---|---|---|
+| Neighbours (± 0.9; all ± 0.5) | 10.8% | 11.1% | 9.6% | 9.5% | 10.3% |
+| Samples that are kept until they leave | 24% | 48% | 62% | 71% | 51% |
+
+Attackers who trade their other prefixes for fresh ones each hour got **13%** of one node's neighbours, and each 10 minutes **29%** (± 1): `go test ./internal/node/protocol/core -v -run NewSeedsBound -neighbours.hours 24 -neighbours.seed 640114 -neighbours.period 1h`.
+
+### Gossip, as of 0.9.1
+
+45 honest hosts spread blocks of 2 KiB by gossipsub 0.20.0, in virtual time, with round trips of 20 to 300 ms. 100 attackers in a tenth of the prefixes dial every host, and forward nothing. Each cell is for a prefix to each host, and then with 30 hosts in three: `go -C libp2p test ./gossip -v -run Attackers -full -seed 640112`.
+
+| | Slowest 1% of blocks, ms | Attackers in the mesh | Hosts ever without an honest mesh peer |
+|---|---|---|---|
+| `gossip.New`, no attack | 183; 352 | | 0; 0 |
+| `gossip.New` | 199; 322 | 12; 13% | 0; 0 |
+| Plain gossipsub that dials the same neighbours | 2,759; 4,171 | 80; 81% | 39; 39 |
+
+Without an attack, plain gossipsub is quicker to reach a host that must fetch. [Under bursts and on thin links](gossip-fetches.md#results) it loses more.
+
+### go-ethereum, as of 0.9.1
+
+45 honest servers, each replaced after 200 s on average, ran beside 180 Sybils in a tenth of the prefixes. 50 of those dialled every honest server. The table has the hostile share of other servers' outbound connections after 15 minutes, over four runs. `go -C geth test -v -timeout 30m -run AttackersWhoStay -attack 15m` says which network namespace it needs.
+
+| Source of peers | Servers | With `geth.Gate` on the honest | Without (`-ungated`, one run) |
+|---|---|---|---|
+| `geth.Follow` | 400 | **11.0%** ± 0.6 | 100% |
+| discv5 | 80 | 76% | 100% |
+
+### Signed files, as of 0.9.1
+
+Among 1,000 simulated nodes, flooded by attackers who withhold files and lie about serials, each of three files reached all within 14.7 s. A halted network served again within 13.7 s: `go test ./lab/sim -v -run ASignedFile -file-nodes 1000 -file-seed 640115`.
+
+### Census, as of 0.9.1
+
+Among 500 simulated nodes, every census signalled a growth of a tenth within 99 s, and a holder of over 5% within 79 s: `go test ./internal/node/report/census -v -run AnArrival -nodes 500 -seed 640113`.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A query that is given up keeps its place for 331 ms, or [short polls flood the node's socket](bugs/short-polls-halt-node.md). One client can take all those places. Three fixes in a row gave each client and each process a reserve, and ranked them as new, patient, hasty or modest, in 232 lines. A caller was hasty if its last poll had under half of its replies, which also fits a voter that ends a poll early or has just lost its link. [Hundreds of slower processes](bugs/many-hasty-processes.md) then came before it. And a reserve was 400 peers a second, where 50 polls of 20 need 1,000.
+A query that is given up keeps its place for 331 ms, or [short polls flood the node's socket](bugs/closed/short-polls-halt-node.md). One client can take all those places. Three fixes in a row gave each client and each process a reserve, and ranked them as new, patient, hasty or modest, in 232 lines. A caller was hasty if its last poll had under half of its replies, which also fits a voter that ends a poll early or has just lost its link. [Hundreds of slower processes](bugs/closed/many-hasty-processes.md) then came before it. And a reserve was 400 peers a second, where 50 polls of 20 need 1,000.
 
 ## Options
 
@@ -38,4 +38,4 @@ The ranking was to go only if the fault tests held without it, and one did not. 
 
 It is back at 300 ms. A process's first polls now divide its share apart from its later ones, which takes one bit for each client and no judgement of it. Counting them as a process of their own failed another test: it halved the newcomers' share. A process that is hasty in both ways can hold two shares, within the same bound of 16,384.
 
-[Hundreds of hasty processes](bugs/many-hasty-processes.md) had been called a limit. Places are left over in that case, so it is listed as an open bug again. The other tests of reserves were only moved or renamed, but for those of the server's table, which is gone.
+[Hundreds of hasty processes](bugs/closed/many-hasty-processes.md) had been called a limit. Places are left over in that case, so it is listed as an open bug again. The other tests of reserves were only moved or renamed, but for those of the server's table, which is gone.

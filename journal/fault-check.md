@@ -967,10 +967,10 @@ That gap is short, though, and a prefix lost in reading the old file is not rule
 |---|---|---|---|
 | `ways`, `idle` | The rate and `look-ahead`, in each | Threads waited up to 1.7 s for a core | The host |
 | `ways`, `idle` | `votes are true`: 31 of 4 million votes | In the four cases traced, the `SetReply` that replaced the vote took 0.6 to 1.0 s | The host. The check takes a call of over 0.25 s for a wrong vote |
-| `idle` | `votes arrive`: 98.58%, of 98.6% | From when the host was starved, daemons on unshaped links called their uplink full and shed 19,000 queries | The host, made worse by the product. It fits [varying-delay](bugs/varying-delay.md) |
+| `idle` | `votes arrive`: 98.58%, of 98.6% | From when the host was starved, daemons on unshaped links called their uplink full and shed 19,000 queries | The host, made worse by the product. It fits [varying-delay](bugs/closed/varying-delay.md) |
 | `overload` | Six checks: three daemons refused | Threads waited up to 3.2 s for a core, through most of the burdens | The host |
 | `busy` | The largest crowd got 71%, of 80% | Starved in seconds of that crowd | The host |
-| `links` | `stated reach`: 0.82 for 0.97, for 6 s | The voter on 0.6 Mbit/s, which did not refuse. The host was not starved | The product. It fits [short-uplink-collapses](bugs/short-uplink-collapses.md) |
+| `links` | `stated reach`: 0.82 for 0.97, for 6 s | The voter on 0.6 Mbit/s, which did not refuse. The host was not starved | The product. It fits [short-uplink-collapses](bugs/open/short-uplink-collapses.md) |
 
 The four starved trials were run once more with the same binary, two at a time. None was starved, and all their 97 checks held.
 
@@ -1094,7 +1094,7 @@ A search of the protocol for rates that are multiplied by a step found no other 
 
 ### Before the last fix
 
-These ran on three cores, at b8c71f67 and the commits after it. `signed`, `cures`, `launch`, `shrink`, `erode`, `sync`, `rolling`, `keys`, `idle` and `shallow` held all their 208 checks, and were not run again. `links` found [an open bug](bugs/challenges-hide-a-full-link.md).
+These ran on three cores, at b8c71f67 and the commits after it. `signed`, `cures`, `launch`, `shrink`, `erode`, `sync`, `rolling`, `keys`, `idle` and `shallow` held all their 208 checks, and were not run again. `links` found [an open bug](bugs/closed/challenges-hide-a-full-link.md).
 
 Two runs of `fast`, three of `outage`, and one each of `four` and `twenty` were starved, and failed from one check to ten. In the first two of `outage` the whole network refused, and the second showed that the relay was losing packets to every daemon. It now goes before the daemons, and has lost none since. Two errors of the old checks came to light, and are in [the changed tests](changed-tests.md#the-audits-votes-and-its-relay). One had called 14 votes wrong in starved seconds. Those records lack the time at which `SetReply` returned, so they can't be judged again. No later record has a wrong vote.
 
@@ -1145,7 +1145,7 @@ Two of those records are second runs, after an error in their setup:
 | `outage` | Eight checks: all 80 daemons refused, and one vote was read after its expiry | 39 s; 3.6 s |
 | `overload` | Six checks: two burdened daemons refused | 0.5 s; 1.2 s |
 
-Run again on idle cores at 7c4b6ad6, four of the five held every check. `ways` still failed `independent polls`, which was [a bug](bugs/ended-streams-keep-seats.md). The others were not traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
+Run again on idle cores at 7c4b6ad6, four of the five held every check. `ways` still failed `independent polls`, which was [a bug](bugs/closed/ended-streams-keep-seats.md). The others were not traced. Each record has a session of its own, so a full machine gives the busiest no more than the quietest. Alone on five cores, `outage` held every check on a build of 50 minutes earlier.
 
 Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven held. The others were starved by up to 10 s, and say little but that [no vote was wrong](judged-again.md).
 
@@ -1155,7 +1155,7 @@ Fifteen trials also ran on five cores, four to six at a time, at 8e228f5f. Seven
 
 **13 of its 70 rules were flagged.** Its five cores were full for 170 s, in which its link lagged by up to 57 s, and most flags fell there. Three are leads, of which only the first was traced:
 
-- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. That was [a bug](bugs/results-behind-a-dropped-one.md).
+- In those spells, 339 of 6.0 million seats came again too soon and unmarked. In the cases that were read, a stalled schedule showed one after 18 or 19 rounds. That was [a bug](bugs/closed/results-behind-a-dropped-one.md).
 - 20 votes were lost outside the spells, where one lost packet should cost none.
 - Twice the usual size read zero after an upgrade.
 
@@ -1167,9 +1167,37 @@ A test of the first lead in virtual time proved nothing. It told seats by addres
 
 `audit/run` now gives its five busiest trials half of the machine. It took 991 s on 32 idle cores, and **498 of 500 checks held**, with all of those five trials'. Neither failing record was starved.
 
-- `links`: one node stated a reach of 0.69 for 0.7 s, where the judge takes it for 0.85 to 0.97. [That bound is too high](bugs/reach-behind-an-upload.md#a-reach-of-069).
-- `fast`: in one of 130,137 rounds, a stream marked [one seat too soon](bugs/one-seat-beside-a-greedy-caller.md).
+- `links`: one node stated a reach of 0.69 for 0.7 s, where the judge takes it for 0.85 to 0.97. [That bound is too high](bugs/closed/reach-behind-an-upload.md#a-reach-of-069).
+- `fast`: in one of 130,137 rounds, a stream marked [one seat too soon](bugs/closed/one-seat-beside-a-greedy-caller.md).
 
 ## A starved run at fd578a3c
 
 **399 of 500 checks held.** From 200 s to 500 s most records were starved together, with stalls of up to 13 s and a load of 402, and nearly all failures fell there. Other tests ran on the machine for its first four minutes. What starved it after that was not found.
+
+## Ten records of 23 at 153cfd0e
+
+Ten cores and half an hour were too few for the whole audit. **Nine records held all their 170 checks, and `outage` failed 8 of 27.**
+
+| Record | Checks held | |
+|---|---|---|
+| The lab | 12 of 12 | 8.6 million samples, and 11.8% in the worst window. The slowest start took 40 s. |
+| The black box | 15 of 15 | 7.5 million samples, and 11.5% |
+| `four` | 34 of 34 | It served through its deep loss. |
+| `rolling`, `upgrade` | 25 of 25, 11 of 11 | All 713,880 votes were true, and 99.98% came. |
+| `cures`, `erode`, `launch`, `signed` | 73 of 73 | |
+| `outage` | **19 of 27** | All checks of identity, age, fairness and true votes held. |
+
+Not run: `overload`, `shrink`, `seeds`, `shallow`, `keys`, `polls`, `links`, `busy`, `ways`, `idle`, `sync`, `fast` and `twenty`.
+
+### Why `outage` fails
+
+**Its relay can't keep up.** A recorder has two threads (audit/cmd/audit/main.go), and this one also carries and forges all packets. When it falls behind, the daemons see a cut. They then make more long handshakes, which keeps it behind.
+
+| Run | Cores | Longest stall of the recorder | Outcome |
+|---|---|---|---|
+| b7bb4994 | Three, full | 15.8 s | Eight checks failed. |
+| 153cfd0e | Six that `four` shared, 30% idle after the launch | 14.9 s | The same eight failed. Daemons began to refuse 353 times in the first 180 s. |
+| 0f64171d, scaled to 56 daemons | Three, 57% busy | 0.8 s | Two failed. One node missed its rate and six were refused polls, in a spell when daemons waited for cores though their draws were level. And the copy wrongly stated a pace to a node of 0.8.2. |
+| 153cfd0e, with eight threads | Ten, 30% busy | Not read | **Three such refusals in about 170 s.** It was ended early for lack of time, and not judged. |
+
+The last run changed both the threads and the cores, and 0.8.2 was not run as a control. So no run of this release has held all of `outage`. The next step is to give its recorder all threads, as those of `overload` and `busy` have.

@@ -11,7 +11,7 @@ All were run on real daemons.
 | Going back to 0.6.0, and forward again | In five trips the node kept its key and every change of keys. 0.6.0 knows no timer, so if the newest file is a timer's, it goes by the floor of the last change of keys. Upgraded again, it had the newest within 10 s. |
 | 250 changes of keys never spread | They do. The first of 11 peers had them after 410 s, and the last after 480 s. |
 | `network update` refuses a right floor early in a loss | It did not. From 22 s after 6 of 20 nodes were killed, 19 of 19 tries passed. At 6 s the comparison said `split`, and then `unsure`. |
-| A young node's census is too low under an outgrown floor | True. Among 12,000 stand-ins with the floor 4,800, four nodes counted 2 to 5% too few after 40 s, and 0.9 to 1.3% after 160 s. Each stated ±1%. Their comparison was `unsure` at first, and from 80 s they suggested 78 to 79% in place of 80%. [The error now allows for most of that](bugs/young-census-too-low.md). |
+| A young node's census is too low under an outgrown floor | True. Among 12,000 stand-ins with the floor 4,800, four nodes counted 2 to 5% too few after 40 s, and 0.9 to 1.3% after 160 s. Each stated ±1%. Their comparison was `unsure` at first, and from 80 s they suggested 78 to 79% in place of 80%. [The error now allows for most of that](bugs/closed/young-census-too-low.md). |
 
 ## Gossip and the chain
 

@@ -1,6 +1,6 @@
 # Files that are published at once
 
-Every writer signed all settings, and the highest rank won. So [the timer](bugs/timer-overwrites-publication.md), [an edit in a cut](bugs/stale-set-undoes-cure.md) and [a waiting change of keys](bugs/rotation-undoes-later-file.md) each took back what they had never meant to touch.
+Every writer signed all settings, and the highest rank won. So [the timer](bugs/closed/timer-overwrites-publication.md), [an edit in a cut](bugs/closed/stale-set-undoes-cure.md) and [a waiting change of keys](bugs/closed/rotation-undoes-later-file.md) each took back what they had never meant to touch.
 
 ## Options
 
@@ -22,17 +22,17 @@ The comment alone is not enough, since after a race no single file has both sett
 - **A replaced key must have no say.** A file counts beside the newest only while enough keys in force have signed it. One that needed the removed key can't be told from its thief's, and is lost, with a warning at its node.
 - **A change can lower `min-signatures`.** A half signed draft would then count, so a file must also meet its own list's rule.
 - **The timer's file can be the only one that repeats a publication,** and a change in a cut can replace the timer's key. So nodes also keep the file that is a setting's origin.
-- **A floor [goes with its unit](bugs/merged-map-undoes-cure.md).** At first each key of the unit was a topic.
+- **A floor [goes with its unit](bugs/closed/merged-map-undoes-cure.md).** At first each key of the unit was a topic.
 - **`rotate` rewrites `shrunk-at`.** At first that counted as setting the floor.
 
 ## The model
 
-`go test ./internal/policy/netfile -run TakenBack -v` has people, a timer, waiting drafts, changes of keys and restarts at three nodes that seldom meet, a late node, and two that exchange no merged files, as 0.7.1. After each step, no node where a value was published has gone back to an earlier one. At the end all agree. In 39 of 50 histories some node needed a file of a lower rank from a peer.
+`go test ./internal/node/policy/netfile -run TakenBack -v` has people, a timer, waiting drafts, changes of keys and restarts at three nodes that seldom meet, a late node, and two that exchange no merged files, as 0.7.1. After each step, no node where a value was published has gone back to an earlier one. At the end all agree. In 39 of 50 histories some node needed a file of a lower rank from a peer.
 
 ## What is left
 
 - Nodes of 0.7.1 go by the newest file alone until the next, which the timer makes within a day. Meanwhile whichever kind is fewer warns that most peers have another file.
-- A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys [in power until each setting is published anew](bugs/stricter-keys-undo-cure.md), since they can always sign one of the old rotation. Its node warns.
+- A change that raises `min-signatures` drops a file with fewer that it had not seen, and a tester halted a cured network so. Counting that file would leave the old number of keys [in power until each setting is published anew](bugs/closed/stricter-keys-undo-cure.md), since they can always sign one of the old rotation. Its node warns.
 - The commands of 0.7.1 set everything, and so does a file that was edited by hand.
 - The loser of a true race is told in her node's log, since her command has ended by then. A restart of that node forgets whom to tell, but `publish` of her file still says so.
 

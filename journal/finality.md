@@ -4,7 +4,7 @@ Polls choose a block of the example chain. It is final only with the votes of fi
 
 ## The problem
 
-The chain finalised on a streak of polls. Each fork that testers found got a rule about who had been heard: backing, a roll of hosts, heirs, trials, farewells, strangers, joiners, and three flags for a person's word. At dc743fb it still forked in three ways ([1](bugs/split-through-prefixes.md), [2](bugs/split-in-stages.md), [3](bugs/joiners-few-founders.md)) and halted in five ([1](bugs/leavers-halt.md), [2](bugs/leavers-unheard.md), [3](bugs/replaced-halt.md), [4](bugs/renumber-halt.md), [5](bugs/joiners-wait.md)). Fixes of forks made halts, and fixes of halts made forks. Where validators shared prefixes, finality took a minute or more.
+The chain finalised on a streak of polls. Each fork that testers found got a rule about who had been heard: backing, a roll of hosts, heirs, trials, farewells, strangers, joiners, and three flags for a person's word. At dc743fb it still forked in three ways ([1](bugs/closed/split-through-prefixes.md), [2](bugs/closed/split-in-stages.md), [3](bugs/closed/joiners-few-founders.md)) and halted in five ([1](bugs/closed/leavers-halt.md), [2](bugs/closed/leavers-unheard.md), [3](bugs/closed/replaced-halt.md), [4](bugs/closed/renumber-halt.md), [5](bugs/closed/joiners-wait.md)). Fixes of forks made halts, and fixes of halts made forks. Where validators shared prefixes, finality took a minute or more.
 
 That was no accident. A split and a loss of most voters sound the same, so no rule is safe in the one and goes on in the other (Lewis-Pye and Roughgarden, arXiv 2006.10698). The floor is no way out, since a prefix can be on both sides. Snowman's proofs assume a known set of processes, whereas the sampler fills its rounds with whoever answers. Somebody known has to stay.
 
@@ -49,7 +49,7 @@ The rule is Tendermint, with polls in place of the first round's leader. Votes r
 
 **A node that is cut off polls on.** The study's sampler never refused. The real one does under its floor, and five connected signers would then have waited for a person. A biased sample can only choose among valid blocks, so the chain asks for partial samples. For the same reason it no longer demands 20 distinct peers, or 21 prefixes.
 
-**Replies have no signature of the validator's own.** The node signs them, and votes sign themselves. That ends the cause of [stale-node-id](bugs/stale-node-id.md). A validator is on standby only while polls show it to be behind, which ends that of [standby-halt](bugs/standby-halt.md).
+**Replies have no signature of the validator's own.** The node signs them, and votes sign themselves. That ends the cause of [stale-node-id](bugs/closed/stale-node-id.md). A validator is on standby only while polls show it to be behind, which ends that of [standby-halt](bugs/closed/standby-halt.md).
 
 **Rounds stop growing at 36 s.** In the study each was 6 s longer than the last, without end, and liars who used up rounds all through a split lengthened the wait after its heal. The gain of this cap was not measured by itself.
 

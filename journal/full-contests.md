@@ -14,7 +14,7 @@ A probe (not committed) logged each contest and sample of the crowd's seats, for
 
 ## The changes
 
-1. **Marks are kept** until their crowd has a contest. That fills the first one, which is open for under 2 s, and [defeats hostile crowds](bugs/hostile-crowds-take-marks.md).
+1. **Marks are kept** until their crowd has a contest. That fills the first one, which is open for under 2 s, and [defeats hostile crowds](bugs/closed/hostile-crowds-take-marks.md).
 2. **Winners are seated on time.** Both a contest and its winner had waited for a step, of up to 750 ms. A round now seats those that are due, at 5, 9.5 and 15 s of the tenure.
 3. **Any listed subnet of a marked crowd may enter** the second contest.
 4. **The remembered subnets take turns** at a marked crowd's draws: the last two winners are asked last. Each host has about eight places, so it was repeats at one node that made the draws lumpy. This matters among about 1,000 prefixes. Among 12,000 a host has 80 places, and the draws are even anyway.

@@ -110,7 +110,7 @@ Before the last two cures there was none among 600 nodes that lost 25 or 30%, no
 - The modelled router is closed, and drops new flows. One that evicts old flows is not recognised, and a forwarded one also fills with the others' draws.
 - If many *peers'* routers are full, a sound node sees the same signs, and is held too.
 - A node that has choked makes no soundings, so it notices a shallow cut later. The answers that it may lack are as few.
-- [Starts in a loss](bugs/slow-proof-in-a-loss.md) are no faster. Of 40 restarts among crowds, 2 took over 60 s at 25% lost, and 13 at 25.8%. No newcomer did. Among the dead, 74.2% takes about 8,000 tries to prove, and the slots make about 100 a second.
+- [Starts in a loss](bugs/open/slow-proof-in-a-loss.md) are no faster. Of 40 restarts among crowds, 2 took over 60 s at 25% lost, and 13 at 25.8%. No newcomer did. Among the dead, 74.2% takes about 8,000 tries to prove, and the slots make about 100 a second.
 
 ## A second reading
 

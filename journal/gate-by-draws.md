@@ -2,7 +2,7 @@
 
 ## Problem
 
-Under the floor, what callers asked, missed or were refused decided the whole node's verdict. So [slow](bugs/slow-client-unfair.md) and [bursty](bugs/bursts-pass-for-draws.md) callers lost their margin, and [one caller could stop all](bugs/greedy-user-stops-others.md). Deadlines, bans and warnings then kept the node stopped.
+Under the floor, what callers asked, missed or were refused decided the whole node's verdict. So [slow](bugs/closed/slow-client-unfair.md) and [bursty](bugs/closed/bursts-pass-for-draws.md) callers lost their margin, and [one caller could stop all](bugs/closed/greedy-user-stops-others.md). Deadlines, bans and warnings then kept the node stopped.
 
 A first attempt is 0b2f78fc. Figures here are of one real core in a modelled network, unless they name daemons.
 
@@ -71,8 +71,8 @@ A router that drops old flows to make room does no such harm. At 23% lost, 12 mo
 
 ## What is left
 
-- A router that a node has filled [stays full](bugs/router-outlasts-loss.md) for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
-- A start [within a point of the least share](bugs/slow-proof-in-a-loss.md) can take over a minute.
-- [A slow caller that retries fast](bugs/retrying-slow-caller-unfair.md) still gets some samples.
-- At a quarter, [single nodes stop by chance](bugs/chance-stops-at-a-quarter.md).
+- A router that a node has filled [stays full](bugs/open/router-outlasts-loss.md) for its timeout, so a refusal can still outlast a loss by over 60 s. One that is replaced after two failed tries is noticed only after up to 400 s.
+- A start [within a point of the least share](bugs/open/slow-proof-in-a-loss.md) can take over a minute.
+- [A slow caller that retries fast](bugs/closed/retrying-slow-caller-unfair.md) still gets some samples.
+- At a quarter, [single nodes stop by chance](bugs/closed/chance-stops-at-a-quarter.md).
 - A warned newcomer with a stale floor makes the most draws, but has no count to stop by if its link holds them back.

@@ -126,7 +126,7 @@ These are 32 embedded nodes in virtual time, on the network of `bench/snowman`, 
 - **Held challenges cost no share.** In [the audit's `outage`](fault-check.md#sealed-votes-and-gathering-under-faults), six daemons of earlier releases answered at once. Each was sampled 22,044 ± 41 times, and each of 14 that held their challenges 22,084 ± 43.
 - **A join among voters** took 8.3 s for 8.1 (six newcomers, in the same virtual network).
 - **Copies of a snapshot** share no more than before, since a later seed is only fresher. They do share the handshakes' present share for up to a second, with nonces of their own.
-- **Witnesses that all pause for 60 ms** failed three tests of `test/uplink` on their own seed. Over ten other seeds those three failed 8 times, against 6 with 31 ms. The search found two older faults: [third pings that met their own burst](bugs/false-proof-of-overflow.md), and [stalls that added up](bugs/stalls-hide-a-full-link.md). The tests' witnesses still pause for 31 ms.
+- **Witnesses that all pause for 60 ms** failed three tests of `test/uplink` on their own seed. Over ten other seeds those three failed 8 times, against 6 with 31 ms. The search found two older faults: [third pings that met their own burst](bugs/closed/false-proof-of-overflow.md), and [stalls that added up](bugs/closed/stalls-hide-a-full-link.md). The tests' witnesses still pause for 31 ms.
 - **Those tests still depend on their seed.** Over seeds 2 to 5, five cases failed here, and four at 2c504bcf. All of the five are a flooded link that gives 92 to 98% of its votes, or draws that are held back while the delay varies at random. The second failed at 3 seeds of 66 before the third pings moved, and at 9 after, which may be chance.
 - **A contested finality of 29 s** in `voting-fast` is Snowball's own. A run of 100 s times about one such question. In a model of 24 honest nodes and 3 attackers with a perfect sampler, 18% of 300 contests lasted over 20 s, and the median was 1 s. Two more runs gave 1.6 and 2.4 s, and 2c504bcf gave 3.9 and 1.6.
 - **Paced streams** were read, and their tests run. Nothing was found. NAT trials and full cores among voters were only reasoned about: a patient voter holds what a sampler holds, and for no longer.

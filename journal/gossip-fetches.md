@@ -2,7 +2,7 @@
 
 ## The problem
 
-Four bugs lost, delayed or repeated blocks: [bursts](bugs/gossip-burst-lost.md), [thin links](bugs/gossip-thin-downlink-falls-behind.md), [old blocks](bugs/gossip-rare-blocks-come-back.md) and [plain callers](bugs/plain-gossipsub-misses-messages.md). Release 0.8.2 met the first with a queue of 4,096, and a backlog of 236 lines that mirrored it and dropped frames beneath it. Three more bugs came of that. A review proposed to revert it and document the option for longer queues. A triage proposed to delete the package.
+Four bugs lost, delayed or repeated blocks: [bursts](bugs/closed/gossip-burst-lost.md), [thin links](bugs/closed/gossip-thin-downlink-falls-behind.md), [old blocks](bugs/closed/gossip-rare-blocks-come-back.md) and [plain callers](bugs/closed/plain-gossipsub-misses-messages.md). Release 0.8.2 met the first with a queue of 4,096, and a backlog of 236 lines that mirrored it and dropped frames beneath it. Three more bugs came of that. A review proposed to revert it and document the option for longer queues. A triage proposed to delete the package.
 
 The aim: on the same links and options, as much is delivered as by plain gossipsub, as soon within a second, and nothing twice.
 
@@ -91,7 +91,7 @@ One rule was changed at a time, on nine or ten seeds:
 | No announcements | 10; 81 | 18; 101 | 23; 81 |
 | **Requests are answered for 5 s, not 30** | 17; 68 | 114; 26 | 38; 46 |
 
-So late answers are the chief cause. But with 5 s a home that stalls for 7 or 12 s gets about 198 of 400 blocks, where it now gets all. A lost block is worse than a late one on a link that can't carry the load, so 30 s stays, and [the bug is open](bugs/gossip-overloaded-link-later.md).
+So late answers are the chief cause. But with 5 s a home that stalls for 7 or 12 s gets about 198 of 400 blocks, where it now gets all. A lost block is worse than a late one on a link that can't carry the load, so 30 s stays, and [the bug is open](bugs/open/gossip-overloaded-link-later.md).
 
 One run must now reach 65 to 90% of plain gossipsub's count, by load, for half. The unnamed author's stays at half, since either side alone varies so much. Over many seeds (`-runs`) each load must reach 90%. With the table below, seeds 101 to 112 gave 84, 80, 240, 198 and 505, against 76, 80, 240, 167 and 501, and no repeat.
 

@@ -1,6 +1,6 @@
 # Gossip across an overloaded link: three more attempts
 
-**Nothing was changed, and [the bug](bugs/gossip-overloaded-link-later.md) stays open.** The rules are in 56750280, b4d174be and cafc7069, each behind a switch.
+**Nothing was changed, and [the bug](bugs/open/gossip-overloaded-link-later.md) stays open.** The rules are in 56750280, b4d174be and cafc7069, each behind a switch.
 
 ## Problem
 

@@ -1,8 +1,8 @@
 # Gossip in sessions
 
-Gossipsub lets the swarm choose a connection, which [a liar may relay](bugs/gossip-mesh-relayed.md), and it [forgets a peer's topics](bugs/gossip-deaf-after-restart.md) when one of two streams ends. The package had checked each neighbour's address and then left both matters to the libraries.
+Gossipsub lets the swarm choose a connection, which [a liar may relay](bugs/closed/gossip-mesh-relayed.md), and it [forgets a peer's topics](bugs/closed/gossip-deaf-after-restart.md) when one of two streams ends. The package had checked each neighbour's address and then left both matters to the libraries.
 
-Gossipsub now gets a host that knows only sessions: two streams that end together, of which the outgoing one is on a connection that this package chose. The rule is the poller's. What goes to a peer travels on a connection to its verified address. A host also [names its node](bugs/neighbour-relays-a-caller.md), which settles whose connection is right when an ID is both a neighbour and a caller.
+Gossipsub now gets a host that knows only sessions: two streams that end together, of which the outgoing one is on a connection that this package chose. The rule is the poller's. What goes to a peer travels on a connection to its verified address. A host also [names its node](bugs/closed/neighbour-relays-a-caller.md), which settles whose connection is right when an ID is both a neighbour and a caller.
 
 ## Sessions out of step
 

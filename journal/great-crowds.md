@@ -1,6 +1,6 @@
 # Making a great crowd's samples count
 
-This adds to [sharing-a-prefix.md](sharing-a-prefix.md). [The bug](bugs/k15-crowd.md) has the limit, and the earlier attempts. [full-contests.md](full-contests.md) has what came after.
+This adds to [sharing-a-prefix.md](sharing-a-prefix.md). [The bug](bugs/open/k15-crowd.md) has the limit, and the earlier attempts. [full-contests.md](full-contests.md) has what came after.
 
 ## Problem
 
@@ -47,7 +47,7 @@ Runs of 4 minutes, on seeds 501 to 504. Waits are those after a host's first sam
 | One time in four; fewer pushes (3bf85d4e) | 28% | 66 | 11.8 | 0.87 | 0.6 |
 | Cells kept by the pace of mentions, and full subnets favoured (58402139) | 28% | 54 | 13.7 | 0.91 | 0.6 |
 
-The first row's three changes were not run apart. The differences in waits after it are near their noise. An earlier run of the first that may enter, alone, [cured nothing](bugs/k15-crowd.md).
+The first row's three changes were not run apart. The differences in waits after it are near their noise. An earlier run of the first that may enter, alone, [cured nothing](bugs/open/k15-crowd.md).
 
 ## Result
 
@@ -108,7 +108,7 @@ These are the samples of a crowd that go to a host new to its seat, at one node 
 
 The precedence is gone, and all entrants compete by rank. A list that marks a host of a prefix enters its others only by subnet. So where every list marks, the contests by host have the entrants that they had, and a liar has one entry among the lists like anyone. One run of `crowd-2500.toml` after that, on seed 99344, starved none. Its longest wait was 111 s, within the 92 to 120 of the five before.
 
-Hostile crowds can still take all the cells, at no cost beyond their flood. A great crowd then keeps the earlier seating, and loses the marks' help for its full /24s. That [was mended later](bugs/hostile-crowds-take-marks.md).
+Hostile crowds can still take all the cells, at no cost beyond their flood. A great crowd then keeps the earlier seating, and loses the marks' help for its full /24s. That [was mended later](bugs/closed/hostile-crowds-take-marks.md).
 
 One run of `crowd-2500.toml` in which no list marked anybody, on seed 99344, **starved one node**, for 125 s. It had 252, 94, 51, 21, 8, 2 and 1 waits of over 60 to 120 s. So the attack about quadruples the longest waits, and leaves most of the gain over 2c504bcf. More or fairer cells would not help: hostile crowds look like honest ones, and a list has room for 8 of 1,200. A caller would have to say which prefixes it has seated. That was not built.
 

@@ -10,11 +10,11 @@ The figures are from one real core and census in a modelled network, with a cens
 
 | Case | Right floor | 0.8.2 | Now |
 |---|---|---|---|
-| [All providers capped](bugs/census-still-spirals.md) | 800 | 551 | 800 |
-| [A silent provider](bugs/silent-provider-delays-capped-crowd.md) | 784 | 644 | 800 |
-| [Liars](bugs/liars-spare-the-dead.md) | 800 | 723 | 800 |
-| [A small crowd](bugs/left-crowd-keeps-the-caps.md) | 8,000 | 7,424 | 8,000 |
-| [A second wave](bugs/second-wave-stays-hidden.md) | 8,000 | 7,628 | 8,000 |
+| [All providers capped](bugs/closed/census-still-spirals.md) | 800 | 551 | 800 |
+| [A silent provider](bugs/closed/silent-provider-delays-capped-crowd.md) | 784 | 644 | 800 |
+| [Liars](bugs/closed/liars-spare-the-dead.md) | 800 | 723 | 800 |
+| [A small crowd](bugs/open/left-crowd-keeps-the-caps.md) | 8,000 | 7,424 | 8,000 |
+| [A second wave](bugs/open/second-wave-stays-hidden.md) | 8,000 | 7,628 | 8,000 |
 
 The intervals were wrong too: 250 of 264 ended under the truth where all were capped, 221 of 252 with liars, and 222 of 252 after the small crowd.
 

@@ -32,7 +32,7 @@ The load is that of `bench/capacity samplers`, with `--trace`. Its 4,500 daemons
 
 ## The peers that arrived expired
 
-The recorder was late, as far as the record tells. In `sync`, one stream's rounds that were drawn from 264.2 to 266.6 s were all stamped at 275.9 s, as were another daemon's replies. A daemon draws a stream's next round only when it has written the last. The report showed no such stall, since [the recorder did not time them](bugs/recorder-hides-its-stalls.md).
+The recorder was late, as far as the record tells. In `sync`, one stream's rounds that were drawn from 264.2 to 266.6 s were all stamped at 275.9 s, as were another daemon's replies. A daemon draws a stream's next round only when it has written the last. The report showed no such stall, since [the recorder did not time them](bugs/closed/recorder-hides-its-stalls.md).
 
 So the last two rows put the recorder first. It then stalled for 0.4 s at most, the daemons waited up to 3.2 s, and nothing arrived expired.
 
@@ -40,8 +40,8 @@ A dealt peer has 3.5 s left. A daemon that stands still for longer between its l
 
 ## Also found
 
-- [A restart failed](bugs/stall-stops-a-restart.md) in the run of 250.
-- [A false alarm](bugs/judge-calls-new-query-replaced.md) of the audit.
+- [A restart failed](bugs/closed/stall-stops-a-restart.md) in the run of 250.
+- [A false alarm](bugs/closed/judge-calls-new-query-replaced.md) of the audit.
 
 ## What is left
 

@@ -104,6 +104,27 @@ These followed [the 80 draws from 750 prefixes on](traders.md) and the new gate.
 
 Not run: a full window or the packets among 12,000; silent attackers there; a map among 2,000 at 28%, or at 20 rounds a second. Simulating 220 s of 12,000 prefixes took 63 minutes of CPU, and 140 s with the map and 20 rounds took 90.
 
+### Losses, with the recall of dropped prefixes
+
+These are the same scenarios on fresh seeds, at 288ed7a9, which also has [the starved node's deadline](bugs/closed/starved-node-notices-late.md). Each ran once.
+
+| Prefixes; loss | Seed | Served; worst 5 s | Worst window; margin | Requests; all, at the median node (the busiest) |
+|---|---|---|---|---|
+| 300; 29% | 141003 | 99.41%; 99.1% | 14.4%; 9.7 | 64 (80); 150 (179) |
+| 300; 27%, map | 141004 | 99.92%; 99.5% | 13.1%; 16.2 | 62 (86); 150 (186) |
+| 300; 27.1%, map | 141009 | 100%; 100% | 13.0%; 18.5 | 62 (77); 150 (181) |
+| 300; 18%, `flicker`, a split, 20 rounds a second | 141007 | 100%; 100% | 8.6% | 67 (84); 149 (196) |
+| 2,000; 28%, a split, 20 rounds a second | 141010 | 99.03%; 96.7% | (13.3%) | |
+| 2,000; 29% | 141001 | 99.69%; 99.1% | 14.2%; 10.5 | **130 (178)**; 263 (339) |
+| 2,000; 28.2%, map, for 70 s | 141008 | **94.7%; 88.7%** | (13.4%) | |
+| 2,000; 28.4%, map | 141002 | **27.0%; 7.3%** | 13.5% | 90 (**144**); 178 (344) |
+| 2,000; 18%, `flicker`, a split | 141005 | 100%; 99.9% | (9.5%) | |
+| 10,000; 25%, 28%, a split (b7bb4994) | 83001 | 98.95%; **87.9%** | (13.8%) | |
+
+**Under the real map a network of 2,000 halts at about 28% of its count.** At 28.2% a tenth had stopped when the run ended, and an earlier run served at 27.3%. Its lots raise the line to about 71%, and churn takes the rest. The promise allows that refusal, but the judge does not know of lots. `floor-lowered-partly` served 100% of the rounds (141006).
+
+The sweep among 12,000, on seed 143001, served all rounds through 28.8% lost, and 21% at 29.8%. Its worst window was 14.4%, and its least margin 7.5, at 19%.
+
 ### Starts, in the simulator
 
 This is the attackers' share of the first 10 s, less their share of the prefixes, in points and ±0.07: after an empty disk, and after a good one. The goal is 0.3. All are variants of `haste`.
@@ -139,3 +160,27 @@ These are `peersample-lab run` with a tenfold flood, in a namespace with no rout
 **A launch of 100 voters on two cores got dearer.** Its busiest 10 s take 90 to 98% of them, where 7b3a4410 takes 71 to 77%. In two runs of four, nodes fell to 52 and 58 samples a second, and in none of the old code's three. That outlasted the removal of the sprint from launches. We suspect the agreements of keys, in the daemons or the lab's attackers, and did not bisect it.
 
 The audit's trials were moved to the same lines, and its judge's tests pass. The changed trials themselves were not run.
+
+## Where each aim stands
+
+A design counts here only if it was built and measured.
+
+| Aim | Figure | For a miss: the designs, and the cause |
+|---|---|---|
+| Four fast users cost at most 40 challenges a second, and 30 users are independent | Met: [30, and 27](seats-have-no-owner.md). Four streams of one `Client` still cost 122 | |
+| No caller's pace is judged | [Met](stated-pace.md) | |
+| 95% served at 28% lost, and 90% in every 5 s; at 29% up to 2,000 prefixes | Met without a map: 99.4% and 99.7% at 29%, and 99.9% among 12,000 with the former gate. Among 12,000 today's has run only in the sweep, and with a split | |
+| The same with silent attackers | Met among 2,000 in the last run, where the one before had 88.8% in 5 s. Among 12,000 only the former gate ran | |
+| The same under the real map | Met among 300, where the last runs lost only 27%. **Among 2,000 it bears about 27%, and among 12,000 under 26%** | One design, lots that are stepped by weight (42f72c12). Their luck raises the line, for which the aim allows a refusal |
+| Each node serves 95% through 25%, and starts within 60 s | Met among 300. **Missed by 1 or 2 of 8,000** among 12,000 | Three rules for a stop: the first (ba0c992a, 50 nodes), keen only after a cut (6e203571, 2), and one test (57e43cc9, 1). Any test that stops a node at 66% in seconds stops some at 74.5% by chance. The last node was not traced |
+| No node passes 15%, and full windows keep 6.7 | Met: 14.4%, and 6.8 across the switch. [Traders within the counted tenth](traders.md#within-the-counted-tenth) get 14.3%, and leave 12.6 | |
+| Nobody starves | Met in every run that was long enough. A cloud's tenants ran only in the core's model | |
+| Service returns within 30 s of 72%, or 45 s among 12,000 | **Missed:** 81% served after 45 s among 10,000. Among 2,000, 93% did after 30 s, and the model's slowest took 59 to 81 s | A proof by 2.5 standard errors (42f72c12: 65 s at the slowest). A weaker one with a debt (85e3df1d: 35 s, but it started nodes at 67%). One test (57e43cc9: 21% after 50 s). The recall (cd836136). [A safe proof takes about 39 s](bugs/open/slow-return-among-many.md#the-least-time) on average within the limit on packets, so luck takes some nodes past 45 |
+| At most 200 packets a second | Met as a mean in the sweep: 172. **Missed** in a loss's first minute, with 348, and with replies to a flood | Soundings with no budget (42f72c12: 240), one budget (473dcbb5), and soundings in steps (74c069fd). A verdict takes hundreds or thousands of tries, and has seconds for them |
+| At most 100, up to 2,000 prefixes | Met among 300, with 86. **Missed** among 2,000: 130, and 178 at the busiest | 40 draws a second (5456e4be: 74 and 133; 7be32cf2: 68 and 103), and 80 (a8760bda). The 80 are for traders who hold over the counted tenth, and got 15.1% at 40. The promise leaves those out, so 40 is the one to try again. The only other design is 0.8.2's independent draws, which send 128 at 24% lost |
+| The lab requires those depths | [Met](changed-tests/lab-lines.md), but that it does not know of lots | |
+| A cut or a halt takes at most twice the steady CPU | Met for a cut of half, with 1.3 to 1.8, and a halt, with 1.3. **Missed** for a cut of 34%: 2.1 to 2.7 | One budget with unverified soundings (fe5d76aa: not timed at 34%), one test (970cfc43: 2.3 to 3.7), and steps (74c069fd). [It takes 780 tries](one-test.md#what-cant-be-had) to tell 66% from 74.5%, and the limit pays for 560 |
+| A heal does | **Missed:** 2.7 to 4.0, where 0.8.2 took 3.7 to 5.0 | The same three were timed, but none was made for a heal. Its first view is 400 handshakes, and the steady 10 s have 200 |
+| No cut is noticed later than by 0.8.2 | Met at the median from a whole network. **Missed** by the slowest at 34%, with 21 s for 13, and by 0.3 s at the median of two pressed cases | Three tests (fe5d76aa: 13 s at the median), faster soundings (0e12395a: 10 s, but they filled routers), and one test (735d895d: 9 s). The line is now half as far from such a cut |
+
+The figures of CPU, and of the time to notice a cut, are [from before the last two mends](one-test.md#figures).

@@ -4,7 +4,7 @@ It supersedes what [signed-file.md](signed-file.md) and [one-decision.md](one-de
 
 ## The problem
 
-A file did not say which list of keys it followed, so a node guessed that from the files that it had happened to see. The guess had grown to five refusals, two exceptions and a wait, and five bugs were still open: [1](bugs/unseen-change-old-draft.md), [2](bugs/upgrade-undoes-key-change.md), [3](bugs/thiefs-file-passed-on.md), [4](bugs/k29-rival-publishers.md), [5](bugs/k29-neighbour-holds-file.md). In 1,000 random histories that were rich in old drafts, a late node ended with other keys than its peer 194 times. A prototype of 68 lines, with the rule below, never did.
+A file did not say which list of keys it followed, so a node guessed that from the files that it had happened to see. The guess had grown to five refusals, two exceptions and a wait, and five bugs were still open: [1](bugs/closed/unseen-change-old-draft.md), [2](bugs/closed/upgrade-undoes-key-change.md), [3](bugs/closed/thiefs-file-passed-on.md), [4](bugs/closed/k29-rival-publishers.md), [5](bugs/closed/k29-neighbour-holds-file.md). In 1,000 random histories that were rich in old drafts, a late node ended with other keys than its peer 194 times. A prototype of 68 lines, with the rule below, never did.
 
 ## Which file follows which
 
@@ -15,7 +15,7 @@ A file did not say which list of keys it followed, so a node guessed that from t
 | Each file names the hash of the last change | The prototype. But nodes that earlier releases had left with different lists could never meet again, nor could rivals. |
 | **Each list has a number, and list N+1 is signed by list N and by itself** | Chosen. It is TUF's rule for a root, which has no hash either. A change that most of two lists sign reaches both. |
 
-`go test ./internal/policy/netfile -run NoNodeObeys -v -histories 1000` offers a late node old drafts, abandoned changes and thieves' files, from peers and publishers and among restarts. Then it meets one peer. 98 of the 1,000 first took a thief's change. The other 902 all ended with the peer's file, 167 of them after holding a stray one.
+`go test ./internal/node/policy/netfile -run NoNodeObeys -v -histories 1000` offers a late node old drafts, abandoned changes and thieves' files, from peers and publishers and among restarts. Then it meets one peer. 98 of the 1,000 first took a thief's change. The other 902 all ended with the peer's file, 167 of them after holding a stray one.
 
 Three things stay for earlier releases:
 
@@ -66,7 +66,7 @@ The delay under repeats still grows with the flood, which must reach every node.
 
 ## What is left
 
-A thief of most of a list [captures a node that missed the change](bugs/k29-late-node-captured.md). A network that never makes a numbered change can still take the old drafts that dc743fb took.
+A thief of most of a list [captures a node that missed the change](bugs/open/k29-late-node-captured.md). A network that never makes a numbered change can still take the old drafts that dc743fb took.
 
 ## A second reading
 
@@ -94,7 +94,7 @@ The lenient rule for the disk also kept an old draft, or a rival, when the right
 
 - **The advised upgrade could strand newcomers.** A first rotation with the same publishers is not kept by dc743fb. So only nodes that were upgraded in time could give it, and that may be one. A node now accepts a gap in the numbers, with the same signatures, and later settings of its own publishers stand in for the change. A thief of most keys can thus leap to 254, but could lock everyone out anyway. In the random histories 98 late nodes took a thief's change instead of 73, since the thief need no longer hand them the honest changes first.
 - **The way past a refused change needed a second token** of the budget for transfers. A node that keeps refusing has none to spare, and the test had let it draw only once. Each transfer now picks its way at random.
-- **A node whose old draft had a higher serial than an unnumbered change** was never given that change. It now goes back for it. This is the idea that [failed before](bugs/unseen-change-old-draft.md#what-did-not-work), because an abandoned change could be replayed. Now the way must end at a rotation.
+- **A node whose old draft had a higher serial than an unnumbered change** was never given that change. It now goes back for it. This is the idea that [failed before](bugs/closed/unseen-change-old-draft.md#what-did-not-work), because an abandoned change could be replayed. Now the way must end at a rotation.
 
 ### Other trials
 

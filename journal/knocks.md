@@ -2,7 +2,7 @@
 
 ## Problem
 
-Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither strangers nor knocks, so it could not test its port. One visit counted for good, as did a router's word, and no visit counted as a closed port. So `status` was wrong after [a move](bugs/closed-port-stays-reachable.md), [a growth](bugs/k16-grown-network.md), [a late forward](bugs/late-forward-unnoticed.md), [a mapping](bugs/mapped-port-called-reachable.md) and [a restart](bugs/restart-makes-closed-port-reachable.md), and [a closed home announced itself](bugs/restart-opens-closed-nat.md).
+Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither strangers nor knocks, so it could not test its port. One visit counted for good, as did a router's word, and no visit counted as a closed port. So `status` was wrong after [a move](bugs/closed/closed-port-stays-reachable.md), [a growth](bugs/closed/k16-grown-network.md), [a late forward](bugs/closed/late-forward-unnoticed.md), [a mapping](bugs/closed/mapped-port-called-reachable.md) and [a restart](bugs/closed/restart-makes-closed-port-reachable.md), and [a closed home announced itself](bugs/closed/restart-opens-closed-nat.md).
 
 ## The rule
 
@@ -28,6 +28,6 @@ Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither stranger
 - An open node of a small network asks for a knock about once a minute.
 - Where no peer knocks or says so, as among earlier releases or on a custom `Transport`, one visit still keeps a node announced.
 
-The testers' played peers knock as 0.7.1 does. [A patch](finds/knocks.patch) has them follow today's protocol.
+The testers' played peers knock as 0.7.1 does. A patch (`journal/finds/knocks.patch` at eae55c50) has them follow today's protocol.
 
-An advertised address is still announced under 4,096 prefixes though no knock comes, as a public one is. Small networks of firewalled servers run through the holes of their own calls, and an upgrade would halt them. `status` calls such an address reachable only [if a contact lies](bugs/liar-confirms-advertised-port.md).
+An advertised address is still announced under 4,096 prefixes though no knock comes, as a public one is. Small networks of firewalled servers run through the holes of their own calls, and an upgrade would halt them. `status` calls such an address reachable only [if a contact lies](bugs/closed/liar-confirms-advertised-port.md).

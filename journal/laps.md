@@ -125,14 +125,14 @@ A size is now raised by four standard errors of its counts and 1%, or by 3% if i
 
 Our first version took the error from the latest counts. A node that had restarted had only one or two, and raised a good size by a tenth. Histories on fresh seeds showed that. Their judge also demanded service where a network had grown beyond a cut, and attackers with it. That passed on 100 of 100 fresh seeds.
 
-**That rule failed one of 44 further seeds.** A node that had seen 118 prefixes, and kept 117, served for 26% of an era in which it reached 79, which is 67%. Attackers in a tenth are due 14.9% there, so windows can pass 15%. `go test ./internal/protocol/reach -run NoHistoryMakes -history-seed 902103 -histories 1` shows it. A simulated restart that [served for 15 s at 32.1% lost](judging-deep-losses.md#losses-in-the-simulator) may have the same cause.
+**That rule failed one of 44 further seeds.** A node that had seen 118 prefixes, and kept 117, served for 26% of an era in which it reached 79, which is 67%. Attackers in a tenth are due 14.9% there, so windows can pass 15%. `go test ./internal/node/protocol/reach -run NoHistoryMakes -history-seed 902103 -histories 1` shows it. A simulated restart that [served for 15 s at 32.1% lost](judging-deep-losses.md#losses-in-the-simulator) may have the same cause.
 
 The cause of both was the proof, and not the size. [One test](one-test.md) mends it, and replaces the rule for a size too.
 
 ## Repeating this
 
 ```sh
-t="go test ./internal/protocol/core -v -sweep.seed 61001"
+t="go test ./internal/node/protocol/core -v -sweep.seed 61001"
 $t -run LapsMargins -laps 7 -laps.depths 19,22,25,28,28.8,29.8   # also -laps.kinds from,to,flips,dips,restart,silences,lucky,timed
 $t -run LapsTimes -laps 28 -laps.depths 28 -laps.kinds from50     # also from33,newcomer,restart,stop34,stop40,then34
 $t -run LapsTrading -laps 2 -sweep.seed 51001 -laps.sizes 2000,12000 -laps.depths 28,29.4   # -laps.floor 87

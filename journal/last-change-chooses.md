@@ -2,7 +2,7 @@
 
 ## The problem
 
-A node answers by a standing reply, or through an application that takes queries. Any `TakeQueries` overrode the reply for 5 s. So one that its caller had given up, and that a tunnel delivered late, [undid a confirmed `SetReply`](bugs/k40-late-take.md). Release 0.8.2 numbered takes, which did not help across a caller's restart. Among 12 daemons, one take after a confirmed reply cost 5 of the next 12 votes.
+A node answers by a standing reply, or through an application that takes queries. Any `TakeQueries` overrode the reply for 5 s. So one that its caller had given up, and that a tunnel delivered late, [undid a confirmed `SetReply`](bugs/closed/k40-late-take.md). Release 0.8.2 numbered takes, which did not help across a caller's restart. Among 12 daemons, one take after a confirmed reply cost 5 of the next 12 votes.
 
 ## The rule
 

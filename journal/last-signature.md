@@ -8,10 +8,10 @@ Four bugs had one cause: a node had to guess something that the publishers knew.
 
 | Bug | What the node could not know | What it cost |
 |---|---|---|
-| [A refused draft](bugs/refused-draft-never-dies.md) | Whether a file with all its signatures had been published | 0 of 12 nodes served |
-| [More signatures](bugs/stricter-keys-undo-cure.md) | Whether two keys had signed before or after three were demanded | 0 of 13 served |
-| [Rival changes](bugs/k29-late-node-captured.md) | Which of two changes from one list the publishers meant | A split for good |
-| [A forgotten change](bugs/change-behind-new-list-forgotten.md) | Whose signature the change before its own file has | A late node needs a new local file |
+| [A refused draft](bugs/closed/refused-draft-never-dies.md) | Whether a file with all its signatures had been published | 0 of 12 nodes served |
+| [More signatures](bugs/closed/stricter-keys-undo-cure.md) | Whether two keys had signed before or after three were demanded | 0 of 13 served |
+| [Rival changes](bugs/open/k29-late-node-captured.md) | Which of two changes from one list the publishers meant | A split for good |
+| [A forgotten change](bugs/closed/change-behind-new-list-forgotten.md) | Whose signature the change before its own file has | A late node needs a new local file |
 
 ## Drafts
 

@@ -111,12 +111,12 @@ In the last row a quarter of the network was on the stolen core, and so was real
 
 ## A cut is noticed late
 
-**This is a regression from 0.8.2, and is not mended.** With 198 samplers on a full core, eight served rounds over 20 s after a split in halves, and with 180 one did. To stage it, 110 share a core, of which 60% is stolen from 4 s before the split.
+**This is a regression from 0.8.2, and was [mended later](bugs/closed/starved-node-notices-late.md).** With 198 samplers on a full core, eight served rounds over 20 s after a split in halves, and with 180 one did. To stage it, 110 share a core, of which 60% is stolen from 4 s before the split.
 
 | Daemon | Runs | Seconds until it refuses: median; last | Nodes over the limit of 20 s |
 |---|---|---|---|
 | 0.8.2 | 2 | 10; 16 | 0, 0 |
-| Today's, without [the rule for stalls](bugs/k52-stolen-core.md#the-rest) | 4 | 13 to 19; 23 to 29 | 3, 11, 14, 27 |
+| Today's, without [the rule for stalls](bugs/closed/k52-stolen-core.md#the-rest) | 4 | 13 to 19; 23 to 29 | 3, 11, 14, 27 |
 | With it, after 2 s | 2 | 15 to 20; 28 | 17, 28 |
 | **With it, after 4 s** | 6 | 13 to 21; 25 to 31 | 1, 13, 18, 19, 32, 47 |
 | With all soundings, whatever the load | 2 | 17 to 18; 28 | 41, 42 |
@@ -171,3 +171,37 @@ The daemons' own work is so 17 s of the core in the cold start, and 7.4 s in the
 | 275 | Both, 0 | Both, 0 | Both, 0 | Both and independence, 0 | Both, 68 | Both, 26 |
 
 *Both* is Steady and Recovers. **No size held in three runs of three.** On cores that are not robbed, a tenth past the limit now costs the slowest node under a fifth of its rounds, where 0.8.2's lost 62 to 85%. The first run of samplers broke with only 4% stolen, when all the machine's cores were slow, and we did not trace that.
+
+### Again, on a quiet host
+
+**180 samplers on a core held in three runs of three, twice. 2,000 voters on 32 cores broke Steady in each, though no node fell under 68 samples a second.** The goals of 250 and 3,200 are missed.
+
+9d205b9b and ac26987c ran the same cases in turn. Nothing was stolen, but for 54% in 0.8.2's first run of 2,000 voters, which says nothing of that release. The script draws its seeds, and we did not keep them. A cell has the slow nodes and the slowest one's samples a second, and *R* if Recovers broke too.
+
+| | 0.8.2: first | Second | Third | ac26987c: first | Second | Third |
+|---|---|---|---|---|---|---|
+| 2,000 voters on 32 cores | 1,060; 0; R | 2,051; 0 | 2,057; 0 | **132; 68** | **47; 72** | **77; 72** |
+| Their typical poll; slowest 1%, in s | 7.9; 21 | 0.7; 1.6 | 0.7; 1.7 | 0.7; 0.9 | 0.7; 0.9 | 0.6; 0.9 |
+| 1,650 voters on 24 cores, a tenth more | 1,697; 0 | 1,691; 0 | 1,702; 2 | 211; 58 | 240; 62 | 445; 54 |
+| 180 samplers on a core | 59; 42 | 20; 58 | 26; 52 | None | None | None |
+| 200 | 56; 40; R | 45; 48 | 53; 44; R | 3; 74 | 3; 74 | 18; 42 |
+| 250 | 208; 0; R | 142; 0; R | 190; 0; R | 19; 44; R | 21; 64 | 20; 44; R |
+| 275 | 257; 0; R | 269; 0; R | 263; 0; R | 72; 20; R | 47; 34; R | 75; 28; R |
+
+A node then began to [read lists more slowly on a full host](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud). So the samplers ran again at 34368ae3, on another machine, which ran less beside them, and on which both releases took a tenth less CPU. The voters did not.
+
+| | 0.8.2: first | Second | Third | 34368ae3: first | Second | Third |
+|---|---|---|---|---|---|---|
+| 180 samplers on a core | 30; 48 | 24; 52 | 21; 54 | None | None | None |
+| 198 | 69; 38 | 35; 46 | 45; 36 | None | 2; 74 | None |
+
+A tenth past 180 samplers, every node kept over half of its rounds, though once only just. The voters' limit lies under 2,000, and we did not look for it. At a tenth over 2,000 they too kept over half.
+
+**Why 2,000 voters miss.** The daemons take 54 to 57% of the cores over a run, and the lab 14%. But the load peaks at 92 to 95% some 45 s in, when all begin to poll. The slow spells lay between 45 s and the end, so the kill and the heal probably have a part too. These runs were not profiled. On two cores, the peak was [agreements](#the-launch-of-voters), and the slowest nodes were [those under the flood of polls](#voters-skipping-polls-frees-little). These designs were built for it:
+
+| Built | Slow nodes, on two cores | Fate |
+|---|---|---|
+| Offering keys from the first draw | 0 of 126, for 125 | Kept |
+| Skipping polls only after a late step | 9 of 156, for 152 | Kept |
+| Never under four polls a second | All of 200, and 70% of the votes for 91% | Lost |
+| Two rules that shed a flood's agreements | The worst node got no more | Lost |

@@ -15,7 +15,7 @@ the benchmark chose. And `bench/cmd/steady` had a world in which nobody ever lef
 
 ## The design
 
-`bench/build` compiles any checkout with one more file in `internal/host/clock`, by `go build -overlay`. No file of the product changes. While the daemon ages, a sleep tells the world
+`bench/build` compiles any checkout with one more file in `internal/node/host/clock`, by `go build -overlay`. No file of the product changes. While the daemon ages, a sleep tells the world
 its length, the world plays that span over the real socket, and the daemon goes on at once. Afterwards the clock is the real one with an offset. An hour takes 12 to 16 s of a core.
 So the memory, the keys, the filters and the heap are all of that age, whatever a release keeps. It has no client meanwhile, and no flood.
 

@@ -6,10 +6,10 @@ A node learns that its address is open when a stranger gets through. It took any
 
 | Case | dc743fb | Now |
 |---|---|---|
-| [Two nodes behind a router use one port](bugs/neighbour-takes-port.md) | Calls a closed port reachable | Calls it unreachable, and says to give the other node another port |
-| [Temporary IPv6 addresses, and a name with both records](bugs/privacy-address.md) | The open address is in no sample after 150 s | Sampled after 0.5 s |
-| [Two uplinks](bugs/two-uplinks-flap.md) | The address changes back and forth | No change in 90 readings |
-| [A proxy hides all strangers](bugs/proxy-not-named.md) | Not named in 120 s | Named after 9 s |
+| [Two nodes behind a router use one port](bugs/closed/neighbour-takes-port.md) | Calls a closed port reachable | Calls it unreachable, and says to give the other node another port |
+| [Temporary IPv6 addresses, and a name with both records](bugs/closed/privacy-address.md) | The open address is in no sample after 150 s | Sampled after 0.5 s |
+| [Two uplinks](bugs/closed/two-uplinks-flap.md) | The address changes back and forth | No change in 90 readings |
+| [A proxy hides all strangers](bugs/closed/proxy-not-named.md) | Not named in 120 s | Named after 9 s |
 
 ## Options
 

@@ -124,7 +124,7 @@ The routers gain little from that wait. Their gain is from sitting out the *next
 | **Only choking waits 20 s** (2e09ca0b) | 34, and 42 on other seeds | 22 | 81 | 71 | 50 |
 | It waits 30 s | 48 | 22 | 81 | 73 | 50 |
 
-Only that one was committed. A start under the floor now also clears the suspicion, since its many draws have come through. [Some proofs still take minutes](bugs/slow-proof-in-a-loss.md).
+Only that one was committed. A start under the floor now also clears the suspicion, since its many draws have come through. [Some proofs still take minutes](bugs/open/slow-proof-in-a-loss.md).
 
 The small routers pay up to 9 points for it. Against no draws by need, three of six cases are better, by 2 to 15 points, one is level, and the two above are worse. So **not every node behind a router serves as much as it did.** [A later design](full-routers.md) replaced A, C and the wait.
 
@@ -177,4 +177,4 @@ Two earlier tries gave no verdict. With `--memory 68` the collector ran without 
 
 Attackers held 13.3% of the prefixes that were left, and got 13.2% of 1.0 billion samples. Of the 20,122 nodes that filled a window, the worst had 14.4%. Verified and independence held. The loss never ends, so Steady and Recovers are not judged.
 
-17,806 of the 46,204 survivors refused at some time, half of them within 18 s. Over the part of the loss that it served, however short, the worst node had 17.4%: that is [the thin window](bugs/k2-timed-cuts.md), for which the judge allows. An earlier run at 26.3%, with the seed 411222, had 14.6% in a full window, and over half of its nodes stopped.
+17,806 of the 46,204 survivors refused at some time, half of them within 18 s. Over the part of the loss that it served, however short, the worst node had 17.4%: that is [the thin window](bugs/open/k2-timed-cuts.md), for which the judge allows. An earlier run at 26.3%, with the seed 411222, had 14.6% in a full window, and over half of its nodes stopped.

@@ -10,7 +10,7 @@ The requirement was a mean within a point of the attackers' share of prefixes, o
 
 Whatever favours a holder favours those who never leave. So a slot's holder is a function of its seed and of who answers now: the best-ranked live prefix that no earlier slot has. Every better prefix is asked again for as long as the memory has it.
 
-One real node kept 64 slots among 50,000 scripted ones, under the lab's attackers (70471646; [the method](../docs/results.md#lasting-neighbours)). Hostile shares:
+One real node kept 64 slots among 50,000 scripted ones, under the lab's attackers (70471646; [the method](earlier-figures.md#lasting-neighbours-as-of-091)). Hostile shares:
 
 | Rule | Node-days | Hours 0 to 6 | 6 to 12 | 12 to 18 | 18 to 24 | The day | Dials an hour |
 |---|---|---|---|---|---|---|---|

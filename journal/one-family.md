@@ -11,7 +11,7 @@ A host with both families also held two prefixes, and so two shares.
 | Option | Verdict |
 |---|---|
 | Suggest no more than IPv4 can meet | With 30% of the prefixes in IPv6 that is 56% of them all, and a tenth gets 18% in a cut. Not built. |
-| A floor for each family | An earlier release had it, and [attackers got up to 23%](bugs/k4-one-family.md). |
+| A floor for each family | An earlier release had it, and [attackers got up to 23%](bugs/closed/k4-one-family.md). |
 | Count a host once, by its key | Keys cost nothing, so an attacker shows two. Not built. |
 | Let a signed file change the family | Whoever holds the keys could then choose the family in which they hold most. Not built. |
 | **The local file says that only one family counts** | Chosen. The promise is then about a tenth of that family's prefixes. |

@@ -16,7 +16,7 @@ At b3da1c1 `internal/` had 27 equal folders, some under the root package and som
 The third needs one small thing: `driver.Do(func(core, now))`. Seeds, the address, settings and the status all run their quick parts in it, so nothing releases the lock by hand,
 and whatever must change together with the core needs no lock of its own.
 
-The review proposed `internal/sampler` for the core's parts, and a flat row of `poll`, `wire`, `prefix` and `limit` beside it. We put all of them in `internal/protocol`, since one rule
+The review proposed `internal/sampler` for the core's parts, and a flat row of `poll`, `wire`, `prefix` and `limit` beside it. We put all of them in `internal/node/protocol`, since one rule
 then holds for a whole folder: nothing in it does I/O or reads a clock.
 
 ## What fell out

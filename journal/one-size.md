@@ -106,7 +106,7 @@ With its dead memories back, the view's real paces and the real timer, it ran on
 | With the latest counts, and a quarter | 2000 to 2099 | 0 | 2 |
 | As it is now, with a belief that lasts longer while a node refuses | 3000 to 3099 | 0 | 6, and 2 held by a lie |
 
-So the model seldom shows a low size, which takes a cut to just 70%. The tests of `held_test.go` and on the real core do. The late starts are all within three points of the floor, with under 60% of the memory answering. That is [a slow proof](bugs/slow-proof-in-a-loss.md), which the real core has too, so the model's judge stays as it is and **fails on 2 to 8 seeds of 100**. In the two that a lie held, the network had doubled during a cut, and attackers had a fifth of the node's reach. The judge demands service there, but it would be unfair.
+So the model seldom shows a low size, which takes a cut to just 70%. The tests of `held_test.go` and on the real core do. The late starts are all within three points of the floor, with under 60% of the memory answering. That is [a slow proof](bugs/open/slow-proof-in-a-loss.md), which the real core has too, so the model's judge stays as it is and **fails on 2 to 8 seeds of 100**. In the two that a lie held, the network had doubled during a cut, and attackers had a fifth of the node's reach. The judge demands service there, but it would be unfair.
 
 The parts were also tried together on daemons, and each step ended with all serving:
 

@@ -51,7 +51,7 @@ These are of one real core among 2,000 modelled prefixes with crowds, in seconds
 
 The last column is of fresh seeds. A return has a longer tail than it had, since its proof is stricter. With 28.8% lost, a tester measured medians of 46 s among 2,000 and 70 s among 12,000. **In the simulator only 21% of 12,000 served 50 s after a split of 20 s** (57e43cc9), where the limit is 45 s and the former gate had 92% after 35. That was not traced or repeated. False chokes, which were mended afterwards, and the stricter proof are the suspects.
 
-**On a core that has half of the CPU that it needs, a cut of half is noticed after up to 29 s,** where 0.8.2 took 16. Late answers call the soundings off there, and a stop takes twice the tries that 0.8.2's did. That is not mended.
+**On a core that has half of the CPU that it needs, a cut of half is noticed after up to 29 s,** where 0.8.2 took 16. Late answers call the soundings off there, and a stop takes twice the tries that 0.8.2's did. That was [mended later](bugs/closed/starved-node-notices-late.md).
 
 A sudden loss stopped 0, 4 and 20 of 2,000 modelled gates among 10,000 prefixes in its first minute, at 25.8, 28 and 28.8% lost.
 
@@ -123,8 +123,8 @@ A node now keeps the low end of its count, so that luck does not raise it for go
 ## Repeating this
 
 ```sh
-go test ./internal/protocol/core -v -run LapsTimes -laps 24 -laps.sizes 2000 -laps.depths 24 -laps.kinds stop34,stop40,then34
-go test ./internal/protocol/reach -run NoHistoryMakes -history-seed 910000 -histories 300
+go test ./internal/node/protocol/core -v -run LapsTimes -laps 24 -laps.sizes 2000 -laps.depths 24 -laps.kinds stop34,stop40,then34
+go test ./internal/node/protocol/reach -run NoHistoryMakes -history-seed 910000 -histories 300
 ```
 
 The histories held on the fresh seeds 902100 to 902299 and 910000 to 910149. Their judge now allows no start under 68%, and between that and 70% only one spell, which is pressed. A history takes 1.2 s, where it took 4.5. Its nodes now rest as real ones do, and a tally has four fields, which the compiler keeps in registers.

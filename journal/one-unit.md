@@ -22,7 +22,7 @@ Only the last was built. The rest of this table is reasoned.
 
 | Option | Verdict |
 |---|---|
-| A file with only the new unit and floor, and a date. A node keeps its last floor until then | The first plan, and the smallest. Nodes of 0.8.2 would take that floor at the announcement, weeks early. The timer could not work, nor a loss be cured, until the date. A newcomer would have no floor for the unit in use. And volunteers who install early would change early, which is [the halt between families](bugs/family-move-hides-addresses.md) again. |
+| A file with only the new unit and floor, and a date. A node keeps its last floor until then | The first plan, and the smallest. Nodes of 0.8.2 would take that floor at the announcement, weeks early. The timer could not work, nor a loss be cured, until the date. A newcomer would have no floor for the unit in use. And volunteers who install early would change early, which is [the halt between families](bugs/closed/family-move-hides-addresses.md) again. |
 | A date in the file, and the new unit in a second local file | Each file has one floor. But the second must enter the chain on the date, past any change of keys since, and one fast clock would publish it for everybody. It also needs a new flag, a new field and a new packaged path. |
 | A restart on the date | Nothing to build, but it asks 50,000 volunteers to be awake. |
 | **The next version, written ahead in the same file** | Chosen. The file holds a second number, but only one is in force, and there is one timer. 0.8.2 ignores the new keys. |

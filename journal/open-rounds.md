@@ -4,7 +4,7 @@ The Go client's streams and `WhenDue` have since stopped counting as they go: se
 
 ## The problem
 
-A seat rests for 19 of its user's rounds. In 0.8 a round counted from when it was dealt. If it was then dropped, the rounds behind it had been dealt too early, and whoever dropped it had to mark them. Four places did so: the driver, the server, the Go client and `WhenDue`, which also dropped some and was "wary" for a minute. A fifth dropped the rest of a bunch. And [a call that overtook one which was then given up](bugs/results-behind-a-dropped-one.md) escaped them all, so it repeated peers early and did not say so.
+A seat rests for 19 of its user's rounds. In 0.8 a round counted from when it was dealt. If it was then dropped, the rounds behind it had been dealt too early, and whoever dropped it had to mark them. Four places did so: the driver, the server, the Go client and `WhenDue`, which also dropped some and was "wary" for a minute. A fifth dropped the rest of a bunch. And [a call that overtook one which was then given up](bugs/closed/results-behind-a-dropped-one.md) escaped them all, so it repeated peers early and did not say so.
 
 ## The rule
 

@@ -1,6 +1,6 @@
 # Peers tell a node that it was frozen
 
-It supersedes the leaping clock of [frozen-machine-serves-stale](bugs/frozen-machine-serves-stale.md).
+It supersedes the leaping clock of [frozen-machine-serves-stale](bugs/open/frozen-machine-serves-stale.md).
 
 ## Problem
 
@@ -41,7 +41,7 @@ Two drafts fell to arithmetic before they ran:
 
 ## Figures
 
-From `go test ./internal/protocol/core -v -run 'WasFrozen|StepOfTheDate|AttackersClocks'`, at 7e2a12a6. The model steps every 250 ms, and its peers hold a challenge for up to 500 ms. Attackers in a tenth state the victim's own clock, which hides a freeze best.
+From `go test ./internal/node/protocol/core -v -run 'WasFrozen|StepOfTheDate|AttackersClocks'`, at 7e2a12a6. The model steps every 250 ms, and its peers hold a challenge for up to 500 ms. Attackers in a tenth state the victim's own clock, which hides a freeze best.
 
 | | 9d205b9b | Now, among 150 and 5,000 prefixes |
 |---|---|---|
@@ -77,7 +77,7 @@ Fresh seeds showed two more flaws:
 ## What is left
 
 - Until its peers have answered, a node is in the very state that it would have without the freeze. No rule can end that first moment.
-- A freeze of under about 2.5 s may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
+- A freeze of under about 2.5 s, [and the round trip](unseen-freezes.md), may pass, since a peer may read a challenge 750 ms late. A peer is dealt for 26.5 s at most, so it is still under 30 s old when it is returned.
 - A silent freeze of 3 s costs a whole new proof, about 11 s, though no peer is yet too old.
 - Where most peers state no clock, as before 0.9, only a step of the date is a sign, and it costs a new proof. At a step every 32 s that is 34 to 40% of the rounds, where 0.8.2 lost none. Steps of up to 8 s are [now added to ages](making-up.md#steps-of-up-to-8-s-are-added-to-ages) instead.
 

@@ -1,6 +1,6 @@
 # Polls under overload
 
-The signal of a full link, and the rule for a slow application, have since been replaced: see [late-answers](bugs/late-answers.md) and [application-pause-costs-votes](bugs/application-pause-costs-votes.md). So have [the quotas and the order of waiting queries](quotas-by-pace.md).
+The signal of a full link, and the rule for a slow application, have since been replaced: see [late-answers](bugs/closed/late-answers.md) and [application-pause-costs-votes](bugs/closed/application-pause-costs-votes.md). So have [the quotas and the order of waiting queries](quotas-by-pace.md).
 
 Three queues collapsed, each for the same reason: work was done for callers that had given up, and their repeats kept the queue full. Queries are now shed at one door, before any work, and whatever is short of room takes no repeats.
 
@@ -21,7 +21,7 @@ Two more things were needed. A batch of eight makes a handler of 125 ms a second
 
 ## A full uplink
 
-`go test -v -run NarrowLinks ./test` runs real daemons in namespaces, with 333 queries a second and replies of 200 bytes. Add `-args -daemon PROGRAM` for another build.
+`go test -v -run NarrowLinks ./test/system` runs real daemons in namespaces, with 333 queries a second and replies of 200 bytes. Add `-args -daemon PROGRAM` for another build.
 
 | | b3da1c1 | Now |
 |---|---|---|

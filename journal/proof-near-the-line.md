@@ -23,7 +23,7 @@ The debt is the sum that stopped the node, which simply goes on. A node 0.8 poin
 
 With the debt, the standard error costs 2 s and hardly changes the spells. We kept it for starts at 68%, which have no debt yet. None of 700 modelled restarts at 67.9% served, and one of about 190 simulated ones did, for 15 s.
 
-Soundings also end a [slow start at the floor](bugs/slow-proof-in-a-loss.md) among as many dead, which took up to 81 s.
+Soundings also end a [slow start at the floor](bugs/open/slow-proof-in-a-loss.md) among as many dead, which took up to 81 s.
 
 ## What it costs
 

@@ -35,7 +35,7 @@ where such a NAT has a hole for nearly every peer anyway. Daemons of db8106c don
 
 ## Figures
 
-Unmodified daemons in namespaces, among 14 peers (`go test ./test -all -run 'Routers|PortMapping'`):
+Unmodified daemons in namespaces, among 14 peers (`go test ./test/system -all -run 'Routers|PortMapping'`):
 
 | Case | db8106c | Now |
 |---|---|---|

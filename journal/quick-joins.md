@@ -44,7 +44,7 @@ Seven seeds of eight are hostile and answer first, so the first keepers are thei
 | The quick sweep (d670fc0a) | 10.76 | 10.44 |
 | **Waiting for 97% of the size that peers state,** for up to 10 s | 10.18 | 10.19 |
 
-A join under that attack takes 9.2 s. [Lists that are padded with the dead](bugs/padded-lists-bias-a-first-view.md) still gained.
+A join under that attack takes 9.2 s. [Lists that are padded with the dead](bugs/closed/padded-lists-bias-a-first-view.md) still gained.
 
 ## Drawing as the lists arrive
 

@@ -23,7 +23,7 @@ The median measures size and pace together, and is zero in a large network. An a
 
 ## What each part gains
 
-`go test -v -run AnyPace ./internal/protocol/poll` asks a lone node in five networks, under a flood like the lab's: 40,000 a second from 64 changing addresses. Its application has time for 1,000 more than the honest queries. A node that *lags* withholds its budget. Nobody repeats a query, as in polls that end early. These are the worst shares at 20 rounds, which are a crowd's.
+`go test -v -run AnyPace ./internal/node/protocol/poll` asks a lone node in five networks, under a flood like the lab's: 40,000 a second from 64 changing addresses. Its application has time for 1,000 more than the honest queries. A node that *lags* withholds its budget. Nobody repeats a query, as in polls that end early. These are the worst shares at 20 rounds, which are a crowd's.
 
 | | Standing reply | Application | Lagging |
 |---|---|---|---|

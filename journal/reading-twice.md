@@ -113,6 +113,22 @@ Only the last was built. The others were weighed by arithmetic.
 
 A join takes the node 199 to 212 ms of CPU, for 183 to 195.
 
+The last runs were of 34368ae3, in turn with 9d205b9b on 18 idle cores: `starts -daemons 9 it=bin`, with seeds 917501 to 917503. Each figure is of 27 daemons. **Every share is within its must, 0.6 or for a heal 0.7, and no slowest start is slower.** Of the goals, only 5 s for a join among 24 or 600 prefixes is met.
+
+| Median (slowest) seconds, run by run | Prefixes | 0.8.2 | 34368ae3 | Medians' share |
+|---|---|---|---|---|
+| Join | 24 | 8.89 (9.5), 8.91 (9.5), 9.04 (9.5) | 4.43 (5.0), 4.34 (4.7), 4.38 (4.5) | 0.49 |
+| | 600 | 9.06 (9.5), 9.08 (9.8), 9.05 (9.8) | 4.69 (5.5), 4.46 (5.5), 4.70 (5.2) | 0.52 |
+| | 12,000 | 12.14 (13.2), 12.36 (13.5), 12.09 (12.9) | 6.39 (6.6), 6.40 (6.8), 6.35 (6.6) | 0.53 |
+| Restart | 24 | 7.76 (8.3), 7.56 (8.3), 7.61 (8.3) | 2.62 (2.8), 2.61 (3.3), 2.61 (2.9) | 0.34 |
+| | 600 | 7.62 (8.3), 7.56 (8.0), 7.61 (8.0) | 2.61 (2.8), 2.61 (2.9), 2.61 (2.9) | 0.34 |
+| | 12,000 | 7.61 (8.3), 7.83 (8.3), 7.82 (8.3) | 2.68 (2.9), 2.61 (2.8), 2.63 (2.8) | 0.34 |
+| Heal | 24 | 9.35 (9.9), 9.57 (10.9), 9.02 (10.1) | 4.41 (5.1), 4.62 (6.0), 4.60 (6.1) | 0.49 |
+| | 600 | 7.91 (8.5), 7.73 (8.8), 7.61 (8.7) | 4.07 (5.2), 4.00 (4.6), 4.19 (5.1) | 0.53 |
+| | 12,000 | 7.92 (8.6), 7.77 (9.0), 7.99 (8.8) | 3.97 (5.3), 3.95 (4.8), 3.91 (4.7) | 0.50 |
+
+Among 12,000 a join took the node 197 to 203 ms of CPU, for 186 to 196, and its waiter 11 for 92.
+
 ## One host that passed for growth
 
 Among 30 nodes, a copy of another's disk took over 20 s to serve on a third of the seeds. Its twin answers with its own key, so draws dropped that host, and each list brought it back. Twice was 4% of the sector, which was read again and again. Leaving out the hosts that were lately lost did not help, since only silent ones are. Now the same host twice in a row is one gain, and 20 seeds pass. **That is a guard, and not the rule:** two such hosts would still cost the wait of 30 s. Counting only a sector's net growth would end it, but must be measured against padded lists.

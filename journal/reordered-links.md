@@ -1,6 +1,6 @@
 # One rule for thin links, whether or not they reorder
 
-**None was found, and [the bug](bugs/reordered-thin-link-stays-full.md) stays open.** The one that was built is 50c98752, with its loads. [Two later designs](delay-steered-uplink.md) did end it, and lost elsewhere.
+**None was found, and [the bug](bugs/open/reordered-thin-link-stays-full.md) stays open.** The one that was built is 50c98752, with its loads. [Two later designs](delay-steered-uplink.md) did end it, and lost elsewhere.
 
 ## Problem
 
@@ -38,4 +38,4 @@ It saves the samples. But the node learns of a full queue a second late, and of 
 
 So the trials stay as they are.
 
-Seed 8 of `test/uplink` failed for [another open bug](bugs/short-uplink-collapses.md), on 128 kbit/s after an outage. It passes that test now, but only as the seeds were rerolled: of seeds 2, 3 and 8 to 11, seed 3 fails it. Of their 72 runs behind a queue of 1 s, four refused for 57 to 85 s.
+Seed 8 of `test/uplink` failed for [another open bug](bugs/open/short-uplink-collapses.md), on 128 kbit/s after an outage. It passes that test now, but only as the seeds were rerolled: of seeds 2, 3 and 8 to 11, seed 3 fails it. Of their 72 runs behind a queue of 1 s, four refused for 57 to 85 s.

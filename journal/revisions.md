@@ -2,7 +2,7 @@
 
 ## The problem
 
-A caller sets the reply red, gives that call up, and sets blue. Red must not take effect after blue. The daemon guessed whether red's caller was still there, from the state of its socket. From another host the hang-up can be lost or late, and the node then [signed red](bugs/resent-call-wins.md). A timed wait for the hang-up made that rarer, and bred two more bugs: [one](bugs/waiting-call-wins.md) and [two](bugs/change-waits-a-second.md). The caller knows which call came first, so it should say so.
+A caller sets the reply red, gives that call up, and sets blue. Red must not take effect after blue. The daemon guessed whether red's caller was still there, from the state of its socket. From another host the hang-up can be lost or late, and the node then [signed red](bugs/closed/resent-call-wins.md). A timed wait for the hang-up made that rarer, and bred two more bugs: [one](bugs/closed/waiting-call-wins.md) and [two](bugs/closed/change-waits-a-second.md). The caller knows which call came first, so it should say so.
 
 ## Options
 
@@ -35,7 +35,7 @@ The client's loop for stale revisions first stood outside its four tries after a
 
 ## Left
 
-A tunnel to the Unix socket makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one [could cost votes for 5 s](bugs/k40-late-take.md), until [it was refused beside a reply](last-change-chooses.md).
+A tunnel to the Unix socket makes a far caller look local, so nothing makes that caller send a revision. The Go client always does. `TakeQueries` has none: a late one [could cost votes for 5 s](bugs/closed/k40-late-take.md), until [it was refused beside a reply](last-change-chooses.md).
 
 ## A second reading
 

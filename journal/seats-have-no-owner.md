@@ -47,7 +47,7 @@ Three things went wrong on the way:
 
 ## The prototype's other failure
 
-`TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` failed on 2 of 12 seeds, for none before. Dealing was not the cause. The test loses 25% of 12,000 prefixes with crowds and poor links, where [nodes stop by chance](bugs/chance-stops-at-a-quarter.md), and any change in the use of random numbers picks other nodes. Of 900 seeds, 7 stopped in 0.8.2 and 6 in the prototype. Our first 900 had 17, which we took for a fault of ours. But of 2,400, 25 stopped just before this change and 21 just after it. So about one node in a hundred stops there, and each seeded test that demands full service at 24.5 to 25% fails now and then when the random numbers move. Only [a lower line](laps.md) ends that.
+`TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` failed on 2 of 12 seeds, for none before. Dealing was not the cause. The test loses 25% of 12,000 prefixes with crowds and poor links, where [nodes stop by chance](bugs/closed/chance-stops-at-a-quarter.md), and any change in the use of random numbers picks other nodes. Of 900 seeds, 7 stopped in 0.8.2 and 6 in the prototype. Our first 900 had 17, which we took for a fault of ours. But of 2,400, 25 stopped just before this change and 21 just after it. So about one node in a hundred stops there, and each seeded test that demands full service at 24.5 to 25% fails now and then when the random numbers move. Only [a lower line](laps.md) ends that.
 
 ## What it costs
 

@@ -2,14 +2,14 @@
 
 ## The problem
 
-A seeded test gives one result until a change moves its random numbers, and every change to the protocol does. [Earlier readings](bugs/k97-chance-or-seed.md) traced such failures and left them. So each change of this release failed a few tests of `internal/protocol/core` at random, and a real regression could pass for luck. At `-reseed 1000`, 5 of 408 failed.
+A seeded test gives one result until a change moves its random numbers, and every change to the protocol does. [Earlier readings](bugs/closed/k97-chance-or-seed.md) traced such failures and left them. So each change of this release failed a few tests of `internal/node/protocol/core` at random, and a real regression could pass for luck. At `-reseed 1000`, 5 of 408 failed.
 
 ## Method
 
 Each test ran in a process of its own, on seeds 1000, 2000 and so on. The 304 that take under 2 s ran on 9 seeds, the 59 under 6 s on 7, and the other 45 on 3. Most of those that failed then ran on 24 to 40 seeds, both here and in 0.8.2.
 
 ```
-go test ./internal/protocol/core -run '^TestName$' -reseed 1000
+go test ./internal/node/protocol/core -run '^TestName$' -reseed 1000
 ```
 
 ## The product's
@@ -52,8 +52,8 @@ Fixed, and new in this release. In a small network `status` showed the host's ot
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow`, two rounds a second | 10 of 85; 0 of 63 | **A change for the worse, on the safe side.** At 22% lost the table calls for 35 samples a second. A node keeps its highest requirement until that is a fifth too high, so one in eight refuses 40 for minutes. The manual allows that, and it is the price of no short spells |
 | `TestEveryHostOfACrowdInASmallNetworkIsSampledOften` | Its own seed | **A small change for the worse.** The rarest host has 0.086, 0.078 and 0.075 of an even part, for 0.097, 0.086 and 0.078, over 8 seeds each. Draws and challenges are the same, so dealing is the likely cause. It has since been [traced and mended](rarest-hosts.md). The test also ignored `-reseed` |
 | `TestRefusalQuotesACountUnderWhatItNeeds` | 4 of 22; 1 of 23 | **A small change for the worse, not traced.** Of 12 prefixes that are left, the lowest count of 15 cuts is 8.4 on average, for 9.1, and one was 3. No message quotes it, and its comment says that it can be off by half |
-| `TestSlotsFillInTimeAmongTheDead` | 1 of 30; 0 of 30 | [An open bug](bugs/dead-run-delays-a-neighbour.md) |
-| `TestNoFaultOfTheNetworkPutsAVoterOnStandby` | 0 of 25; 4 of 24 | [Already fixed](bugs/healed-cut-passes-for-router.md), and the test is unchanged |
+| `TestSlotsFillInTimeAmongTheDead` | 1 of 30; 0 of 30 | [An open bug](bugs/open/dead-run-delays-a-neighbour.md) |
+| `TestNoFaultOfTheNetworkPutsAVoterOnStandby` | 0 of 25; 4 of 24 | [Already fixed](bugs/closed/healed-cut-passes-for-router.md), and the test is unchanged |
 
 ## The tests'
 
@@ -73,10 +73,10 @@ Each case has more runs than may miss, so a case that always misses fails its te
 
 | Test | Failed: before; 0.8.2 | Cause | Runs, and misses allowed | The worst |
 |---|---|---|---|---|
-| `TestNodeInALossServesWithinAMinuteOfAShortFault` | 1 of 25; 1 of 24 | [An unlucky proof](bugs/slow-proof-in-a-loss.md) at 24% lost took 61 s | 24 for 16; 1 | 90 s, and a minute for each at 23% |
+| `TestNodeInALossServesWithinAMinuteOfAShortFault` | 1 of 25; 1 of 24 | [An unlucky proof](bugs/open/slow-proof-in-a-loss.md) at 24% lost took 61 s | 24 for 16; 1 | 90 s, and a minute for each at 23% |
 | `TestNodeInALossServesWithinAMinuteOfEveryFault` | 0 of 25; 0 of 24 | The same. On a later seed a node stopped again after 1.5 s, which now counts as a miss | 40 for 20; 1 | 90 s |
 | `TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom` | 1 of 40; 4 of 40 | The hold and a start under the floor leave 10 s for the proof. **One node was held a second time though its router had room,** and took 99 s. That was not traced | 15 for 5; 2 | 2 minutes |
-| `TestLossOfAQuarterIsServedThroughAndItsDrawsEndWithIt` | 1 of 9 | [One node in 100 stops](bugs/chance-stops-at-a-quarter.md) | 12 for 3; 2 | It serves within a minute of the loss's end |
+| `TestLossOfAQuarterIsServedThroughAndItsDrawsEndWithIt` | 1 of 9 | [One node in 100 stops](bugs/closed/chance-stops-at-a-quarter.md) | 12 for 3; 2 | It serves within a minute of the loss's end |
 | `TestLossOfAQuarterIsServedThroughAtShortSteps` | 0 of 25; 1 of 24 | The same | 12 for 4; 1 | The same |
 | `TestChallengesToLostCrowdsHoldBackNoDrawThatIsNeeded` | 1 of 9 | The same | 20 for 6; 2 | The same |
 | `TestUsualUserKeepsItsOwnMarginBesideOthers` | 1 of 9 | The same | 9 for 3; 1 | The same |
@@ -147,4 +147,100 @@ Milder breaks passed: no soundings in haste, no release from a hold after a dead
 
 The package took 1,081 s of CPU before. Four later runs took 1,077, 1,119, 1,167 and 1,309 s, on a machine whose load varied. They include this release's other new tests, and lack about 7 s that were added last. Twenty seeds of the whole would take over 6 core-hours, and were not run. The last four fresh seeds of the whole package failed 5, 4, 1 and no tests, and all but the one below were then treated. So more remain, and a fresh seed may well fail one.
 
-`TestACrowdThatLeavesSlowlyStopsNoNodeForAMinute` failed once in about 30 seeds, with a refusal of 69 s, and none of 15 in 0.8.2. That looks like [the open bug](bugs/slow-leaving-crowd-halts.md), and the test is unchanged.
+`TestACrowdThatLeavesSlowlyStopsNoNodeForAMinute` failed once in about 30 seeds, with a refusal of 69 s, and none of 15 in 0.8.2. That looks like [the open bug](bugs/open/slow-leaving-crowd-halts.md), and the test is unchanged.
+
+## Twenty fresh seeds
+
+Each test of `core` ran alone on `-reseed 941000`, `942000` and so on, on b7bb4994 and e3a04526. The rates are of the first 14 seeds, before any test was mended.
+
+### Wrong answers, now fixed
+
+| Test | Seeds failed | Cause |
+|---|---|---|
+| `TestNothingStaysWedgedAfterChaos` | 1 of 14 | **[A seat that had ended was dealt](bugs/closed/forgotten-user-deals-ended-seat.md)** |
+| `TestNetworkThatGrewDuringALongSplitIsLearntBeforeServing` | 2 of 14 | **[A woken node did not read the network first](bugs/closed/woken-node-skips-reading.md).** It looked like luck, with 16.1% for 15. But one node in four had it, and the mean of five hid them |
+
+Both were in 0.9.1. A rare failure is no sign of a harmless one: the worst had the lowest rate.
+
+### The product's, on the safe side
+
+| Test | Seeds failed | Cause | The test now |
+|---|---|---|---|
+| `TestAttackersClocksStopNoNode` | 5 of 14 | Slow witnesses counted as ahead, which voided the proofs. b3462877 had already mended it | Unchanged. It passes on those seeds and five more |
+| `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | 5 of 14 | At two rounds a second, [the required pace overshoots](bugs/open/pace-overshoots.md) when the laps begin. The other three cases never failed | That case is judged from 90 s into the laps, and a known bug's test has the start |
+| `TestAttackersWhoStateAHugeSizeStopNoNewcomer` | 4 of 14 | [A newcomer on a slow link believes them for seconds](bugs/open/huge-size-delays-a-start.md) | 3 of the 30 on a slow link may take up to a minute, for 30 s |
+| `TestOnePauseAtAnyTimeOfAStartLeavesNoGapsInTheDraws` | 3 of 14 | [A pause at one step of the first second of service](bugs/open/pause-at-first-service.md) | That second has a known bug's test |
+| `TestStartsInARunningNetworkTakeSeconds` | 5 of 14 | With two thirds of a disk of 12,000 dead, 4 of 90 restarts took 24 to 28 s, for 22. The median is 12, and the promise a minute. The tail was not traced | That case has 25 runs for 9, of which 4 may take up to 45 s |
+| `TestStartWithAWholeMemoryTakesSecondsAndOneView` | 3 of 14 | 3 of 70 heals sent up to 1,183 challenges, for 540. Soundings after an unlucky run are the likely cause | 24 runs for 10, of which 2 may cost up to four views |
+| `TestASizeThatWasCountedAmongTheDeadStopsANodeInACut` | 1 of 14 | One node of 84 had a low count, so the cut lay just under its line. It stopped after 68 s, for 60, and attackers had 13.8% | 12 runs for 6, of which one may take 2 minutes. Its samples since the cut must keep the 15% |
+| `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves` | 3 of 14 | [A halted node learns again](bugs/open/halted-node-relearns-again.md) | Unchanged |
+| `TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory` | 1 of 13 | [A noisy count raises the requirement](bugs/open/noisy-count-raises-size.md) | Unchanged |
+| `TestSecondsOfDroppedNewFlowsCostUnderAMinute` | 2 of 14 | [The fault passes for a full router](bugs/open/router-outlasts-loss.md#a-false-alarm) | Unchanged |
+| `TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds` | 1 of 14 | The same | Unchanged |
+| `TestServiceReturnsSoonOnce72PercentAreBack` | 1 of 14 | [A slow return](bugs/open/slow-return-among-many.md#recalling-the-dropped), of over 60 s among 2,000 | Unchanged |
+| `TestStandbyThatTheFloorCanJustSpareIsNeverSampled` | 1 of 13 | [69 samples of 432,000](bugs/open/idle-daemons.md#in-very-small-networks) | Unchanged |
+| `TestStandbyCausesNoRefusal` | 1 of 13 | [Half a second without a spare](bugs/open/idle-daemons.md#in-very-small-networks) | Unchanged |
+| `TestRoundsAreIndependentHoweverTheyAreAsked` | 4 of 14 | A run of missed rounds is [a jump in demand](bugs/open/k79-dependent-after-a-jump.md). Up to 155 of 80,000 seats came too soon, and said so. The mean is 11, for a limit of 40 | The same rate over 14,400 rounds, for 4,000. One of those seeds still fails |
+
+### The tests'
+
+| Test | Seeds failed | Cause | The test now |
+|---|---|---|---|
+| `TestLossIsBorneUnderAMapAndNoTenantStarves` | 8 of 14 | It took all tenants of a capped cloud for equally likely. By design those that have never answered share a tenth of the cap, so a young node missed 18 to 46 of 800 in 5 minutes. In the next 5 it misses 5 to 10, and chance gives 8 | It judges those later minutes, and allows 20, for 32 |
+| `TestSlowCallerIsRefusedWhereTradersCouldPassTheBound` | 5 of 13 | It wanted the refusal within a minute, but 2 points under its floor a node is pressed after 10 to 110 s. Until then there are no laps for traders to gain by, and 35 samples a second have their margin | It demands the refusal from the first step of the laps, and those within 3 minutes. It measures the margin until then |
+| `TestTradersStayUnderTheBound` | 1 of 13 | A node at its line served only part of the time, which the test allows. That left no full window, and a margin of NaN. Attackers had 11.4% | The attack then lasts twice as long, and all of it is judged |
+| `TestNodeRecallsThePrefixesThatItDroppedInASplit` | 1 of 14 | A node that served after 15 s had no need to ping them all | 5 runs for 3, of which one may lack them if it serves |
+| `TestNodeThatIsCutOffDrawsLessThanOneThatServes` | 3 of 14 | False hopes take one node in ten over 12 draws a second. The mean is 10.5 | The mean of 6 nodes |
+| `TestTheCapIsTheOneThatWasGivenWhateverTheFloor` | 1 of 14 | Too few samples | 15 minutes for 5 |
+| `TestAnswersOnABeatDoNotBunchInRounds` | 1 of 13 | The same | 12,000 rounds for 2,400 |
+| `TestNodeThatHasChokedDealsNoDrawTwice` | 1 of 14 | The same. Over 44 nodes the excess is 0.016, for a limit of 0.06, perhaps since the memory has dropped some of the lost | The mean of 4 nodes |
+| `TestSeatsOfARoundDoNotMeetAgainManyTurnsLater` | 1 of 14 | The same: 4 echoes in 30 runs, where the mean is 1 | 7 may come in 70 runs, for 3 in 30 |
+| `TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth` | 1 of 14 | The same: 5.3 ± 0.3% in its 30 s, for a limit of 5 | 2 minutes |
+| `TestShortSpellsOfServingAreFairButForChance` | 1 of 14 | Chance: one spell in over a thousand lay 4.0 standard errors out. We guessed that the test's variance was too low, but 400 spells spread by 0.99 of the exact one, and that spell fails either way | Unchanged |
+| `TestNodeThatStopsNearItsLineCanTakeOverAMinuteToServeInALossOf28Percent` | 1 of 14 | Its known bug did not show in 20 runs | Up to 100 |
+| `TestACrowdWhoseRestLeavesDuringAFreshStartStopsANodeUntilTheNext` | 1 of 14 | Nor this one in its single run | Up to 5 |
+
+### Do they still guard their rules?
+
+| Broken | The test that failed, at its own seed |
+|---|---|
+| The pace takes no account of traders | The slow caller |
+| A pace that is 15% higher | Two rounds a second |
+| A sixth of the peers are believed, for a third | The huge size |
+| A size that is 4% lower | The count among the dead |
+| Proven prefixes take all of a cap | The tenants |
+| 12.5 idle draws a second, for 10 | The node that is cut off |
+| Seats are not spread after a pause | One pause |
+| A start keeps only its last second's draws | The whole memory |
+| A round may take any part of an earlier one | The echoes |
+| No draws for missed rounds | Independent rounds |
+| Dropped prefixes are not recalled | The recall |
+
+A crawl at a quarter of the rate passed the test of starts, so that change was not shown to guard anything. Of the tests that only have more samples, three were tried.
+
+[A second reader](changed-tests/twenty-seeds.md) found nine of the tests weaker in some way. The two that bear on fairness then got the checks of their samples that the tables name.
+
+### The last six seeds
+
+955000 to 960000 ran after the mending, nearly all on ff73480e, and the quickest tests first. Time ran out after 1,993 of their 2,670 runs. So **325 of the 445 tests have had all 20 seeds,** and 435 at least 14. These runs failed, and no test was changed for them:
+
+| Test | Seed | Cause |
+|---|---|---|
+| `TestPeersTellANodeThatItWasFrozen` | 956000 | The product's, and [a known way to stale peers](bugs/open/frozen-machine-serves-stale.md). Where a fifth of the peers state no clock, one node of 120 dealt them for 9 s, for a limit of 6. The next took 5. Probably those and the attackers were by chance half of its witnesses |
+| `TestANodeThatKnowsOnlyHostsThatHaveLeftRefusesForAsLongAsAJoinTakes` | 958000 | The product's: [its known bug](bugs/open/crowd-in-same-prefixes-halts.md) lasted 23 s, for 20 |
+| `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves` | 958000 | The product's, as above, for 4 minutes |
+| `TestFirstRefusalsOfACutQuoteNoCount` | 957000 | The test's. A first count was 30 of 20. It allows two fifths too many, where the product says "half or more" |
+
+About 240 more runs then made that 327 tests. One more failed, and was not traced: on 956000, `TestAHaltedNodeAdvisesARightFloorOrNoneWheneverACrowdLeaves` ended with a census that still declined to advise, which is the safe side.
+
+### The other packages
+
+These ran on 0e2684d9. A whole package takes minutes, so **only `reach` had all 20 seeds.**
+
+| Package | Seeds, from 941000 | Failures |
+|---|---|---|
+| `reach`, the test of histories | 20 | Two. At 945000 no history came near the line, so the test now judges up to four more. At 949000 a newcomer just over its floor refused for 2 of 90 s, where 1 is allowed. That is the product's, and was not traced further |
+| `report/census` | 2 | `TestAFloodIsSignalled` at 941000 is the test's. Its flood brings 24 to 44 packets a second, and the signal is for over 25. One node of 22 had 24.2. The test is unchanged |
+| `test/uplink` | 1 | [Jumps of the delay passed for a full link](bugs/open/jumps-pass-for-a-full-link.md). That test then passed on 19 more seeds |
+| `test/node`, `test/files`, `test/overload` | 2 | None |
+| `test/independence`, `server` | 1 | None |

@@ -4,7 +4,7 @@ A step's challenges share a signature again, and no nonce leaks. In a small netw
 
 ## Problem
 
-The first tree [leaked nonces](bugs/nonce-leak.md), so dc743fb signed each challenge alone. That cost 3 to 6 µs a sample, and made a flood of challenges 2.4 times as dear. A study's prototype with hashed leaves gave 0.87 to 0.95 under the lab's flood and 0.55 under challenges. It found key agreement at every meeting dearer for samplers: 1.13 to 1.16, and 1.62 to 1.67. The library took 1.34 of 1accaed's time, and a Pull's padding was 6 of a voter's 173 GB a month.
+The first tree [leaked nonces](bugs/closed/nonce-leak.md), so dc743fb signed each challenge alone. That cost 3 to 6 µs a sample, and made a flood of challenges 2.4 times as dear. A study's prototype with hashed leaves gave 0.87 to 0.95 under the lab's flood and 0.55 under challenges. It found key agreement at every meeting dearer for samplers: 1.13 to 1.16, and 1.62 to 1.67. The library took 1.34 of 1accaed's time, and a Pull's padding was 6 of a voter's 173 GB a month.
 
 ## Where it stands
 
@@ -57,7 +57,7 @@ The sixth release checks a path longer than the token by a Ping. Such callers ar
 
 ## What could not go
 
-The Ping for an Answer without the token looked like code for the fifth release. But the sixth sends no token beside a service key of over 48 bytes, and a forger can claim such a key. To take those Answers would reopen the leak, and to refuse them would split such a network at its upgrade. So the Ping stays, in 71 lines. The table of [far peers](bugs/far-peer-without-token.md) went, and so did the flag Beg.
+The Ping for an Answer without the token looked like code for the fifth release. But the sixth sends no token beside a service key of over 48 bytes, and a forger can claim such a key. To take those Answers would reopen the leak, and to refuse them would split such a network at its upgrade. So the Ping stays, in 71 lines. The table of [far peers](bugs/closed/far-peer-without-token.md) went, and so did the flag Beg.
 
 ## Remembered keys
 
@@ -101,4 +101,4 @@ No forgery was found, for a caller or for someone on the path. [That of the vote
 - **No fuzzer reached a box.** That of the core has no real keys, and lends a packet a nonce where a brief Answer needs the token. `FuzzHandshake` now changes a Challenge and its Answer under each of the four proofs, and wants the true peer within 4 s, and a right key kept. It found nothing in 140,000 runs, nor did flipping two bits of every byte in turn.
 - **No test mixed the two forms in a flood.** Of seven checks that were removed in turn, only the one that keeps their trees apart went unnoticed. An Answer would outgrow its Challenge without it.
 
-An attacker can send an upgraded node 100 old challenges a second, and so make the sixth release check it by a Ping. On a poor link that [gave attackers 12.6%](bugs/nonce-leak.md#what-did-not-work). It was not run again, and ends with the upgrade.
+An attacker can send an upgraded node 100 old challenges a second, and so make the sixth release check it by a Ping. On a poor link that [gave attackers 12.6%](bugs/closed/nonce-leak.md#what-did-not-work). It was not run again, and ends with the upgrade.

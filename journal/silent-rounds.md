@@ -1,6 +1,6 @@
 # A mostly silent round is asked again, once
 
-It supersedes [silent-round-not-repeated](bugs/silent-round-not-repeated.md).
+It supersedes [silent-round-not-repeated](bugs/closed/silent-round-not-repeated.md).
 
 ## Problem
 
@@ -39,7 +39,7 @@ A second reader split 40 real daemons 16 to 24, at 10% loss one way. Until the r
 | Not if nobody has replied, which would lose a router's new mapping | 76% |
 | **Not if both hold** | 74% |
 
-A tester's record of 86 daemons then still lost 6 votes to one packet, 5 of them 4 to 9 s into a split. The fault was now the responder's. Its own pings were mostly lost, so it took its reply to be still in a queue, and ignored the repeat. It now does so only if no ping was prompt, or its link has been timed as thin (`TestARepeatIsAnsweredUnlessTheWholeReadingWasLate`). Without that second case, a voter on 128 kbit/s refused for 103 s after an outage in the worst of 42 runs, and so failed its test; with it, for 66 s. That tail is [an open bug](bugs/short-uplink-collapses.md), and so few runs do not show that the two differ.
+A tester's record of 86 daemons then still lost 6 votes to one packet, 5 of them 4 to 9 s into a split. The fault was now the responder's. Its own pings were mostly lost, so it took its reply to be still in a queue, and ignored the repeat. It now does so only if no ping was prompt, or its link has been timed as thin (`TestARepeatIsAnsweredUnlessTheWholeReadingWasLate`). Without that second case, a voter on 128 kbit/s refused for 103 s after an outage in the worst of 42 runs, and so failed its test; with it, for 66 s. That tail is [an open bug](bugs/open/short-uplink-collapses.md), and so few runs do not show that the two differ.
 
 Both halves now ask [the gauge](queue-or-split.md).
 

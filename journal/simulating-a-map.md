@@ -26,3 +26,18 @@ Every promise held in both. The attackers' prefixes lie at random in the map, so
 ## What failed
 
 We twice ran 50,000 nodes on the idle cycles of a busy machine. Workers wait for each other at each step, so one that is kept from its core holds up all. Both runs also sat at their limits on memory, 54 and 75 GiB, where the collector runs without rest. They made 152 simulated seconds in 15 minutes without the map, and 34 in 12 with it, and were given up. Such a run needs the whole machine.
+
+## 50,000 nodes on cores of their own
+
+Both runs had 18 cores to themselves, and fresh seeds.
+
+| | Commit; seed | `--memory` | Outcome |
+|---|---|---|---|
+| Without the map | ed6c646b; 941001 | 85 | Every promise held. 36 minutes, and 79 GiB at the peak |
+| With it | 1a2b598d; 941002 | 92 | **No verdict.** It was given up at 424 of its 600 s, after 51 minutes |
+
+The run with the map went through the launch, the restarts and the split. In the heal's first 4 s it grew to 95 GiB, the collector ran without rest, and a simulated second took 99 real ones. **The lab had put it at 61 GiB, so its estimate misses the heal's peak,** and it still accepts a run that can't fit. We did not profile that heap. All nodes then prove their reach and [read a renewal's lists](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud) at once, and each list draws a flood, so letters on their way are the first suspect. An interrupted run writes no report, so its first 424 s were not judged either.
+
+**So the largest run under the real map that has a verdict is still that of 8,000 nodes.** The next try should have the whole machine and `--memory 120`.
+
+The map about doubles a run's CPU. In a profile of the first steady seconds, 10% was `Quota.Excess`, 8% the lookups in Go maps, which are probably its own, and 8% the map's program. `Excess` adds up every prefix again whenever a capped provider has changed, and a daemon pays that too. Keeping the sum by provider should end it.

@@ -2,7 +2,7 @@
 
 ## The question
 
-On [1,000 hosts](thousand-hosts.md), 22 nodes on sound hosts fell under 80 samples a second. Those that we looked up had clients that call `Sample`. No wait was traced. [One cause](bugs/k17-slow-callers.md) was later staged on one machine, with busy loops for the rest of a host's work, and mended. That mend has never run on real hosts.
+On [1,000 hosts](thousand-hosts.md), 22 nodes on sound hosts fell under 80 samples a second. Those that we looked up had clients that call `Sample`. No wait was traced. [One cause](bugs/closed/k17-slow-callers.md) was later staged on one machine, with busy loops for the rest of a host's work, and mended. That mend has never run on real hosts.
 
 **Does a one-core host whose traffic crosses a real network keep every call in time, and if not, where does the call wait?**
 

@@ -84,7 +84,7 @@ Every run served 80 samples a second at each node, with none stale or unverified
 
 ## A round in the library
 
-`go test -run '^$' -bench '^BenchmarkSample$' -benchtime 500ms .` is a tight loop with warm caches. Times are in µs.
+`go test -run '^$' -bench '^BenchmarkSample$' -benchtime 500ms ./test/node` is a tight loop with warm caches. Times are in µs.
 
 | Peers | `first-working` | 32aaefc |
 |---|---|---|

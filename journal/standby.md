@@ -22,7 +22,7 @@ Whether to be on standby is the node's own decision: by a call, or because it ha
 
 ## Results
 
-`go test -v -run 'CannotVote|Standby|Withdrawn' ./internal/protocol/core`, on simulated cores.
+`go test -v -run 'CannotVote|Standby|Withdrawn' ./internal/node/protocol/core`, on simulated cores.
 
 | Case | Before | Now |
 |---|---|---|

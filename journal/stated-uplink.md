@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [meter](timed-uplink.md) guesses a fact that the operator knows: how fast the link is. It had 1,238 lines and 39 bug files, and each mend bred another. The slow trials timed links that reorder packets, and [paused the votes of far and lossy links with room](bugs/lossy-far-link-pauses-votes.md). Five more open bugs came from not knowing the rate in time, or exactly.
+The [meter](timed-uplink.md) guesses a fact that the operator knows: how fast the link is. It had 1,238 lines and 39 bug files, and each mend bred another. The slow trials timed links that reorder packets, and [paused the votes of far and lossy links with room](bugs/closed/lossy-far-link-pauses-votes.md). Five more open bugs came from not knowing the rate in time, or exactly.
 
 ## The options
 
@@ -43,11 +43,11 @@ It has two prices. **A link that is too thin and reorders packets now needs the 
 
 | Open bug | Unset | Stated |
 |---|---|---|
-| [k62-leap-halts](bugs/k62-leap-halts.md) | Samples stop for a while | No refusal, at 120 or 400 queries a second |
-| [reordered-thin-link-stays-full](bugs/reordered-thin-link-stays-full.md) | No votes, in eight voters of eight | 31 a second, also in the first 10 s |
-| [full-link-sheds-answers](bugs/full-link-sheds-answers.md) | About 5,000 of 6,000 answered | All |
-| [pulses-fill-uplink](bugs/pulses-fill-uplink.md) | 92 to 100% of the votes | 100% behind six shapers, from the first pulse |
-| [short-uplink-collapses](bugs/short-uplink-collapses.md) | 70 to 89% of what fits | 89%: **not ended** |
+| [k62-leap-halts](bugs/open/k62-leap-halts.md) | Samples stop for a while | No refusal, at 120 or 400 queries a second |
+| [reordered-thin-link-stays-full](bugs/open/reordered-thin-link-stays-full.md) | No votes, in eight voters of eight | 31 a second, also in the first 10 s |
+| [full-link-sheds-answers](bugs/open/full-link-sheds-answers.md) | About 5,000 of 6,000 answered | All |
+| [pulses-fill-uplink](bugs/open/pulses-fill-uplink.md) | 92 to 100% of the votes | 100% behind six shapers, from the first pulse |
+| [short-uplink-collapses](bugs/open/short-uplink-collapses.md) | 70 to 89% of what fits | 89%: **not ended** |
 | On 128 kbit/s after an outage | Refuses for 13 to 19 s, and a minute in one run of thirty | 8 to 14 s in 16 runs |
 
 All five stay open for a node without the setting.

@@ -10,10 +10,10 @@ Each rule had come from a bug, and five were still open. *Met* is the peers in 2
 
 | Bug | At dc743fb | Now |
 |---|---|---|
-| [Two unnamed pollers](bugs/k9-unnamed-pollers.md), and [two scripts outside a container](bugs/container-callers-are-one.md) | Met 0.77 to 0.84 | 0.997 to 1.000 |
-| [Half of the polls given up](bugs/given-up-polls-count.md) | Met 0.85 | 1.001 |
-| [`WhenDue`, with a stall at every eighth round](bugs/whendue-slow-reader.md) | 3.7% more shared than by chance | 0.2% |
-| [`EachVote` behind the Go client, with stalls](bugs/each-vote-client-repeats.md) | Met 0.979 | 0.990 to 1.008 |
+| [Two unnamed pollers](bugs/closed/k9-unnamed-pollers.md), and [two scripts outside a container](bugs/closed/container-callers-are-one.md) | Met 0.77 to 0.84 | 0.997 to 1.000 |
+| [Half of the polls given up](bugs/closed/given-up-polls-count.md) | Met 0.85 | 1.001 |
+| [`WhenDue`, with a stall at every eighth round](bugs/closed/whendue-slow-reader.md) | 3.7% more shared than by chance | 0.2% |
+| [`EachVote` behind the Go client, with stalls](bugs/closed/each-vote-client-repeats.md) | Met 0.979 | 0.990 to 1.008 |
 
 The first three could not be mended within 20 draws a second. Once draws follow demand, a doubt can be paid for with draws, and needs no guess.
 
@@ -39,7 +39,7 @@ The commands have no name unless they are given one. With the Go client's random
 
 ## Misses
 
-A round that is known to be lost is reported as a number, and prolongs all of its user's rests alike. No seat comes sooner for it, so a peer [gains nothing by being late](bugs/late-peers-dealt-again.md). To report one too many costs only draws, so every doubtful case is reported: a call that fails on its way, or a round that was asked for when a stream ended.
+A round that is known to be lost is reported as a number, and prolongs all of its user's rests alike. No seat comes sooner for it, so a peer [gains nothing by being late](bugs/closed/late-peers-dealt-again.md). To report one too many costs only draws, so every doubtful case is reported: a call that fails on its way, or a round that was asked for when a stream ended.
 
 A paced pipe keeps its frames of 32 bytes for each round, whose content is no longer read. So clients and daemons of the two releases work together.
 
@@ -63,7 +63,7 @@ A range also covers 750 peers. Two exact rules were not built:
 
 `due_misses.go` applies the second only for a minute after a miss, by reporting more misses than there are, so the core knows nothing of it. For the first stall in a minute the old rule stays: held rounds are used if at most three were missed, and now say `TooSoon`. The last row is the worst case for that. The reader that takes 600 ms a round gets 1.66 rounds a second, where dc743fb gave it 0.71.
 
-    go test . ./test/independence -v -run 'OfWhenDue|Anonymous|GivesUpHalf'
+    go test ./test/node ./test/independence -v -run 'OfWhenDue|Anonymous|GivesUpHalf'
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`status` called a node reachable or unreachable, and was wrong in four open bugs: [a lossy link](bugs/lossy-probe-clears-closed-home.md), [a patient liar](bugs/patient-liar-opens-closed-home.md) and [a forgetful contact](bugs/forgetful-contact-passes-for-stranger.md) had closed homes called reachable, and [an open one](bugs/open-port-never-confirmed.md) was called unreachable. Each earlier fix had added a test with extra sockets: the probe, its second stage, and the summons. They decided only that word. Whether a node announces itself never depended on them.
+`status` called a node reachable or unreachable, and was wrong in four open bugs: [a lossy link](bugs/closed/lossy-probe-clears-closed-home.md), [a patient liar](bugs/open/patient-liar-opens-closed-home.md) and [a forgetful contact](bugs/open/forgetful-contact-passes-for-stranger.md) had closed homes called reachable, and [an open one](bugs/closed/open-port-never-confirmed.md) was called unreachable. Each earlier fix had added a test with extra sockets: the probe, its second stage, and the summons. They decided only that word. Whether a node announces itself never depended on them.
 
 No passive rule can be right. A contact can hold its hole open with packets that expire in the router, and so be forgotten by the node and not by the router. Attackers in a tenth of the prefixes can hold as many holes as they like, so no count of strangers helps. In a small network an open port and a router that filters by address get the same packets.
 
@@ -48,14 +48,14 @@ The flag Unmet is still sent, since a young node of 0.8 waits for it. Peers stil
 
 ## Results
 
-The testers' scripts ran on real daemons, with [a stand-in for the old word](finds/old-word.py). It takes the most hopeful report, that peers sample the node and nothing is amiss, for "reachable", which is stricter than the old verdict was.
+The testers' scripts ran on real daemons, with a stand-in for the old word (`journal/finds/old-word.py` at eae55c50). It takes the most hopeful report, that peers sample the node and nothing is amiss, for "reachable", which is stricter than the old verdict was.
 
 | Case | Result |
 |---|---|
 | A port closed or carried elsewhere among 3,500 prefixes, a mapped port behind a firewall, a firewalled host, and restarts behind closed routers | Each was told what to open, at the script's first reading |
 | A late forward among 1,100 prefixes | Noticed in 1 to 4 s |
 | Homes of eight kinds under faults | None of 24 recoveries was late |
-| [Liars' holes, and a lossy router that filters by address](finds/true-statements.py) | The first home was told after 68 s. None of 398 readings was false. Neither is warned from then on, and only the reminder names the port |
+| Liars' holes, and a lossy router that filters by address (`journal/finds/true-statements.py` at eae55c50) | The first home was told after 68 s. None of 398 readings was false. Neither is warned from then on, and only the reminder names the port |
 | Every peer's firewall drops its knocks | All of 20 sampled the open home 12 s after its port was forwarded. On 0.8.2 none had in 140 s |
 | Homes of 0.8.2 among new peers | The two open ones said reachable, and the closed one unreachable |
 | A neighbour holds the node's port | The stand-in fails the script: the node is sampled at its detour, which no stranger can enter. `status` says only that it is sampled, which is true |

@@ -48,7 +48,7 @@ A node deals a peer with 3.5 s left, and the stock and the application must shar
 | No stock without a look-ahead | It keeps all 3.5 s, but such a reader loses rounds to any stall |
 | **Hold a round for 2 s at most** | It leaves 1.5 s, which the manual's example allows for a dial. Nothing changes from an `Ahead` of 1 s up |
 
-So a reader with no look-ahead now outlasts a stall of 1.25 to 2 s. The row above with stops of 2.4 s was measured before this, and no longer holds for it. `TestTheStockLeavesTimeToDial` has the rule. [A trial of the stock's dating](bugs/stale-by-another-key.md#the-stock-was-not-the-cause) found no stale peer.
+So a reader with no look-ahead now outlasts a stall of 1.25 to 2 s. The row above with stops of 2.4 s was measured before this, and no longer holds for it. `TestTheStockLeavesTimeToDial` has the rule. [A trial of the stock's dating](bugs/closed/stale-by-another-key.md#the-stock-was-not-the-cause) found no stale peer.
 
 ## What it costs
 

@@ -4,7 +4,7 @@ A voter now measures how many bytes a second its link carries, and counts what i
 
 ## Problem
 
-The last rule [proved a link full](bugs/false-proof-of-overflow.md) by a score, and then steered a rate of replies by delay, with cuts, ceilings and five speeds of growth. Pulses had a mechanism of their own. Once a proof stood, any delay cut the rate, whoever had caused it. So a false proof, or a true one that lingered, cost most of the votes.
+The last rule [proved a link full](bugs/closed/false-proof-of-overflow.md) by a score, and then steered a rate of replies by delay, with cuts, ceilings and five speeds of growth. Pulses had a mechanism of their own. Once a proof stood, any delay cut the rate, whoever had caused it. So a false proof, or a true one that lingered, cost most of the votes.
 
 A prototype that was told the link's rate, and kept a queue of its own reckoning, did well in nearly every case: 100% for 75% under pulses, 99% for 56% on a busy link, and 95 to 97% on thin ones. But any default for that setting loses votes that arrive today. So we kept its queue, and looked for a way to measure the rate.
 
@@ -32,7 +32,7 @@ Two pings that leave together, with a burst between them, part by the time that 
 | 0.65 Mbit/s, 100 ms to 4 s | 91, 96 | **88, 92** |
 | 0.92 Mbit/s, 1 s | 89, 93 | 93, 94 |
 | A link with 70% of what a voter needs | 82, 86 | 78, 85 |
-| [Reordering before the queue](bugs/reordering-hides-a-full-link.md) | 0 | **0** |
+| [Reordering before the queue](bugs/closed/reordering-hides-a-full-link.md) | 0 | **0** |
 | A shaper that saves 100 ms, a queue of 1 s; means, the old of 8 seeds: thin; flooded; pulses | 97; 100; 98 | **94; 99; 96** |
 | One that saves 1 s (the new on seeds 1 to 20) | 48; 28; 77 | 96; 98; 94 |
 | `TestVotersOnNarrowLinks`, six runs: the thin link, which has room for 60% | 55 to 59 | 58 to 60 |

@@ -71,10 +71,26 @@ The margins are those of a caller that is dealt each seat equally often, as at 4
 
 **The product is A, and so misses the aim from about 4,000 prefixes on.** Under B a network of 12,000 bears 24%, about what it did before laps. Traders who hold a tenth at each moment and trade a tenth a minute hold a quarter of the network in 15 minutes, unless they take the same prefixes back, and then 11 or 12%. The threat model counts those under the floor. A network that fears them can set its floor to 87%.
 
+## Within the counted tenth
+
+All the traders above hold a tenth at each moment, and so more in 15 minutes. Those whom the promise covers have a tenth in all. So each spare prefix is one that they do not hold meanwhile, and they must take the same ones back. A prefix has one turn in a lap, and at best all of theirs get it, which is what they have without trading.
+
+These trade a tenth of their prefixes a minute, at the starts of laps, and give each up as soon as it has answered. The cells are the mean and worst window in percent, and the least margin, of three nodes for 11 minutes at 28.8% lost (288ed7a9, seed 142001). All rounds were served.
+
+| Spare, of their tenth | 2,000 prefixes | 6,000 | 12,000 |
+|---|---|---|---|
+| None, and no trades | 13.98, 14.19; 29 | 13.98, 14.20; 17 | 13.98, 14.19; 12.7 |
+| 1% | 13.97, 14.15; 30 | 13.98, 14.22; 17 | 13.95, 14.20; 12.6 |
+| 3% | 13.87, 14.07; 33 | 13.93, 14.26; 18 | 13.95, 14.25; 13.1 |
+| 6% | 13.46, 13.70; 47 | 13.80, 14.05; 21 | 13.90, 14.26; 14.1 |
+| 9% | 13.07, 13.31; 59 | 13.46, 13.68; 28 | 13.86, 14.20; 14.3 |
+
+**They gain nothing.** With 12% spare, their absence halted the one node that we ran among 12,000. The margin takes its deviation from the honest prefixes' counts, so it leaves out any noise that trades add. The worst windows show little of that. `TestTradersStayUnderTheBound` has two of these cases.
+
 ## Repeating this
 
 ```sh
-go test ./internal/protocol/core -run LapsTrading -v -laps 3 -sweep.seed 75001 \
-  -laps.sizes 2000,12000 -laps.depths 28.8,29.4 -laps.traders sharpest   # also none, patient, hasty, hoarding, free
+go test ./internal/node/protocol/core -run LapsTrading -v -laps 3 -sweep.seed 75001 \
+  -laps.sizes 2000,12000 -laps.depths 28.8,29.4 -laps.traders sharpest   # also none, patient, hasty, hoarding, free, spare3
 git checkout 2fd4b495 && cd bench && go run ./cmd/traders   # also -gap 26, -keep 27, -size 2000 -draws 40
 ```

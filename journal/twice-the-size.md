@@ -24,7 +24,7 @@ Every promise held in both, and nothing was changed for them.
 
 ## What they show
 
-- **Evenness inside a prefix is what wears thin with size.** The largest crowds double, and a prefix's samples grow by only a third. So the longest wait came within 21 s of the promise, and a longer run might [starve a node](bugs/k15-crowd.md).
+- **Evenness inside a prefix is what wears thin with size.** The largest crowds double, and a prefix's samples grow by only a third. So the longest wait came within 21 s of the promise, and a longer run might [starve a node](bugs/open/k15-crowd.md).
 - **A fast caller adds 4 s to each start,** since the first view waits for enough seats.
 - **The heap's peak sets the size.** At 20 rounds it was twice the steady heap, with what was made during that collection. We took 50,000 for want of time. By that peak about 70,000 would fit in 125 GiB, or more with a tighter `--memory`.
 - [The estimate](simulator-speed.md#memory-again) of 102 GiB for 100,000 nodes was right: the heap reached 104, under `--memory 114`.

@@ -8,7 +8,7 @@ Polls overlap, so a schedule ends with a poll or two still open. Their rounds ha
 
 ## The choice
 
-When a schedule ends, the seats of its unseen rounds are due again, scattered like new seatings. A round that the reader has [begun to wait for](bugs/late-peers-dealt-again.md) counts as seen.
+When a schedule ends, the seats of its unseen rounds are due again, scattered like new seatings. A round that the reader has [begun to wait for](bugs/closed/late-peers-dealt-again.md) counts as seen.
 
 | Two results a schedule, 1,000 peers | Peers met in 20 rounds |
 |---|---|
@@ -22,4 +22,4 @@ Restoring a copy of the whole hand was not built. It would copy 3 KB for each po
 
 ## What is left
 
-The daemon can't take back a result that it has written and its client has not read. Polls that a caller [gives up while it waits](bugs/given-up-polls-count.md) are not taken back either.
+The daemon can't take back a result that it has written and its client has not read. Polls that a caller [gives up while it waits](bugs/closed/given-up-polls-count.md) are not taken back either.

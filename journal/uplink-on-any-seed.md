@@ -24,7 +24,7 @@ The table has the runs that failed, of those made.
 2. **An overdrawn node went on answering unproven challenges,** so its queue stood for 12 s, and samples stopped. Those now get a cookie first. The first mend alone left 3 of 16.
 3. **A trial gathered twice what the queue held,** and a lost reply's repeat often met the next trial. On a link with room that has dropped part of a burst, a trial now ends once it has its burst, as on a limited link. The mean share was 99.0%. Deleting the slow trials made it 99.4%, and this 99.7%.
 4. **One late or lost volley passed for an overdrawn link.** It now takes two, which delays that guard by a trial's pause.
-5. **The trials' pings took a third of a very thin link.** They now get a sixth, as [an earlier attempt](bugs/short-uplink-collapses.md) suggested. That binds only under about 40 kB/s.
+5. **The trials' pings took a third of a very thin link.** They now get a sixth, as [an earlier attempt](bugs/open/short-uplink-collapses.md) suggested. That binds only under about 40 kB/s.
 
 ## Three cases that are judged by several runs
 
@@ -38,4 +38,4 @@ The two sweeps of a swinging delay had 16 periods each, so as to meet the slow t
 
 ## What is left
 
-The whole package passed on seeds 1, 4, 5 and 7. Seeds 2, 3 and 6 each failed one test, which was then changed as above. **Seed 8 still fails:** on 128 kbit/s with a queue of 1 s, one run of six refused for all of its two minutes. That is the product's fault, and [a known one](bugs/short-uplink-collapses.md), so the bound stays. With a stated rate, none of 16 runs took over 14 s. Cases that fail on under a tenth of the seeds may not have shown.
+The whole package passed on seeds 1, 4, 5 and 7. Seeds 2, 3 and 6 each failed one test, which was then changed as above. **Seed 8 still fails:** on 128 kbit/s with a queue of 1 s, one run of six refused for all of its two minutes. That is the product's fault, and [a known one](bugs/open/short-uplink-collapses.md), so the bound stays. With a stated rate, none of 16 runs took over 14 s. Cases that fail on under a tenth of the seeds may not have shown.

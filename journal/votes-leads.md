@@ -24,7 +24,7 @@ A review called it harmless, and another reader tried to refute that among 16 re
 
 - **Late polls and lost capacity on a full core** (K74, K75). [Over ten designs](full-core.md#a-third-reading) have been measured, 7b9f35ea among them. The daemon waits for the core, so a poll can end on time only by ending early, which costs votes. No new one was tried.
 - **Fast paces** (K84). The flooded node on 6 Mbit/s now gives every vote. A node whose every step is late still gives a crowd only its prefix's quotas, and where no drawn peer polls, the quotas stay low. In both the honest callers send just what a flood from their addresses would, so a rule that served them would serve that too.
-- **Floods of challenges** (K32). A forged first request is the same packet as an honest one. [Only a flood from few addresses](bugs/unproven-flood-fills-uplink.md) can be dropped first, and only once it has been read.
+- **Floods of challenges** (K32). A forged first request is the same packet as an honest one. [Only a flood from few addresses](bugs/closed/unproven-flood-fills-uplink.md) can be dropped first, and only once it has been read.
 
 ### None of them breaks a promise
 

@@ -31,6 +31,6 @@ Each was switched off in turn, in a copy, and the tests in virtual time were run
 | A ration of polls | 12 slow hosts at four times their limit: good polls | 52, 25 |
 | The brake | A node that is short of CPU: good polls | 913, 44 |
 
-These runs have no real busy core, where spacing [once cost votes](bugs/spacing-holds-challenges.md).
+These runs have no real busy core, where spacing [once cost votes](bugs/closed/spacing-holds-challenges.md).
 
 `TestAMinuteAfterAnyPassingFaultAVoterGetsAndGivesItsVotes` tries eight kinds of fault, with seeded lengths, paces, timeouts and round trips. It wants 99% of the votes each way. A first version compared with the time before the fault, and passed on the old code, whose fast voters had lost half of their votes by then with no fault at all.

@@ -8,7 +8,7 @@ waking: leaving the idle state, the Go scheduler, and caches that have gone cold
 
 ## Method
 
-`GOMAXPROCS=1 go test -run '^$' -bench Processes .` starts 150 processes on loopback, one node each, serving four rounds of
+`GOMAXPROCS=1 go test -run '^$' -bench Processes ./test/node` starts 150 processes on loopback, one node each, serving four rounds of
 20 a second. Each reads its own CPU time, kernel included, over 20 s after 25 s of warm-up. The four variants ran side by
 side, three times, on a 32-vCPU Xeon virtual machine that other work kept at a load average of 48 to 60. The standard
 library's Ed25519 took 30–35 µs to sign and 64–93 µs to verify there a few minutes later. Trust the ratios more than the

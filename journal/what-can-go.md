@@ -20,7 +20,7 @@ A program type-checked the main module, `libp2p`, `geth`, `bench` and both examp
 
 ## What could go
 
-Lines are counted from the files and functions that would go, plus an estimate of their hooks, less an estimate of the new rule. They may be a quarter out. "Off" means that the mechanism was switched off in ce724371 **with nothing in its place**, and that the tests of its own files were run once. So it shows what the mechanism buys, and not what the new rule would give. No new rule below has been built. [finds/switches.patch](finds/switches.patch) has the switches.
+Lines are counted from the files and functions that would go, plus an estimate of their hooks, less an estimate of the new rule. They may be a quarter out. "Off" means that the mechanism was switched off in ce724371 **with nothing in its place**, and that the tests of its own files were run once. So it shows what the mechanism buys, and not what the new rule would give. No new rule below had been built when this was written. `journal/finds/switches.patch` at eae55c50 has the switches.
 
 ### First: small losses, and no bearing on fairness
 
@@ -95,7 +95,51 @@ The first two lists come to about 2,700 lines, and about 3,280 are wanted. **So 
 
 ## What was then done
 
-Each verdict is under the number of its row.
+The product is the Go files of the root, `client`, `server`, `cmd/peersample`, `internal` and `libp2p`, without tests. Comments and blank lines count:
+
+    git ls-files ':(glob)*.go' client server cmd/peersample internal libp2p | grep '\.go$' | grep -v _test.go | xargs cat | wc -l
+
+| | Lines |
+|---|---|
+| 0.8.2 (9d205b9b) | 48,734 |
+| 0.9.1 (eae55c50) | 50,167 |
+| 0.9.2 | 50,452 |
+| The target | 47,000 |
+
+**The target was missed.** The cuts below are real, but the same releases added more than they took away. What is left keeps a promise, is documented, or beat the simpler rule when that was built.
+
+| | Mechanism | Verdict | Commit, and the reason or cost |
+|---|---|---|---|
+| 1 | Past changes of keys | Not built | Every simpler rule lets a late node trust a replaced key, or halts it |
+| 2 | Detours | Done | 6f6d926f, 112 lines. A moved home must restart its router |
+| 3 | Deserted providers | Done | 3c349dd6. [Their living count for 83 to 95%](crowds-that-leave.md) for up to 45 minutes |
+| 4 | A router's roll call | Done | 65ae232c, 104 lines. The operator must act on `status` |
+| 5 | Understudies | Built, and kept out | No commit is on record. 2 of 16 nodes sampled the voter |
+| 6 | Undoing on the disk | Done | b1a7ede6, 62 lines |
+| 7 | Each client's share of the ration | Built, and kept out | 52acd273, undone by b82f3a21. It saved 65 lines, and cost a tenth of the polls |
+| 8 | A newcomer's guess | Done | 3c349dd6 and f8e0171a, at no cost |
+| 9 | Several pollers | Not built | The manual promises it |
+| 10 | The file from flags | Not built | Daemons with one file for all settings would not start |
+| 11 | A far caller's turn | Done | 7d62364a, 46 lines |
+| 12 | Reused answers | Not built | 35 lines spare nameless callers 90 challenges a second |
+| 13 | The share that attests | Done | 33e4c064, 7 lines |
+| 14 | Hearings | Done, but for drawing sounded prefixes | 70f98fa3. Homes do as well or better |
+| 15 | Comparing censuses | Not built | Half would come back as a call |
+| 16 | Knocks | Only switched off | No closed home of a small network could be told so |
+| 17 | Marks | Not built | Both [earlier runs without them](great-crowds.md) starved a node |
+| 18 | One fetch at a time | Built, and kept out | b4d174be, undone by 92817116. Blocks reach a thin link after 18 s, for 0.3 |
+| 19 | Shares of abandoned places | Done | ce1b4757, 91 lines. [A voter withstands 80 hasty processes](cheaper-votes.md#two-cuts), for 300. [Two counts are left](layout.md#logic-that-stood-twice), of different things |
+| 20 | Signs that a crowd has left | Done, by another rule | 3c349dd6. [A crowd must empty 5% of the prefixes to show](crowds-that-leave.md), for 3% |
+| 21 | Bounds on hidden prefixes | Not built | [The simple rule advises too low a floor](crowds-that-leave.md#the-census) on a lossy link |
+| 22 | The uplink's trials | Built, and kept out | 53374763, a meter that goes by delay. It saved 320 lines, and failed 15 cases, for 4. With only a stated rate, a thin link fails by default |
+| 23 | The census's page | Not built | A documented flag would go |
+| 24 | Announced changes of unit | Not built | Nodes would refuse until they have the new file |
+| 25 | Guessed ports | Not built | Some forwarded homes would not be sampled by default |
+| 26 | Watching an unpaced reader | Not built | A slow reader would get old votes |
+| 27 | JSON by hand | Not built | Ten times the CPU of a large call |
+| 28 | The guess of a batch's size | Built, and kept out | Only in the tests' model. [Each of three rules](cheaper-loop.md#without-the-guess-of-a-batchs-size) cost some program over 80% of its votes |
+
+The details are under the number of the row.
 
 ### 2. Detours: gone
 
@@ -119,7 +163,7 @@ A visit now always needs its receipt, which 0.8.2 and all later releases give. N
 
 A voter at home that fell short called 64 earlier winners, and went on standby for an hour to a day if they answered while its draws did not. That guessed the size of its router's table. **Now `status` names the router's rule, and standby for whoever can't set it.**
 
-| Behind 4,096 entries, by [the earlier runs on daemons](bugs/k55-small-router.md) | Rounds served | Its votes |
+| Behind 4,096 entries, by [the earlier runs on daemons](bugs/open/k55-small-router.md) | Rounds served | Its votes |
 |---|---|---|
 | Without the roll call, if the operator does nothing | 68% | Given while the table has room |
 | With it, or on `standby` | All, after a halt of 27 to 45 s | Hardly asked for |
@@ -140,7 +184,7 @@ So an operator who ignores `status` loses a third of the rounds. But the roll ca
 | The disk takes over 4 s | Not in force. Undone at once, unless a rename stalls | Not in force. Undone when the disk has finished, and has made one more save |
 | A rename stalls for a minute | The verdict waits for it | The verdict comes after 4 s |
 
-What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/publish-slow-disk.md).
+What is lost is a window: a node that is killed after its slow disk has finished the first write, and before the second, starts with a file that its publisher signed and gave it, but was told had failed. The other way round, to apply and then save, would have taken 30 lines fewer still. But then [the whole network takes a file whose publication has failed](bugs/closed/publish-slow-disk.md).
 
 ### 7. Each client's share of the ration: kept
 

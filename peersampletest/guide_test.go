@@ -101,7 +101,7 @@ func TestLongLie(t *testing.T) {
 
 func TestNeitherTheDaemonNorTheLibraryLinksTheLab(t *testing.T) {
 	output, passed := shell(t, "..", "go list -deps . ./client ./server ./cmd/peersample")
-	if linked := regexp.MustCompile(`(?m)^testing(/.*)?$|peersample/(lab|peersampletest|internal/memnet)\b.*`).FindAllString(output, -1); !passed || linked != nil {
+	if linked := regexp.MustCompile(`(?m)^testing(/.*)?$|peersample/(lab|peersampletest|internal/testnet)\b.*`).FindAllString(output, -1); !passed || linked != nil {
 		t.Errorf("they link %v:\n%s", linked, output)
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // mostLateSleeps tells a loop that ignores the end of its context, which would stop virtual time for ever.

@@ -4,8 +4,17 @@
 // One goroutine runs at a time, in an order that follows from the seed. So a seed always gives the same history, and
 // rules may share variables without locks. To keep it so, a rule takes its chances from [Node.Rand], starts
 // goroutines with [Node.Go], waits only in peersample's calls, [Node.Sleep] and [Node.Wait], and does not depend on the order of a map.
+// Nor does it select among channels that can be ready together, since Go picks one at random. A rule that does otherwise
+// still runs, but needs its locks, and may not repeat. To check that, run a seed twice and compare the histories.
 //
-// Ed25519 is replaced by a quick hash, and a node's work takes no time.
+// Some things are not real:
+//
+//   - Ed25519 is replaced by a quick hash. Votes are sealed as ever.
+//   - A node's work takes no time, and no link is full. The fault "cpu" stops a node for part of each 100 ms.
+//   - Nodes reach each other only by polls. A rule's own connections are not emulated.
+//   - The fault "clock-step" moves [Node.Now], and not time.Now.
+//   - Of a scenario's table "clients", vote_every only says that the network votes, and none leaves nodes without a rule.
+//   - Nothing judges the samples. [Node.Hostile] tells attackers apart, for a test that wants to count them.
 package peersampletest
 
 import (
@@ -22,7 +31,7 @@ import (
 
 	"github.com/dchest/siphash"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/memnet"
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/testnet"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -38,7 +38,7 @@ type run struct {
 	plan      *plan.Plan
 	army      *adversary.Army
 	scheme    scheme
-	net       *memnet.Network
+	net       *testnet.Network
 	files     plan.Files
 	timetable *lane
 	// disks holds the state directories.
@@ -46,7 +46,7 @@ type run struct {
 
 	// machines has one for each lineage, and stations finds the running ones by their ports.
 	machines []machine
-	stations map[*memnet.Port]*station
+	stations map[*testnet.Port]*station
 	history  History
 	// rules counts their goroutines.
 	rules atomic.Int64
@@ -66,10 +66,10 @@ type machine struct {
 }
 
 func newRun(t *testing.T, n Network, p *plan.Plan) *run {
-	r := &run{Network: n, t: t, plan: p, disks: t.TempDir(), stations: map[*memnet.Port]*station{}}
+	r := &run{Network: n, t: t, plan: p, disks: t.TempDir(), stations: map[*testnet.Port]*station{}}
 	r.scheme = scheme{signers: map[[32]byte]sign.Signer{}}
 	r.army = adversary.New(p, networkName, r.scheme)
-	r.net = memnet.New(func(from *memnet.Port, packet peersample.Packet) {
+	r.net = testnet.New(func(from *testnet.Port, packet peersample.Packet) {
 		if s := r.stations[from]; s != nil {
 			s.route(packet)
 		}
@@ -147,7 +147,7 @@ func (r *run) newPath() string { return filepath.Join(r.disks, strconv.Itoa(r.ne
 func (r *run) start(m *machine, node int, disk scenario.Disk) (err error) {
 	planned, s := &r.plan.Nodes[node], r.plan.Scenario
 	// Each use of chance has a source of its own, so that one more draw in a rule moves no other.
-	secrets := memnet.Secrets(sha256.Sum256(fmt.Append(nil, s.Seed, node, r.now())))
+	secrets := testnet.Secrets(sha256.Sum256(fmt.Append(nil, s.Seed, node, r.now())))
 	if disk == scenario.EmptyDisk {
 		m.key = secrets()
 	}
@@ -159,7 +159,7 @@ func (r *run) start(m *machine, node int, disk scenario.Disk) (err error) {
 	n := &Node{Index: m.index, Wiped: disk == scenario.EmptyDisk, Rand: rand.New(rand.NewChaCha8(secrets())), run: r, machine: m, lane: r.newLane()}
 	st := newStation(n, node, secrets())
 	st.replay = driver.Replay{
-		Entropy: memnet.Secrets(secrets()), Secrets: memnet.Secrets(m.key), Scheme: r.scheme,
+		Entropy: testnet.Secrets(secrets()), Secrets: testnet.Secrets(m.key), Scheme: r.scheme,
 		Sleeper: n.lane.newSleeper(), Turns: n.lane.take,
 	}
 	// Nodes' clocks differ, so that nothing periodic in them lines up by accident.

@@ -1,7 +1,7 @@
 package peersampletest
 
 import (
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 	"github.com/tessellate/peersample/lab/standin"
 )
 

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/memnet"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
+	"github.com/tessellate/peersample/internal/testnet"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
@@ -28,7 +28,7 @@ var protocol = wire.NewNetwork(networkName)
 
 // station is a running node's transport: its socket, its router, and what the attackers do to it.
 type station struct {
-	*memnet.Port
+	*testnet.Port
 	run    *run
 	node   *Node
 	cancel context.CancelFunc

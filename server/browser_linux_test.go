@@ -21,7 +21,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/statustext"
-	"github.com/tessellate/peersample/internal/report/census/display"
+	"github.com/tessellate/peersample/internal/node/report/census/display"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -37,8 +37,8 @@ type call struct {
 	last bool
 	kept *apiconv.Encoder
 	lag  lag
-	// pace is set for a paced pipe. During its stream, ready has a token for each event that the reader has asked for.
-	pace  *pace
+	// flow is set for a paced pipe. During its stream, ready has a token for each event that the reader has asked for.
+	flow  *flow
 	ready chan struct{}
 	// eachVote says that the stream also sends single votes, which the reader does not ask for.
 	eachVote bool

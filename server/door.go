@@ -74,7 +74,7 @@ func (d *door) Close() error {
 func (d *door) open(log *slog.Logger) {
 	var ushering sync.WaitGroup
 	defer ushering.Wait()
-	// The pace bounds what a client that dials without end can cost. The kernel's queue is
+	// This rate bounds what a client that dials without end can cost. The kernel's queue is
 	// emptied a whole at a time, since that client would take each single place that came free.
 	var due time.Duration
 	var warned time.Time

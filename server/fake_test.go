@@ -24,7 +24,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 const serviceURL = "http://localhost/peersample.v1.SamplerService/"

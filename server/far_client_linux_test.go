@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
 )
 
 // carry passes on what it reads, each part after the delay of the moment.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // ledger counts the rounds and results that a node's streams have given, those that it was told were missed, and the open streams.

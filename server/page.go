@@ -6,7 +6,7 @@ import (
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/statustext"
-	"github.com/tessellate/peersample/internal/report/census/display"
+	"github.com/tessellate/peersample/internal/node/report/census/display"
 )
 
 // page shows a browser what the commands status and census would say.

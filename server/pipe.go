@@ -17,7 +17,7 @@ import (
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 )
 
 // pipedMethod serves one request of a pipe.
@@ -87,7 +87,7 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 	defer p.conn.Close()
 	requests, granted := make(chan []byte), ""
 	if r.Header.Get(pipe.PacedHeader) != "" {
-		p.pace, granted = &pace{began: clock.NewSignal()}, pipe.PacedHeader+": 1\r\n"
+		p.flow, granted = &flow{began: clock.NewSignal()}, pipe.PacedHeader+": 1\r\n"
 	}
 	if _, err := fmt.Fprintf(p.conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: %s\r\n%s\r\n", protocol, granted); err != nil {
 		return
@@ -141,7 +141,7 @@ func (p *pipeEnd) readRequests(ctx context.Context, from io.Reader, requests cha
 
 // handOver waits until the last call has ended. Nothing is read meanwhile, so it asks the kernel whether the client has left.
 func (p *pipeEnd) handOver(ctx context.Context, request []byte, requests chan<- []byte) error {
-	if p.pace.take(request) {
+	if p.flow.take(request) {
 		return nil
 	}
 	select {
@@ -150,10 +150,10 @@ func (p *pipeEnd) handOver(ctx context.Context, request []byte, requests chan<- 
 	default:
 	}
 	var streamBegan clock.Signal
-	if p.pace != nil {
-		streamBegan = p.pace.began
+	if p.flow != nil {
+		streamBegan = p.flow.began
 	}
-	for !p.pace.take(request) {
+	for !p.flow.take(request) {
 		select {
 		case requests <- request:
 			return nil

@@ -12,8 +12,9 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/latest"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // readerSlack is how long a reader may take nothing from its socket before its polls stop.
@@ -146,7 +147,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 	}
 	stream.schedule.NextQuery = func() []byte {
 		stream.share.await(ctx)
-		return *query.Load()
+		return nil // the node reads the latest after that
 	}
-	return stream.run(ctx, s.users.of(c.name))
+	return stream.run(latest.With(ctx, query), s.users.of(c.name))
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/node/host/latest"
 )
 
 // Poll echoes the query in every vote but the first, which is declined. Some queries are orders.
@@ -61,7 +62,8 @@ func (f *fakeClient) Polls(ctx context.Context, schedule peersample.PollSchedule
 		defer f.schedules.Add(-1)
 		for number, began := uint64(1), time.Now(); ; number++ {
 			if schedule.NextQuery != nil {
-				schedule.Query = schedule.NextQuery()
+				schedule.NextQuery()
+				schedule.Query = *latest.Of(ctx).Load()
 			}
 			elapsed := time.Since(began)
 			result, err := f.Poll(ctx, schedule.PollRequest)

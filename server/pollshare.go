@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
 
 // mostOpen is more polls than any schedule has open.

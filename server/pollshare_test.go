@@ -12,7 +12,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
 
 // silentNetwork gives no replies, so each poll keeps its places for a round trip, as in a node.

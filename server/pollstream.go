@@ -10,8 +10,8 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // A result that a schedule has given counts as used, unless the stream reports it as dropped.

@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"connectrpc.com/connect"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
+	"github.com/tessellate/peersample/internal/node/host/latest"
 )
 
 // streamQuery is what a stream's next poll asks.
-type streamQuery = atomic.Pointer[[]byte]
+type streamQuery = latest.Query
 
 // namesakes are the open streams of one name. SetQuery changes them all, since the
 // newest may be a request that was given up and came late.

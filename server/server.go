@@ -1,6 +1,33 @@
 // Package server serves a node's local API and its metrics. The daemon is a node
 // and this server. A program that embeds a node starts one too, so that the commands
 // status, census and publish reach it, and so do Prometheus and a browser.
+//
+// # Limits
+//
+// One client must not use up the server, so each limit has a share for one process:
+//
+//	                                          In all   One process
+//	Connections, idle for up to 10 minutes       448           420
+//	Streams                                       72            64
+//	Open calls of Poll and StreamVotes           272           256
+//	Peers in open polls                        8,192         7,168
+//	Waiting calls of TakeQueries                  48            32
+//	Calls over HTTP/2                            320           288
+//	Peers in unsent replies of over 32         6,000         2,000
+//
+// At a limit, the server hangs up on the client that has kept it waiting longest. If none has, a call is refused, a
+// connection waits, a stream of polls skips intervals, and TakeQueries gets an empty reply. A large reply counts
+// as at least 250 peers and a census as 1,000, and each waits up to 10 s for its place. Connections take at most half of the
+// limit on open files. The metrics port has 32 of its own, each for one call of HTTP/1.1.
+//
+// Over TCP an IP address counts as a process. Outside Linux all processes count as one. Before Linux 6.9,
+// so do all of a user's processes outside the server's PID namespace.
+//
+// Of over 2,560 callers' names, the server keeps the 512 that call most often, and takes the others for new ones.
+//
+// # Health
+//
+// In grpc.health.v1.Health, the service peersample.v1.SamplerService follows /readyz, and the service "" follows /healthz.
 package server
 
 import (

@@ -15,7 +15,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 )
 
 // node is the part of a *peersample.Node that the API serves.

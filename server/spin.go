@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/node/protocol/limit"
 )
 
 const (

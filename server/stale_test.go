@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 func TestNeighboursThatExpireForABusyReaderAreRefusedThoughTheClockIsSetBack(t *testing.T) {

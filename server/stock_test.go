@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/fresh"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // placing is a user that gives in each round's Reach the earliest of its reader's rounds that it is taken for: the first, the second, and so on.

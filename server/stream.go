@@ -12,7 +12,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // openStream checks a request, and takes a place among the streams. The caller must leave it.

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/missed"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
 // user is the part of a *peersample.Client that the API serves.

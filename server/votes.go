@@ -8,7 +8,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
-	"github.com/tessellate/peersample/internal/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
 )
 
 func (s *service) StreamVotes(ctx context.Context, m *pb.StreamVotesRequest, stream *connect.ServerStream[pb.StreamVotesResponse]) error {

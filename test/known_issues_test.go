@@ -10,6 +10,7 @@ import (
 )
 
 // An open bug has a journal file that says so, a test that shows it, and a place among the known issues.
+// The folder open has those files, and those of the limits that the known issues link to.
 func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 	files, open := os.DirFS(".."), regexp.MustCompile(`\A# .*\n+Open\b`)
 	fixed := regexp.MustCompile(`\A# .*\n+Fixed\b`)
@@ -26,7 +27,10 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 	})
 	readme, readErr := fs.ReadFile(files, "README.md")
 	lesser, lesserErr := fs.ReadFile(files, "docs/known-issues.md")
-	bugs, globErr := fs.Glob(files, "journal/bugs/*.md")
+	bugs, globErr := fs.Glob(files, "journal/bugs/*/*.md")
+	if loose, _ := fs.Glob(files, "journal/bugs/*.md"); len(loose) > 0 {
+		t.Errorf("%v belong in journal/bugs/open or journal/bugs/closed", loose)
+	}
 	if err != nil || readErr != nil || lesserErr != nil || globErr != nil || len(bugs) == 0 {
 		t.Fatal(err, readErr, lesserErr, globErr, len(bugs))
 	}
@@ -41,6 +45,9 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		isOpen, tested, listed := open.Match(text), strings.Contains(tests.String(), `"`+name+`"`), strings.Contains(issues+string(lesser), bug+")")
 		if tested != isOpen || isOpen && !listed || listed && fixed.Match(text) {
 			t.Errorf("%s: open %v, with a test that is expected to fail %v, among the known issues %v", name, isOpen, tested, listed)
+		}
+		if inOpen := path.Dir(bug) == "journal/bugs/open"; isOpen && !inOpen || inOpen && fixed.Match(text) && !strings.Contains(issues+string(lesser), bug) {
+			t.Errorf("%s is in the wrong folder", bug)
 		}
 	}
 }

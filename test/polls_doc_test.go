@@ -5,15 +5,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 func TestPollVectorsAndSizes(t *testing.T) {
 	_, doc, _ := strings.Cut(protocolDoc(t), "\n## Polls\n")
-	_, section, _ := strings.Cut(doc, "### Test vectors")
-	shown := vectorsIn(t, section)
+	shown := vectorsIn(t, "polls.txt")
 
 	const cookie = 0x0102030405060708
 	nonce, signer, query, reply := nonceOf(0xaa).Short(), sign.Ed25519{}.Signer([32]byte{}), []byte("colour?"), []byte("blue")
@@ -37,7 +36,7 @@ func TestPollVectorsAndSizes(t *testing.T) {
 		"FirstReply": sealed(first, 0, reply), "LaterReply": sealed(later, 0, reply), "NoReply": sealed(later, wire.Declined, nil),
 	} {
 		if !bytes.Equal(shown[name], want) {
-			t.Errorf("the document should show\n%s %x", name, want)
+			t.Errorf("polls.txt should show\n%s %x", name, want)
 		}
 	}
 

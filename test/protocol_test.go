@@ -21,11 +21,11 @@ import (
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // These tests hold docs/protocol.md to the code.
@@ -49,10 +49,14 @@ func protocolDoc(t *testing.T) string {
 	return strings.ReplaceAll(string(doc), "\r\n", "\n")
 }
 
-// vectorsIn reads the named lines of hex, and their "+ N zero bytes".
-func vectorsIn(t *testing.T, doc string) map[string][]byte {
+// vectorsIn reads a file's named lines of hex, and their "+ N zero bytes".
+func vectorsIn(t *testing.T, name string) map[string][]byte {
+	text, err := os.ReadFile("testdata/vectors/" + name)
+	if err != nil {
+		t.Fatal(err)
+	}
 	vectors := map[string][]byte{}
-	block := strings.Split(doc, "```")[1]
+	block := strings.ReplaceAll(string(text), "\r\n", "\n")
 	for _, m := range regexp.MustCompile(`(?m)^(\w+)((?: +[0-9a-f ]+\n)+)(?: +\+ (\d+) zero bytes?\n)?`).FindAllStringSubmatch(block, -1) {
 		b, err := hex.DecodeString(strings.Join(strings.Fields(m[2]), ""))
 		if err != nil {
@@ -163,7 +167,7 @@ func withTorsion(t *testing.T, answer *wire.Packet) (signature sign.Signature) {
 }
 
 func TestProtocolVectors(t *testing.T) {
-	shown := vectorsIn(t, protocolDoc(t))
+	shown := vectorsIn(t, "packets.txt")
 	// The code packs only lists too long to show, so this one is read and not written.
 	var p wire.Packet
 	if err := example.Parse(shown["Packed"], &p); err != nil || !p.Tips.Packed() || !slices.Equal(p.Tips.AppendHosts(nil), []prefix.Host{caller, responder}) {
@@ -172,7 +176,7 @@ func TestProtocolVectors(t *testing.T) {
 	delete(shown, "Packed")
 	for name, want := range examples(t) {
 		if !bytes.Equal(shown[name], want) {
-			t.Errorf("the document should show\n%s %x", name, want)
+			t.Errorf("packets.txt should show\n%s %x", name, want)
 		}
 		delete(shown, name)
 	}
@@ -182,7 +186,7 @@ func TestProtocolVectors(t *testing.T) {
 }
 
 func TestProtocolVerification(t *testing.T) {
-	shown := vectorsIn(t, protocolDoc(t))
+	shown := vectorsIn(t, "packets.txt")
 	for name, want := range map[string]struct{ valid, cofactorless bool }{
 		"Answer": {true, true}, "Plain": {true, true}, "Cofactored": {true, false}, "WeakKey": {false, true},
 	} {
@@ -191,7 +195,7 @@ func TestProtocolVerification(t *testing.T) {
 			t.Fatalf("%s: %v", name, err)
 		}
 		for _, batch := range []int{1, 16} {
-			claims := slices.Repeat([]sign.Claim{{Key: p.Key, Signature: p.Signature, Message: transcript(&p)}}, batch)
+			claims := slices.Repeat([]sign.Signed{{Key: p.Key, Signature: p.Signature, Message: transcript(&p)}}, batch)
 			if (sign.Ed25519{}).Verify(claims); claims[0].Valid != want.valid {
 				t.Errorf("%s in a batch of %d: valid is %v", name, batch, claims[0].Valid)
 			}
@@ -305,8 +309,13 @@ func TestProtocolSizes(t *testing.T) {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}
 
-	// The last two sections, on polls and on signed files, have tests of their own.
-	rest, _, _ := strings.Cut(protocolDoc(t), "\n## Polls\n")
+	// The sections on polls and on signed files have tests of their own.
+	var rest string
+	for section := range strings.SplitSeq(protocolDoc(t), "\n## ") {
+		if !strings.HasPrefix(section, "Polls\n") && !strings.HasPrefix(section, "Signed files\n") {
+			rest += section
+		}
+	}
 	for _, statement := range statements {
 		if !strings.Contains(rest, statement) {
 			t.Errorf("the document should say %q", statement)

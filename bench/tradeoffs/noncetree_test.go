@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 )
 
 // A responder can answer all challenges of one step with one signature, over the

@@ -6,10 +6,10 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/memory"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/view"
+	"github.com/tessellate/peersample/internal/node/protocol/keyed"
+	"github.com/tessellate/peersample/internal/node/protocol/memory"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/view"
 )
 
 // A ranker names the best of the remembered prefixes under a new seed.

@@ -6,7 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 )
 
 // messageLen is about what an answer signs: network, nonce, address and service details.
@@ -17,13 +17,13 @@ func perHandshake(b *testing.B, handshakes int) {
 }
 
 // claims returns n good signatures by n different keys.
-func claims(n int) []sign.Claim {
-	list := make([]sign.Claim, n)
+func claims(n int) []sign.Signed {
+	list := make([]sign.Signed, n)
 	for i := range list {
 		signer := sign.Ed25519{}.Signer([32]byte{byte(i)})
 		message := make([]byte, messageLen)
 		message[0] = byte(i)
-		list[i] = sign.Claim{Key: signer.Key(), Signature: signer.Sign(message), Message: message}
+		list[i] = sign.Signed{Key: signer.Key(), Signature: signer.Sign(message), Message: message}
 	}
 	return list
 }
@@ -84,15 +84,15 @@ func BenchmarkLies(b *testing.B) {
 		var checker sign.Checker
 		for _, way := range []struct {
 			name   string
-			verify func([]sign.Claim)
+			verify func([]sign.Signed)
 		}{
-			{"singly", func(list []sign.Claim) {
+			{"singly", func(list []sign.Signed) {
 				for i := range list {
 					scheme.Verify(list[i : i+1])
 				}
 			}},
 			{"together", scheme.Verify},
-			{"checker", func(list []sign.Claim) { checker.Verify(scheme, list) }},
+			{"checker", func(list []sign.Signed) { checker.Verify(scheme, list) }},
 		} {
 			b.Run(fmt.Sprintf("bad=%v%%/%s", percent, way.name), func(b *testing.B) {
 				list, random := claims(16), rand.New(rand.NewPCG(1, 2))

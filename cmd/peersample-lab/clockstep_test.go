@@ -16,7 +16,7 @@ import (
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
-	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/node/host/store"
 )
 
 // Only both steps together put a clock an hour behind: the first must outlast a

@@ -28,7 +28,11 @@ and signs a vote on the UDP port that the daemon publishes. To run your own, giv
 its command after "--". In its arguments {api} becomes the daemon's API, {listen}
 its IP:PORT and {index} its number, from 0. With --polls it starts once the daemon
 serves. Without, it must listen on that IP, and print a line with
-"--service-port N --service-key HEX", and then "--votes" if it answers polls too.`,
+"--service-port N --service-key HEX", and then "--votes" if it answers polls too.
+
+To ask the built-in voter on its port, send it 65 bytes, of which the first 16 are a
+nonce. It replies with its vote, a zero byte, and its service key's Ed25519 signature
+over "snowball vote", a zero byte, the nonce and the vote.`,
 		Example: "  peersample-lab devnet --polls -- bin/snowball -api {api}\n" +
 			"  peersample-lab devnet -- bin/snowball -libp2p -api {api} -listen {listen}",
 		Args: func(cmd *cobra.Command, args []string) error {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/statustext"
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/report/census"
-	"github.com/tessellate/peersample/internal/report/census/display"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census/display"
 )
 
 type censusFlags struct {

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tessellate/peersample/internal/report/census"
-	"github.com/tessellate/peersample/internal/report/census/display"
+	"github.com/tessellate/peersample/internal/node/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census/display"
 )
 
 // compare needs no daemon.

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // oldCensus has every key that a release without comparisons prints.

@@ -8,10 +8,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/enforce"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/enforce"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 func newCheck() *cobra.Command {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 const keyHelp = "A KEY is a public key, or a file with either half of one. A new NAME.key is made if it does not exist, with its NAME.pub."

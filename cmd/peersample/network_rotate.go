@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 // rotation is a change of keys, as the flags give it.

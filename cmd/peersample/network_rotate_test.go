@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 // apart gives each publisher a folder, and a node that never hears from the others'.

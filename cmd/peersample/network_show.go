@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 func newNetworkShow() *cobra.Command {

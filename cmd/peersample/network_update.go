@@ -13,9 +13,9 @@ import (
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/policy/floor"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/policy/floor"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // oldestCensus leaves time to fetch the censuses and the keys, and keeps out those of an earlier halt.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // awaitCensuses saves those of three nodes as the operator's page says, until they suggest a floor.

@@ -5,8 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // layer is one settings file.

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Nodes can't choose between two changes from one list of keys, so the signers do. Each key records the changes that it

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // The sizes of a vote are about those of Avalanche's.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/host/store"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 // A draft names a key that signs last, at publication, and that stays in the folder in which the draft was made.

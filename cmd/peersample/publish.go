@@ -11,8 +11,8 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 const forceHelp = "go on in spite of a likely mistake, such as a floor that the network could not meet"

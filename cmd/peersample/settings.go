@@ -17,8 +17,8 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/daemon"
 	"github.com/tessellate/peersample/internal/api/endpoint"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // settings are the flags of "run", the keys of its files and its environment

@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"github.com/tessellate/peersample/internal/host/names"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/host/names"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 const sourcesHelp = `Each flag is also a key of a TOML file, and a variable of the environment:

@@ -18,8 +18,9 @@ func reopen(t *testing.T, release, id string, serial uint32) desk {
 	d.grow(1, "--network", "trial", "--network-file", filepath.Join(d.dir, "local"), "--state", filepath.Join(d.dir, "state"))
 	s, err := d.nodes[0].Status(t.Context())
 	check(t, err)
-	if s.GetId() != id || s.GetNetworkSerial() != serial || s.GetFloor() != 9 {
-		t.Fatalf("the node has the ID %s, serial %d and the floor %d", s.GetId(), s.GetNetworkSerial(), s.GetFloor())
+	if s.GetId() != id || s.GetNetworkSerial() != serial || s.GetFloor() != 9 || s.GetRememberedPrefixes() != 11 || s.GetLargestPrefixes() != 11 {
+		t.Fatalf("the node has the ID %s, serial %d and the floor %d, and remembers %d prefixes and a size of %d",
+			s.GetId(), s.GetNetworkSerial(), s.GetFloor(), s.GetRememberedPrefixes(), s.GetLargestPrefixes())
 	}
 	return d
 }
@@ -37,11 +38,14 @@ func TestAChangeOfKeysThatRelease07BeganExcludesRivalsAndCanBeFinished(t *testin
 }
 
 // Their newest file sets the seeds, and was drafted under the floor of 8. So two files count together.
-func TestWhatReleases08StoredOpensWholeAndTheirChangeOfKeysCanBeFinished(t *testing.T) {
+func TestWhatReleasesSince08StoredOpensWholeAndTheirChangeOfKeysCanBeFinished(t *testing.T) {
 	t.Parallel()
 	for release, id := range map[string]string{
 		"0.8.0": "7548b3f690bee9a6ffc03bbfa6952b0e50f29ba10712267c5755efc8830209f0",
 		"0.8.1": "c24b9dbbdbef047e92977396eacaaa43f554d118742fac3b8e74a30fb03745d9",
+		"0.8.2": "6c818e742e9eb9a0dfe1e552b4172ed2a0a8bea05809241d02f1a88b2d68351f",
+		"0.9.0": "d0a78393c6e37c519be5960977c1499f46523e6973f311485f8691ff2959bb5c",
+		"0.9.1": "cab5bfb4b04ab22782da4ceefac5234f478d53aacf932b2f503ef16e0195cdb3",
 	} {
 		t.Run(release, func(t *testing.T) {
 			d := reopen(t, release, id, 4)

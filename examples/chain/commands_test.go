@@ -1,6 +1,7 @@
 package main
 
 import (
+	"archive/zip"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -124,6 +125,29 @@ func TestAStoreFromBeforeCertificatesKeepsItsKeyAndAllItsFinalBlocks(t *testing.
 		all := openAll(t, fileOf(t, genesis), dirs...)
 		if !extend(t, all...) || strings.Count(all[1].logged.String(), "msg=final") != want.final+1 {
 			t.Errorf("%s: a newcomer has logged:\n%s", commit, all[1].logged)
+		}
+	}
+}
+
+// Each fixture has a genesis file and its four signers' stores, as that commit wrote them, with three final blocks.
+// The later one saves how far the application has come, and its first signer has yet to execute a block.
+func TestStoresWithCertificatesGoOnWhereTheyStopped(t *testing.T) {
+	for commit, owed := range map[string]int{"b8c71f6": 0, "7c7215f": 1} {
+		fixture, err := zip.OpenReader("store/testdata/" + commit + ".zip")
+		must(t, err)
+		defer fixture.Close()
+		dir := t.TempDir()
+		must(t, os.CopyFS(dir, fixture))
+		in := func(name string) string { return filepath.Join(dir, name) }
+
+		all := openAll(t, in("genesis"), in("a"), in("b"), in("c"), in("d"), in("newcomer"))
+		first, newcomer := all[0].logged, all[4].logged
+		if all[0].disk.Final().Height != 3 || strings.Count(first.String(), "msg=final") != owed {
+			t.Errorf("%s: the first signer is at %v, and has logged:\n%s", commit, all[0].disk.Final(), first)
+		}
+		// A new block needs the signers' old keys, and the newcomer needs the old blocks' certificates.
+		if !extend(t, all...) || strings.Count(newcomer.String(), "msg=final") != 4 {
+			t.Errorf("%s: a newcomer has logged:\n%s", commit, newcomer)
 		}
 	}
 }

@@ -8,13 +8,13 @@ import (
 
 // Shows passes only while the bug shows, so that whoever ends the bug must turn the test into a plain one.
 //
-// The name is that of the bug's file in journal/bugs, without ".md". The format and its arguments say what
+// The name is that of the bug's file in journal/bugs/open, without ".md". The format and its arguments say what
 // the test saw. A test that cannot set its case up should fail in the usual way.
 func Shows(t testing.TB, name string, shown bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if !shown {
-		t.Errorf("the known bug %s no longer shows (%s): assert the right behaviour here, and take it out of the known issues", name, seen)
+		t.Errorf("the known bug %s no longer shows (%s): assert the right behaviour here, take it out of the known issues, and move its file to journal/bugs/closed", name, seen)
 		return
 	}
 	t.Logf("expected failure, %s: %s", name, seen)

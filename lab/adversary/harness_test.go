@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
 )
@@ -129,7 +129,7 @@ func (r *rig) dead(hosts []prefix.Host) []prefix.Host {
 
 // signedBy reports whether an answer proves the responder's address.
 func signedBy(answer *sent, responder prefix.Host) bool {
-	claims := []sign.Claim{{Key: answer.Key, Signature: answer.Signature, Message: testNetwork.AppendTranscript(nil, &answer.Packet, responder)}}
+	claims := []sign.Signed{{Key: answer.Key, Signature: answer.Signature, Message: testNetwork.AppendTranscript(nil, &answer.Packet, responder)}}
 	sign.Ed25519{}.Verify(claims)
 	return claims[0].Valid
 }

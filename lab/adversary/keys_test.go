@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 func TestFakesAgreeKeysCheatWithOldTagsAndLoseTheKeysWithTheirIDs(t *testing.T) {

@@ -3,7 +3,7 @@ package adversary
 import (
 	"encoding/binary"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Where the fields of an encoded packet begin. A volley is encoded once, and what

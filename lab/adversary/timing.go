@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // model is a setting of the BASALT authors' simulator: n nodes of which some are

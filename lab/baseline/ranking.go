@@ -3,7 +3,7 @@ package baseline
 import (
 	"math/bits"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Ranking says which parts of an address BASALT hashes, and in what order.

@@ -3,7 +3,7 @@ package baseline
 import (
 	"math/rand/v2"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // recent is a view that admits by frequency: whatever is heard replaces a random

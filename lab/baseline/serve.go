@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 const (
@@ -74,8 +74,8 @@ func (n *Node) verify(from prefix.Host, answer *wire.Packet) {
 		return
 	}
 	n.buf = n.network.AppendTranscript(n.buf[:0], answer, from)
-	claims := []sign.Claim{{Key: answer.Key, Signature: answer.Signature, Message: n.buf}}
-	if n.config.Scheme.Verify(claims); !claims[0].Valid {
+	signatures := []sign.Signed{{Key: answer.Key, Signature: answer.Signature, Message: n.buf}}
+	if n.config.Scheme.Verify(signatures); !signatures[0].Valid {
 		return
 	}
 	n.served.peers[n.served.added%servedPeers] = core.Peer{Host: from, Prefix: n.config.Rules.Of(from), Challenged: h.sent, Key: answer.Key}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // The naive twin ranks each host under every slot's seed, and stops no walk early.

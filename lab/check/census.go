@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // panelSize bounds the nodes whose counts a host reports in a run on many hosts.

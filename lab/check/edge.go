@@ -5,9 +5,9 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/check/internal/mix"
 	"github.com/tessellate/peersample/lab/check/measure"
 )
@@ -32,7 +32,7 @@ type Edge struct {
 	pending      table
 	traffic      measure.Traffic
 	honestGossip uint64
-	claim        [1]sign.Claim
+	batch        [1]sign.Signed
 	// kept has the key of each host whose answer has had a box or an anchor. A short one does not repeat it.
 	kept map[prefix.Host]sign.Key
 
@@ -154,11 +154,11 @@ func (e *Edge) answered(from prefix.Host, packet []byte, hostile bool) (Handshak
 }
 
 func (e *Edge) signed(from prefix.Host, answer *wire.Packet) bool {
-	claim := &e.claim[0]
-	claim.Key, claim.Signature = answer.Key, answer.Signature
-	claim.Message = e.network.AppendTranscript(claim.Message[:0], answer, from)
-	e.Scheme.Verify(e.claim[:])
-	return claim.Valid
+	signed := &e.batch[0]
+	signed.Key, signed.Signature = answer.Key, answer.Signature
+	signed.Message = e.network.AppendTranscript(signed.Message[:0], answer, from)
+	e.Scheme.Verify(e.batch[:])
+	return signed.Valid
 }
 
 // Take returns the traffic since the last call.

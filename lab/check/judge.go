@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check/internal/mix"
 	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/check/sighting"

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/check/timing"
 	"github.com/tessellate/peersample/lab/scenario"
 )

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/adversary"
 	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/plan"

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 	"github.com/tessellate/peersample/lab/check/internal/mix"
 )
 

@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // The promises' figures.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/lab/machine"
 )
 

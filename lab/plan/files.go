@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/reach"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/quota"
-	"github.com/tessellate/peersample/internal/protocol/reach"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/quota"
+	"github.com/tessellate/peersample/internal/node/protocol/reach"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

@@ -9,7 +9,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/scenario"
 )

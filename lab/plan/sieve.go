@@ -3,7 +3,7 @@ package plan
 import (
 	"math/bits"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // sieve has three bits of one word set for each IP address that has an owner. It fits in the

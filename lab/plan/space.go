@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 
@@ -97,20 +97,20 @@ func (sp *space) reserve(r netip.Prefix) {
 func (sp *space) newBlock(list *[]netip.Prefix, ipv6 bool) (netip.Prefix, error) {
 	for try := 0; ipv6 && try < tries; try++ {
 		h := prefix.Host{Hi: 1<<61 | sp.rng.Uint64()>>3, Port: UsualPort} // in 2000::/3
-		if block := blockOf(h); h.Scope() == prefix.Public && sp.claim(block) {
+		if block := blockOf(h); h.Scope() == prefix.Public && sp.occupy(block) {
 			return block, nil
 		}
 	}
 	for len(*list) > 0 {
 		block := (*list)[0]
-		if *list = (*list)[1:]; sp.claim(block) {
+		if *list = (*list)[1:]; sp.occupy(block) {
 			return block, nil
 		}
 	}
 	return netip.Prefix{}, errNoPrefixes
 }
 
-func (sp *space) claim(block netip.Prefix) bool {
+func (sp *space) occupy(block netip.Prefix) bool {
 	if sp.blocks[block] || slices.ContainsFunc(sp.wide, block.Overlaps) {
 		return false
 	}

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Tally counts the prefixes of a set of hosts, as an ideal node would: under an AS map, each AS up to its cap.

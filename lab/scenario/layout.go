@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Layout is the content of a layout file: where the nodes and attackers live.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 const (

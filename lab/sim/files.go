@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/policy"
-	"github.com/tessellate/peersample/internal/policy/netfile"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/policy"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/lab/plan"
 )
 

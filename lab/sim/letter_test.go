@@ -7,9 +7,9 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/standin"
 )
 
@@ -47,7 +47,7 @@ func TestStandInFailsAsARealSignatureWould(t *testing.T) {
 	signer, other := standin.Scheme{}.Signer([32]byte{1}), standin.Scheme{}.Signer([32]byte{2})
 	message := []byte("a message that is longer than a few words, and odd")
 	signature := signer.Sign(message)
-	claims := []sign.Claim{
+	claims := []sign.Signed{
 		{Key: signer.Key(), Signature: signature, Message: message},
 		{Key: other.Key(), Signature: signature, Message: message},
 		{Key: signer.Key(), Signature: other.Sign(message), Message: message},
@@ -57,7 +57,7 @@ func TestStandInFailsAsARealSignatureWould(t *testing.T) {
 	for i := range message {
 		altered := bytes.Clone(message)
 		altered[i] ^= 0x80
-		claims = append(claims, sign.Claim{Key: signer.Key(), Signature: signature, Message: altered})
+		claims = append(claims, sign.Signed{Key: signer.Key(), Signature: signature, Message: altered})
 	}
 	standin.Scheme{}.Verify(claims)
 	for i, c := range claims {

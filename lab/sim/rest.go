@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // pausing is a Node that can do with fewer steps. *core.Core is one.

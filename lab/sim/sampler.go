@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Node is what the simulator drives. *core.Core is one, and the methods mean

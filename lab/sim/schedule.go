@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/trace"
 )

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/lab/baseline"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/plan"

@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 func TestEachQueueOfASocketFillsByItself(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/node/host/store"
 	"github.com/tessellate/peersample/lab/scenario"
 )
 

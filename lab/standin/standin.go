@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 )
 
 // Scheme replaces Ed25519, which would take nine tenths of a run. A signature
@@ -24,10 +24,10 @@ func (Scheme) Signer(seed [32]byte) sign.Signer {
 }
 
 // Verify implements sign.Scheme.
-func (Scheme) Verify(claims []sign.Claim) {
-	for i := range claims {
-		claim := &claims[i]
-		claim.Valid = claim.Signature == (*Signer)(&claim.Key).Sign(claim.Message)
+func (Scheme) Verify(signatures []sign.Signed) {
+	for i := range signatures {
+		signed := &signatures[i]
+		signed.Valid = signed.Signature == (*Signer)(&signed.Key).Sign(signed.Message)
 	}
 }
 

@@ -3,7 +3,7 @@ package testbed
 import (
 	"net/netip"
 
-	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/node/host/udp"
 )
 
 const batchSize = 32

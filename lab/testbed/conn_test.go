@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -257,7 +257,7 @@ func TestNotaryVouchesOnlyForWhatVerifies(t *testing.T) {
 	} {
 		p, from := answer, fake
 		change(&p, &from)
-		claims := []sign.Claim{{Key: p.Key, Signature: p.Signature, Message: n.codec.AppendTranscript(nil, &p, from)}}
+		claims := []sign.Signed{{Key: p.Key, Signature: p.Signature, Message: n.codec.AppendTranscript(nil, &p, from)}}
 		n.Verify(claims)
 		if got := n.genuine(from, n.codec.AppendMarshal(nil, &p)); got != claims[0].Valid || got != (name == "none") {
 			t.Errorf("change %q: genuine is %v, and valid %v", name, got, claims[0].Valid)

@@ -27,7 +27,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/check/sighting"
 	"github.com/tessellate/peersample/lab/machine"
@@ -218,7 +218,7 @@ func (h *host) prepare() (err error) {
 	if h.workspace, err = machine.OpenWorkspace(h.StateDir, fmt.Sprintf("peersample-lab-%x-host%d", id[:6], h.Index)); err != nil {
 		return err
 	}
-	if err := h.claimPorts(); err != nil {
+	if err := h.reservePorts(); err != nil {
 		return err
 	}
 	if err := h.share(source); err != nil {
@@ -260,8 +260,8 @@ func (h *host) openHandover(run string) error {
 	return nil
 }
 
-// claimPorts fails now, and with the cause, rather than in some child later.
-func (h *host) claimPorts() error {
+// reservePorts fails now, and with the cause, rather than in some child later.
+func (h *host) reservePorts() error {
 	own := h.Hosts[h.Index]
 	h.Bind = cmp.Or(h.Bind, own.Addr())
 	if h.local = netip.AddrPortFrom(h.Bind, own.Port()); h.Bind.IsUnspecified() {

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"hash/crc32"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // notary is the attackers' signature scheme. It remembers the last thing that
@@ -17,7 +17,7 @@ import (
 type notary struct {
 	sign.Ed25519
 	codec         *wire.Network
-	last          sign.Claim
+	last          sign.Signed
 	tag           wire.Tag
 	short         bool
 	transcriptBuf []byte

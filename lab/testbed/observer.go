@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
 	"github.com/tessellate/peersample/lab/check"
 	"github.com/tessellate/peersample/lab/check/measure"
 	"github.com/tessellate/peersample/lab/check/voting"

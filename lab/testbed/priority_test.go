@@ -11,7 +11,7 @@ import (
 
 // Linux shares a core by weight, and each step of nice divides that by 1.25. Every node is taken to be ready
 // to run at once, and a called one to take all that it needs in a burst, which is under half of calledNeed.
-// The figures are those measured in journal/bugs/k17-slow-callers.md and journal/bursts.md.
+// The figures are those measured in journal/bugs/closed/k17-slow-callers.md and journal/bursts.md.
 func TestPrioritiesLeaveCallsAndTheHostTheirTurns(t *testing.T) {
 	const (
 		otherWork, backlog, tooLate = 4, 3 * time.Millisecond, 500 * time.Millisecond

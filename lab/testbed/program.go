@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/machine"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // Writer writes one trace file. It is safe for concurrent use. The first

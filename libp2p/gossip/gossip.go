@@ -6,6 +6,18 @@
 //
 // Nothing is promised of those who dial in, since no rule can make them fair. They can use up
 // a host's connections and its link, and then it serves neither them nor the honest among them.
+// They can't relay its mesh, whose links lead only to verified addresses, and to hosts that name the neighbour as their node.
+//
+// # Delays and limits
+//
+//   - A host has no mesh until it has neighbours, which pubsub.WithReadiness can wait for. A full mesh is six of eight.
+//   - A peer outside the mesh can fetch a message for 30 s. A host asks one neighbour at a time, so each that announces
+//     a message and withholds it can delay the fetch by 0.9 s. That is 7.5 s if half of them are late, as on a full link.
+//   - As in plain gossipsub, a queue holds 32 messages. A host with under four neighbours can lose some
+//     of a longer burst, or in a stall, unless you raise pubsub.WithPeerOutboundQueueSize.
+//   - An overloaded peer can send a copy of a message very late, so a host remembers what it has delivered: see
+//     [Options.Remember]. It remembers none that validators reject. On peers with plain gossipsub, which
+//     forget after two minutes, raise pubsub.WithSeenMessagesTTL.
 package gossip
 
 import (

@@ -8,6 +8,34 @@
 // The host's peer ID is the node's service key, and its QUIC port the service
 // port. [Start] embeds a node, and [Attach] uses a daemon. Make the host with [Limits].
 // A host on a wildcard is made to listen in every address family that its node has.
+//
+// # Being sampled
+//
+// A poller holds a lease on its node, so a node whose application has died goes on standby.
+// While you sync, [Options.NotServing] and [Poller.SetServing] keep it there.
+//
+// Before its first poller attaches and after its last has closed, a node is not serving, and so counts as lost
+// to the network. Package gossip ends that for a daemon, so attach the poller first unless the network has "votes".
+// To leave without costing others a vote, call the node's or the client's Leave before [Poller.Close].
+//
+// Pollers may share a daemon. But a process that takes a daemon over from another must call
+// the client's SetServing(true) once the other has closed.
+//
+// # Limits on connections
+//
+// A poller refuses a host with libp2p's default limits, which silently drop honest votes. [Limits] and [LimitsWith]
+// allow an address 128 connections, and share out the limits on inbound connections and streams. Once one of those
+// is half used, a /24 or /16 (in IPv6 a /48 or /28) gets more only while it holds little of it. [Limits] also keeps
+// two places of each kind for each of 1,500 prefixes, for which a host under attack needs up to 500 MiB more.
+//
+// A node does best with about 450 connections each way. Under lower limits it closes and dials
+// more often, and a full host turns callers away.
+//
+// # On the wire
+//
+// A poll is one stream: the query, and in reply a byte of flags and the vote. Flag 1 asks the caller to hang up.
+// To speak a protocol of your own, open a stream on the Conn of each [Peer] whose Err is nil. That leads to
+// the verified address, whereas the host's NewStream may choose a connection that a liar relays.
 package poller
 
 import (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
-	"github.com/tessellate/peersample/internal/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 )
 
 // The limits of the manual's check.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -135,7 +135,7 @@ func TestAfterAnUpgradeOnlyALaterWordSetsTheSavedSizeAside(t *testing.T) {
 			harness.InBubble(t, func(t *testing.T, m *harness.Network) {
 				const file = "network = 'fixture'\nprivate = true\nserial = 4\nmin-prefixes = 7000\n"
 				config := peersample.Config{Network: "fixture", NetworkFile: []byte(file + shrunkAt(3) + confirmedAgo(49*time.Hour)), StateDir: t.TempDir()}
-				harness.WantNoError(t, os.CopyFS(config.StateDir, os.DirFS(fmt.Sprint("../../internal/host/store/testdata/format", format))))
+				harness.WantNoError(t, os.CopyFS(config.StateDir, os.DirFS(fmt.Sprint("../../internal/node/host/store/testdata/format", format))))
 				n := m.Start(harness.Address(0), config)
 				wantRequired(t, n, "at the start", 8801)
 				harness.WantNoError(t, n.SetNetworkFile([]byte(file+shrunkAt(4)+confirmedAgo(0)), peersample.Floors{}))

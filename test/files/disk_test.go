@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/node/host/store"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -174,7 +174,7 @@ func TestMissingFloorIsSuggestedFromTheSavedState(t *testing.T) {
 	if err := config.Validate(); !errors.Is(err, peersample.ErrNoMinPrefixes) || strings.Contains(err.Error(), "last saw") {
 		t.Errorf("an empty directory gave %v", err)
 	}
-	if err := os.CopyFS(config.StateDir, os.DirFS("../../internal/host/store/testdata/format1")); err != nil {
+	if err := os.CopyFS(config.StateDir, os.DirFS("../../internal/node/host/store/testdata/format1")); err != nil {
 		t.Fatal(err)
 	}
 	_, err := peersample.Start(t.Context(), config)

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/store"
+	"github.com/tessellate/peersample/internal/node/host/store"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Shout is a sender of pings that have the cookie of its own address. As, if set, is the source that it writes on them.

@@ -1,4 +1,4 @@
-// Package harness runs real nodes in virtual time, for the tests of the root package and of those beside this one.
+// Package harness runs real nodes in virtual time, for the tests of the library and of all that stands on it.
 // A [Network] joins a few nodes in memory. [Puppets] play a large network to one node.
 package harness
 
@@ -18,9 +18,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/memnet"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
+	"github.com/tessellate/peersample/internal/testnet"
 )
 
 // Network is a lossless network in memory, in the virtual time of a synctest bubble.
@@ -32,7 +32,7 @@ type Network struct {
 	starts atomic.Uint64
 
 	// Its Mu also guards what follows.
-	*memnet.Network
+	*testnet.Network
 	// pollDelay is how long the packets of polls take.
 	pollDelay time.Duration
 	// sent holds when a packet of each kind last left on each path.
@@ -53,7 +53,7 @@ func InBubble(t *testing.T, test func(t *testing.T, m *Network)) {
 
 func NewNetwork(t testing.TB) *Network {
 	m := &Network{T: t, Epoch: time.Now(), sent: map[path]time.Time{}}
-	m.Network = memnet.New(m.route)
+	m.Network = testnet.New(m.route)
 	return m
 }
 
@@ -61,6 +61,12 @@ func (m *Network) LastSent(from, to netip.AddrPort, kind wire.Kind) time.Time {
 	m.Mu.Lock()
 	defer m.Mu.Unlock()
 	return m.sent[path{from, to, kind}]
+}
+
+// Split parts the nodes before the nth from the rest, until the meddler is replaced.
+func (m *Network) Split(n int) {
+	left := func(a *netip.AddrPort) bool { return a.Compare(Address(n)) < 0 }
+	m.SetMeddler(func(from, to *netip.AddrPort, _ []byte) bool { return left(from) == left(to) })
 }
 
 // route gives a packet to the meddler, and then to its port.
@@ -79,9 +85,9 @@ func (m *Network) route(port *Port, packet peersample.Packet) {
 	}
 }
 
-type Port = memnet.Port
+type Port = testnet.Port
 
-var AsIPv6 = memnet.AsIPv6
+var AsIPv6 = testnet.AsIPv6
 
 type seededPort struct {
 	*Port

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"flag"
@@ -20,14 +21,14 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/driver"
-	"github.com/tessellate/peersample/internal/memnet"
-	"github.com/tessellate/peersample/internal/protocol/core"
-	"github.com/tessellate/peersample/internal/protocol/poll"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
+	"github.com/tessellate/peersample/internal/testnet"
 )
 
 // Puppets is the transport of one real node, and plays a whole network of voters to it in virtual time.
@@ -49,6 +50,8 @@ type Puppets struct {
 	Stall atomic.Int64
 	// PacketCost is how long the loop takes for each packet that it sends.
 	PacketCost atomic.Int64
+	// Date, if set, is the node's wall clock.
+	Date atomic.Pointer[func() time.Time]
 
 	mu     sync.Mutex
 	Random *rand.Rand
@@ -119,6 +122,7 @@ func AmongPuppets(t *testing.T, count int, test func(t *testing.T, p *Puppets)) 
 		p.Node, err = peersample.Start(t.Context(), peersample.Config{
 			Network: "test", ASMapSHA256: "none", MinPrefixes: count * 4 / 5, Seeds: []string{p.Hosts[0].String()}, Transport: puppetPort{p},
 			Logger: slog.New(slog.DiscardHandler), Clock: func() time.Duration { return time.Since(epoch) },
+			WallClock: func() time.Time { return (*cmp.Or(p.Date.Load(), new(time.Now)))() },
 		})
 		if err != nil {
 			t.Fatal(err)
@@ -166,7 +170,7 @@ func replay(nth uint64) driver.Replay {
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], *PuppetSeed)
 	binary.LittleEndian.PutUint64(seed[8:], nth)
-	return driver.Replay{Entropy: memnet.Secrets(seed)}
+	return driver.Replay{Entropy: testnet.Secrets(seed)}
 }
 
 func (p puppetPort) ReadBatch(packets []peersample.Packet) (count int, _ error) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/poll"
+	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
 
 func CountVotes(result peersample.PollResult) (votes int) {

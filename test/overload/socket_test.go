@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/udp"
+	"github.com/tessellate/peersample/internal/node/host/udp"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -1,4 +1,4 @@
-"""Holds the Python code to the vectors of polls in docs/protocol.md."""
+"""Holds the Python code to the vectors for "Polls" in docs/protocol.md."""
 
 import re
 import unittest
@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from test_vectors import vector as handshake_vector
 from wire import Host, Kind, Packet
 
-PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
+VECTORS = (Path(__file__).parents[1] / "testdata/vectors/polls.txt").read_text()
 DIGEST = wire.network_digest("example")
 KEY = SigningKey(bytes(32))
 COOKIE = bytes(range(1, 9))
@@ -19,9 +19,8 @@ QUERY = b"\xaa" * 16 + Host.parse("198.51.100.2:7946").encode() + b"colour?"
 
 
 def vector(name: str) -> bytes:
-    block = PAGE.split("### Test vectors of polls")[1].split("```")[1]
     return bytes.fromhex(
-        re.findall(rf"^{name} +(.*(?:\n +.*)*)", block, re.MULTILINE)[0]
+        re.findall(rf"^{name} +(.*(?:\n +.*)*)", VECTORS, re.MULTILINE)[0]
     )
 
 

@@ -1,4 +1,4 @@
-"""Holds the Python code to the vectors in docs/protocol.md."""
+"""Holds the Python code to the vectors of docs/protocol.md."""
 
 import re
 import unittest
@@ -12,7 +12,7 @@ import wire
 from nacl.signing import SigningKey
 from wire import Host, Kind, Packet
 
-PAGE = (Path(__file__).parents[2] / "docs" / "protocol.md").read_text()
+VECTORS = (Path(__file__).parents[1] / "testdata/vectors/packets.txt").read_text()
 DIGEST = wire.network_digest("example")
 NONCE = b"\xaa" * 16
 SECOND_NONCE = b"\xbb" * 16
@@ -22,7 +22,7 @@ THIRD = Host.parse("[2001:db8::3]:7946")
 
 
 def vector(name: str) -> bytes:
-    text = re.findall(rf"^{name} +(.*(?:\n +.*)*)", PAGE.split("```")[1], re.MULTILINE)
+    text = re.findall(rf"^{name} +(.*(?:\n +.*)*)", VECTORS, re.MULTILINE)
     digits, _, zeros = text[0].partition("+")
     return bytes.fromhex(digits) + bytes(int(zeros.split()[0]) if zeros else 0)
 

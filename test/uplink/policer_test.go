@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/protocol/limit"
+	"github.com/tessellate/peersample/internal/node/protocol/limit"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
 

@@ -8,8 +8,8 @@ import (
 	"sort"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 const honestPort, hostilePort = 7946, 7945

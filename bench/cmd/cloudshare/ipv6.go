@@ -8,8 +8,8 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // network is the number of live prefixes against which a holder's share is stated.

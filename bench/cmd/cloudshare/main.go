@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/policy/asmap"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 func main() {

@@ -5,8 +5,8 @@ import (
 	"io"
 	"strings"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/quota"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/quota"
 )
 
 // model compares an ideal sampler with and without the map.

@@ -9,8 +9,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/udp"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/udp"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 const (

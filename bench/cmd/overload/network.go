@@ -18,7 +18,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/bench/internal/world"
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // One honest daemon in takerEvery has an application that takes its queries. The others have a standing reply.

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/world"
-	"github.com/tessellate/peersample/internal/host/udp"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/udp"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/lab/network"
 )
 

@@ -53,7 +53,7 @@ type phase struct {
 
 // life is one node's. After an error its methods do nothing.
 type life struct {
-	*trial
+	*setup
 	node  *world.Daemon
 	dir   string
 	began time.Time
@@ -65,8 +65,8 @@ type life struct {
 	phases        []phase
 }
 
-func (t *trial) live(ctx context.Context, index int, dir string) ([]phase, error) {
-	l := &life{trial: t, dir: dir}
+func (t *setup) live(ctx context.Context, index int, dir string) ([]phase, error) {
+	l := &life{setup: t, dir: dir}
 	ctx, l.fail = context.WithCancelCause(ctx)
 	defer l.fail(nil)
 	o := t.Options

@@ -32,8 +32,8 @@ import (
 // churnLife is that of a network which replaces 3% of its nodes each minute.
 const churnLife = 2000 * time.Second
 
-// trial is one build among so many prefixes, used in one way.
-type trial struct {
+// setup is one build among so many prefixes, used in one way.
+type setup struct {
 	world.Options
 	name, folder, via string
 	// short leaves out the cut and the heal.
@@ -42,7 +42,7 @@ type trial struct {
 }
 
 func main() {
-	common := trial{Options: world.Options{Public: true, Far: true, Life: churnLife}}
+	common := setup{Options: world.Options{Public: true, Far: true, Life: churnLife}}
 	common.AddFlags(flag.CommandLine)
 	flag.BoolVar(&common.short, "short", false, "leave out the cut and the heal, which takes one minute in place of two and a half")
 	sizes := flag.String("sizes", "24,600,12000", "numbers of prefixes, in place of -prefixes and -nodes")
@@ -50,22 +50,22 @@ func main() {
 	daemons := flag.Int("daemons", 5, "how many nodes of each kind run, each in a network of its own")
 	stagger := flag.Duration("stagger", 155*time.Millisecond, "time between their starts")
 	flag.Parse()
-	trials, err := plan(common, strings.Split(*sizes, ","), strings.Split(*vias, ","), flag.Args())
+	setups, err := plan(common, strings.Split(*sizes, ","), strings.Split(*vias, ","), flag.Args())
 	if err == nil {
 		err = world.Isolate()
 	}
 	if err == nil {
-		err = measure(trials, max(1, *daemons), *stagger)
+		err = measure(setups, max(1, *daemons), *stagger)
 	}
 	if err == nil {
-		err = report(os.Stdout, trials)
+		err = report(os.Stdout, setups)
 	}
 	if err != nil {
 		log.Fatal(err)
 	}
 }
 
-func plan(t trial, sizes, vias, builds []string) (trials []*trial, err error) {
+func plan(t setup, sizes, vias, builds []string) (setups []*setup, err error) {
 	if len(builds) == 0 {
 		return nil, errors.New("name a folder that bench/build has made, as in new=bin")
 	}
@@ -81,26 +81,26 @@ func plan(t trial, sizes, vias, builds []string) (trials []*trial, err error) {
 				if t.name, t.folder, _ = strings.Cut(build, "="); t.folder == "" || !slices.Contains(ways, t.via) {
 					return nil, fmt.Errorf("want NAME=FOLDER, and ways among %v", ways)
 				}
-				trials = append(trials, new(t))
+				setups = append(setups, new(t))
 			}
 		}
 	}
-	return trials, nil
+	return setups, nil
 }
 
 // measure takes each node through the same phases. The nth nodes of all builds have the same network.
-func measure(trials []*trial, daemons int, stagger time.Duration) error {
+func measure(setups []*setup, daemons int, stagger time.Duration) error {
 	dir, err := os.MkdirTemp("", "starts")
 	if err != nil {
 		return err
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	running, ctx := errgroup.WithContext(context.Background())
-	for _, t := range trials {
+	for _, t := range setups {
 		t.lives = make([][]phase, daemons)
 	}
 	for i := range daemons {
-		for n, t := range trials {
+		for n, t := range setups {
 			running.Go(func() (err error) {
 				if t.lives[i], err = t.live(ctx, i*len(ways)+slices.Index(ways, t.via), filepath.Join(dir, fmt.Sprint(n, "-", i))); err != nil {
 					return fmt.Errorf("%s, %d prefixes, %s: %w", t.name, t.Prefixes, t.via, err)
@@ -114,7 +114,7 @@ func measure(trials []*trial, daemons int, stagger time.Duration) error {
 }
 
 // sorted returns a figure of one phase of each life.
-func (t *trial) sorted(row int, figure func(phase) float64) (all []float64) {
+func (t *setup) sorted(row int, figure func(phase) float64) (all []float64) {
 	for _, life := range t.lives {
 		all = append(all, figure(life[row]))
 	}
@@ -125,15 +125,15 @@ func (t *trial) sorted(row int, figure func(phase) float64) (all []float64) {
 func median(sorted []float64) float64 { return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2 }
 
 // report prints the median node of each figure, and then each build's times over all the ways in, which fit a few lines.
-func report(out io.Writer, trials []*trial) error {
+func report(out io.Writer, setups []*setup) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "\tprefixes\tway in\tbuild\tseconds\tslowest\tshare\tCPU ms\tof the waiter\tpackets out\tin\tCPU ms in 20 s\tover steady\t")
-	var all []*trial
-	for row, p := range trials[0].lives[0] {
+	var all []*setup
+	for row, p := range setups[0].lives[0] {
 		var first float64
-		for _, t := range trials {
+		for _, t := range setups {
 			times := t.sorted(row, func(p phase) float64 { return p.serving[seconds] })
-			if t.name == trials[0].name {
+			if t.name == setups[0].name {
 				first = median(times)
 			}
 			fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%.2f\t%.2f\t%.2f\t", p.name, t.Prefixes, t.via, t.name, median(times), slices.Max(times), median(times)/first)
@@ -144,10 +144,10 @@ func report(out io.Writer, trials []*trial) error {
 				median(t.sorted(row, func(p phase) float64 { return p.whole[cpuMs] / p.steady[cpuMs] })))
 		}
 	}
-	for _, t := range trials {
-		i := slices.IndexFunc(all, func(u *trial) bool { return u.name == t.name && u.Prefixes == t.Prefixes })
+	for _, t := range setups {
+		i := slices.IndexFunc(all, func(u *setup) bool { return u.name == t.name && u.Prefixes == t.Prefixes })
 		if i < 0 {
-			i, all = len(all), append(all, &trial{Options: t.Options, name: t.name})
+			i, all = len(all), append(all, &setup{Options: t.Options, name: t.name})
 		}
 		all[i].lives = append(all[i].lives, t.lives...)
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/world"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // build is one program's daemons.

@@ -34,7 +34,9 @@ func TestEveryUseIsServed(t *testing.T) {
 		t.Error(err)
 	}
 	for pattern, want := range map[string]int{
-		`answered [1-9]`: 6, `; [1-9]\d* rounds`: 5, `; [4-9]\d rounds`: 1, `got [1-9]`: 3, `gave [1-9]`: 3, `application 0\.000%`: 5,
+		`answered [1-9]`: 6, `; [1-9]\d* rounds`: 5, `got [1-9]`: 3, `gave [1-9]`: 3, `application 0\.000%`: 5,
+		// At four a second no build can make 24 rounds, so the one that does has used its own rate. How near it gets to 80 is the machine's doing.
+		`; (2[4-9]|[3-9]\d) rounds`: 1,
 		// The attackers' tenth take fresh keys, and an aged daemon has nearly all the others.
 		`keys: (7[5-9]|8\d|9[0-5])\.\d% by a kept key, .* over its life`: 1,
 	} {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/host/udp"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/host/udp"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/client"
-	"github.com/tessellate/peersample/internal/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // Daemon is one "peersample run" process, its world and its client.

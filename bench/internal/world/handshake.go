@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/former"
-	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/keyed"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // form is the proof that a challenge asks for, or that an Answer gives.
@@ -247,14 +247,14 @@ func (w *world) verifies(at prefix.Host, answer *wire.Packet, o offer) bool {
 		proved = w.opener.HasTag(answer, &o.secret, w.daemon)
 	case !boxed:
 		// Most of an ageing world's time would go into signatures that a measured one checks anyway.
-		claim := []sign.Claim{{Key: answer.Key, Signature: answer.Signature, Message: transcript, Valid: w.ageing}}
+		batch := []sign.Signed{{Key: answer.Key, Signature: answer.Signature, Message: transcript, Valid: w.ageing}}
 		if !w.ageing {
-			sign.Ed25519{}.Verify(claim)
+			sign.Ed25519{}.Verify(batch)
 		}
 		if o.form == withAnchor && answer.Flags&wire.NotServing == 0 && w.chains.Anchor(&o.chain, answer, w.daemon) {
 			w.hold(holder{host: at, chain: o.chain})
 		}
-		return claim[0].Valid
+		return batch[0].Valid
 	case w.ageing && isHostile(prefixOf(at)):
 		return true
 	case w.former:

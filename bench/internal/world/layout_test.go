@@ -5,7 +5,7 @@ package world
 import (
 	"testing"
 
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 func TestEachPrefixOfALayoutIsOneOfTheDaemons(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tessellate/peersample/internal/host/udp"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/sign"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/udp"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/sign"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Polls is the other nodes' end of a daemon's polls, which the world leaves to its user. Only its Queue is safe for concurrent use.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/bench/internal/crowd"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // population has a place for each honest node. A node that leaves is replaced at once by one with another

@@ -6,10 +6,10 @@ import (
 	"bytes"
 	"crypto/rand"
 
-	"github.com/tessellate/peersample/internal/protocol/keyed"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
-	"github.com/tessellate/peersample/internal/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/protocol/keyed"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Vote returns the reply of the node at an address to a query of the daemon's.

@@ -5,10 +5,10 @@ package world
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/protocol/keyring"
-	"github.com/tessellate/peersample/internal/protocol/memory"
-	"github.com/tessellate/peersample/internal/protocol/prefix"
-	"github.com/tessellate/peersample/internal/protocol/seal"
+	"github.com/tessellate/peersample/internal/node/protocol/keyring"
+	"github.com/tessellate/peersample/internal/node/protocol/memory"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/seal"
 )
 
 // A real node takes up only so many shares and chains. So a newcomer that is alone in its prefix takes a

@@ -6,7 +6,7 @@ import (
 	"net/netip"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // EncodeCensus returns the message for a report. Its two long lists do not go through JSON.

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"testing"
 
-	"github.com/tessellate/peersample/internal/report/census"
+	"github.com/tessellate/peersample/internal/node/report/census"
 )
 
 // fill gives every number in v a value of its own, and every list one entry, so a

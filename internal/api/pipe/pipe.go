@@ -60,15 +60,15 @@ const (
 	mostMissed = 500
 )
 
-// Pace is the frame of a paced reader.
-type Pace struct {
+// Ask is the frame in which a paced reader asks for an event, and reports missed rounds.
+type Ask struct {
 	// Missed rounds were dropped.
 	Missed    int
 	WantsMore bool
 }
 
-// AppendPace adds one.
-func AppendPace(b []byte, p Pace) []byte {
+// AppendAsk adds one.
+func AppendAsk(b []byte, p Ask) []byte {
 	message := make([]byte, min(p.Missed, mostMissed)*missedSize)
 	if !p.WantsMore {
 		message = append(message, 0)
@@ -76,9 +76,9 @@ func AppendPace(b []byte, p Pace) []byte {
 	return append(binary.BigEndian.AppendUint32(append(b, 0), uint32(len(message))), message...)
 }
 
-// ParsePace reads the message of a frame that AppendPace has made.
-func ParsePace(message []byte) Pace {
-	return Pace{Missed: len(message) / missedSize, WantsMore: len(message)%missedSize == 0}
+// ParseAsk reads the message of a frame that AppendAsk has made.
+func ParseAsk(message []byte) Ask {
+	return Ask{Missed: len(message) / missedSize, WantsMore: len(message)%missedSize == 0}
 }
 
 // Read returns the next frame's message, in buffer if that has room.

@@ -32,9 +32,9 @@ func FuzzRead(f *testing.F) {
 
 // The release before goes by the length alone.
 func TestPaceIsReadAsItWasWritten(t *testing.T) {
-	for _, p := range []Pace{{}, {WantsMore: true}, {Missed: 3}, {Missed: 2, WantsMore: true}} {
-		message := AppendPace(nil, p)[headerSize:]
-		if got := ParsePace(message); got != p || len(message)/32 != p.Missed || len(message)%32 == 0 != p.WantsMore {
+	for _, p := range []Ask{{}, {WantsMore: true}, {Missed: 3}, {Missed: 2, WantsMore: true}} {
+		message := AppendAsk(nil, p)[headerSize:]
+		if got := ParseAsk(message); got != p || len(message)/32 != p.Missed || len(message)%32 == 0 != p.WantsMore {
 			t.Errorf("%+v takes %d bytes, and is read as %+v", p, len(message), got)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
-	"github.com/tessellate/peersample/internal/protocol/presence"
+	"github.com/tessellate/peersample/internal/node/protocol/presence"
 )
 
 // Text lays out the lines for a terminal, and ends with the advice.

@@ -1,8 +1,0 @@
-//go:build !portableudp
-
-package driver
-
-import "github.com/tessellate/peersample/internal/host/udp"
-
-// The loop finds the queues by a type assertion, which would fail silently.
-var _ queues = (*udp.Socket)(nil)

@@ -1,0 +1,24 @@
+package core
+
+import (
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/spread"
+)
+
+// SetChain is called when the chain of the network's files has been replaced, or added to by anyone but the core.
+func (c *Core) SetChain(now Instant, chain spread.Chain) {
+	c.x.Begin(now, nil)
+	c.spread.SetChain(chain)
+}
+
+// FileGiver returns the peer that gave the chain's newest file, or zero.
+func (c *Core) FileGiver() prefix.Host { return c.spread.Giver() }
+
+// FileApart reports whether most peers have lastingly had another file than the node.
+func (c *Core) FileApart() bool { return c.spread.Apart() }
+
+// Estimate is the live prefixes by recent tries alone. Status.Live also counts verified peers, which outlast a loss.
+func (c *Core) Estimate() int { return int(c.gate.Meter.Live()) }
+
+// Backstop returns the prefixes that the usual size makes the node require, whatever its floor.
+func (c *Core) Backstop() float64 { return c.gate.Size.Backstop() }

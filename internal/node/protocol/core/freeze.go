@@ -1,0 +1,39 @@
+package core
+
+import (
+	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
+)
+
+// checkStep is the step while witnesses are asked, since clients may be waiting for them.
+const checkStep = Step / 4
+
+// DateStepped says that the date has been set forward, so that the machine may have stood still for as long. After a step
+// of over 8 s the node refuses until its peers have told it, which takes about half a second. Call Advance next.
+func (c *Core) DateStepped(now Instant, gain time.Duration) { c.freeze.Stepped(now, gain) }
+
+// Doubting reports whether the node still waits for that.
+func (c *Core) Doubting() bool { return c.freeze.Doubting() }
+
+// Uncounted returns how much older than it seems a proof from an instant may be, by the shorter steps.
+func (c *Core) Uncounted(since Instant) time.Duration { return c.freeze.Uncounted(since) }
+
+// EndDoubtfulSeats comes before a round that is due in so long. It ends the seats that those steps may have made too old for it.
+// Up to freeze.Unseen comes off what a seat leaves for looking ahead.
+func (c *Core) EndDoubtfulSeats(now Instant, ahead time.Duration) {
+	if lack := c.Uncounted(now-MaxAge) - min(MaxAhead-ahead, freeze.Unseen); lack > 0 {
+		c.view.EndSeats(now + lack)
+	}
+}
+
+// voidProofs has the node prove the network and each peer again.
+func (c *Core) voidProofs(tell func()) {
+	c.validFrom = c.x.Now()
+	c.gate.Restart(c.validFrom)
+	c.view.Void()
+	c.x.ForgetKeys()
+	if tell != nil {
+		tell()
+	}
+}

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/learn"
+	"github.com/tessellate/peersample/internal/node/protocol/memory"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+)
+
+// Draws forget the dead one by one, which takes minutes after the loss of most of a network. Lists
+// name only the living. So a node whose dead are all that keeps it from serving starts afresh.
+const (
+	// Under leastAnswering of its draws answered, a memory can't fill the view.
+	leastAnswering = 0.25
+	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts in one halt.
+	relearnAfter = 5 * time.Second
+	relearnGap   = 2 * time.Minute
+	// A cut can look just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
+	hiddenAfter = 15 * time.Second
+	// But a cut takes whole prefixes. It need not wait if clearlyThinned of the answers come from a host that was not asked first.
+	clearlyThinned = 0.4
+	// A reply shows for linkWorks that the fault is not the node's own.
+	linkWorks = 2 * time.Second
+	// After longAbsence without a reply, any of its hosts may have been replaced.
+	longAbsence = 2 * time.Minute
+	// The dead are worth a search once they may hide leastHidden of the draws.
+	leastHidden = 1.0 / 20
+	// Attackers can feign the signs, and news in lists. So that they can't keep a halted network from its censuses,
+	// a fresh start casts doubt on the count for at most longestJoin, and nothing does after longestDoubt of a halt.
+	longestJoin, longestDoubt = time.Minute, 5 * time.Minute
+)
+
+// shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
+func (c *Core) shedDead(now Instant) {
+	m := &c.gate.Meter
+	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
+		c.relearnAt = max(c.relearnAt, now+relearnAfter)
+	}
+	c.past.wasAway = c.past.wasAway && !c.serving
+	if linkIsDead := now >= c.past.replied+hiddenAfter; c.serving {
+		// The last fresh start has worked. But it may have learned a crowd that has yet to leave, so the next need not wait.
+		c.uncoverAt = now + hiddenAfter
+	} else if linkIsDead || !c.gate.CutOff() {
+		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
+	}
+	thinned := now+hiddenAfter >= c.relearnAt && c.hostsHaveLeft(now)
+	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide()) {
+		return
+	}
+	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
+	// Those from before the halt may be the very dead that it is to shed.
+	c.relearn(now, c.past.won)
+	c.learn.SetDiskAside()
+}
+
+// relearn starts with a memory of only so many of the latest winners, and with the last one as a disk.
+func (c *Core) relearn(now Instant, winners int) {
+	c.past.rejoined = now + longestJoin
+	var seeds []prefix.Host
+	for _, seed := range c.learn.Seeds() {
+		seeds = append(seeds, seed.Host)
+	}
+	known, _ := c.known()
+	c.startLearning(slices.Collect(known), seeds)
+	*c.memory = *memory.New(memory.Capacity, c.x.Random)
+	c.useMap()
+	for nth := range min(winners, c.winners.Len()) {
+		if host := c.winners.Latest(nth); c.x.Admits(host) {
+			c.memory.Vouch(c.x.Rules.Of(host), host)
+		}
+	}
+	c.gate.Afresh(now)
+}
+
+// hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
+func (c *Core) hostsHaveLeft(now Instant) bool {
+	return c.gate.CutOff() && c.view.Outcomes().Detours >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+}
+
+// noteDoubt notes when the dead may last have hidden live prefixes.
+func (c *Core) noteDoubt(now Instant) {
+	relearning := c.learn.Uncovering() || now < c.past.rejoined && c.learn.Joining()
+	if relearning && (c.serving || now < c.changed+longestDoubt) {
+		c.past.relearned = now
+	}
+}
+
+// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
+// shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
+func (c *Core) deadMayHide() bool {
+	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
+	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
+	return lacks && (c.past.wasAway || c.view.Outcomes().Capped >= leastHidden)
+}
+
+func (c *Core) startLearning(saved, seeds []prefix.Host) {
+	c.learn = learn.New(c.x, c.memory, c.view, c.self, learn.Config{Saved: saved, Appeared: c.appeared, Listed: c.noteListed})
+	c.learn.SetSeeds(seeds)
+}

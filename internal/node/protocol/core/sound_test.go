@@ -1,0 +1,83 @@
+package core
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/limit"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
+)
+
+// refusesBehindAPolicer reports whether a node that may send so many packets a second refuses once 16% of its peers are silent.
+func refusesBehindAPolicer(t *testing.T, packets int) (refused bool) {
+	const all, silent = 100, 16
+	w := newWorld(t)
+	w.floor = 80
+	for i := range all + 1 {
+		w.start(public(i), Config{Seeds: []prefix.Host{public(0)}})
+	}
+	victim := w.nodes[1]
+	victim.SetServing(false, 0)
+	w.await("it serves", time.Minute, func() bool { return victim.Serving(w.now) })
+	w.run(30*time.Second, nil)
+	policer := limit.NewBucket(w.now, float64(packets), packets)
+	w.filter = func(d *datagram) bool {
+		return (d.from != victim.host || policer.Take(w.now)) && indexOf(d.from) <= all-silent
+	}
+	w.run(time.Minute, func() { refused = refused || !victim.Serving(w.now) })
+	return refused
+}
+
+func TestSoundingsLeaveAThinLinkServing(t *testing.T) {
+	t.Parallel()
+	for _, packets := range []int{31, 60} {
+		if refusesBehindAPolicer(t, packets) {
+			t.Errorf("it refuses with room for %d packets a second", packets)
+		}
+	}
+}
+
+// police lets so many of the victim's packets through each second.
+func (s *siege) police(packets int) {
+	policer := limit.NewBucket(s.now, float64(packets), packets)
+	s.passes = func() bool { return policer.Take(s.now) }
+}
+
+func TestThinLinkTellsABearableLossFromACut(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ packets, ghosts int }{{37, 0}, {45, 0}, {60, 0}, {150, 1000}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(8) {
+				s := newSiege(t, 1000, seed)
+				s.askEvery(time.Second)
+				s.settle(Config{})
+				for _, ghost := range strangers(2 * c.ghosts)[c.ghosts:] {
+					s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
+				}
+				s.police(c.packets)
+				s.blocked = 160
+				s.passWhile(true, 2*time.Minute)
+				s.blocked = 400
+				s.passUntil(false, 20*time.Second)
+			}
+		})
+	}
+}
+
+// Attackers answer only repeats, as if the node's link were full. The promise is 40 s, and rarely over 20.
+func TestLateAttackersCallNoSoundingsOff(t *testing.T) {
+	t.Parallel()
+	late := allowMisses(t, 2)
+	for seed := range uint64(36) {
+		s := newSiege(t, 2000, seed)
+		s.tactic = func(prefix.Host, *wire.Packet, *wire.Packet) time.Duration { return 2 * time.Second }
+		s.askEvery(time.Second)
+		s.settle(Config{})
+		s.blocked = s.prefixes * 34 / 100
+		took := s.passUntil(false, 40*time.Second)
+		late.want(took <= 20*time.Second, "siege %d takes %v", s.salt, took)
+	}
+}

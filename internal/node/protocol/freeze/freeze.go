@@ -1,0 +1,179 @@
+// Package freeze finds out from peers whether the node's machine has stood still.
+//
+// A virtual machine's clocks can stop while it is frozen. Every proof then seems younger than it is, and
+// the node would return peers that are long gone. Peers' clocks have run on, and each Answer states one.
+//
+//	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
+//	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
+//
+// So no date has to be right. A check begins when the date has been set forward (steps.go), or when
+// over a third of the latest draws state clocks that are ahead of the witnesses' median.
+//
+// An attacker wants to stop a node by stating a clock that leaps. That begins a check at most, and the node serves
+// through such a one. To fail it, or to hide a freeze, attackers must be half of the witnesses, who are fair draws.
+package freeze
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/exchange"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
+)
+
+const (
+	// slack is how far a clock may gain on the node's and be in step. A peer may read a challenge 750 ms late.
+	slack = int32(1500 * time.Millisecond * wire.ClockTicks / time.Second)
+
+	// The median of under leastWitnesses is too often an attacker's to go by, and under leastAhead draws may be a few wrong dates.
+	leastWitnesses, leastAhead = 12, 6
+	// Where dates are scattered, many draws are always ahead. They begin a check only restTime after the last.
+	restTime = 2 * time.Second
+	// No draw waits for its answer for longer than slowestAnswer.
+	slowestAnswer = 7 * time.Second
+)
+
+// Watch keeps a node's witnesses, and checks them.
+type Watch struct {
+	x      *exchange.Exchange
+	frozen func()
+	draws  draws
+	// median is the witnesses' lead, if it is known. It is then found again once a second.
+	median   int32
+	known    bool
+	medianAt time.Duration
+	// check is the one in progress, if any. Draws can begin none before rested.
+	check  *check
+	rested time.Duration
+	// steps are the date's that count toward ages. Suspect is set from one until a check begins, and doubted if the node must wait for that.
+	steps            []step
+	suspect, doubted bool
+	// filled is set once the memory has been.
+	filled bool
+}
+
+type check struct {
+	// doubted is set if the node waits for it.
+	doubted bool
+	// Of all the witnesses, so many have yet to answer, are surely in step, are not surely ahead, and have stayed silent.
+	all, open, inStep, notAhead, silent int
+}
+
+// New returns a watch that calls frozen when the node's proofs are void.
+func New(x *exchange.Exchange, frozen func()) *Watch {
+	return &Watch{x: x, frozen: frozen, draws: newDraws(0), rested: x.Now(), medianAt: x.Now()}
+}
+
+// Drawn hears of each draw's winner.
+func (w *Watch) Drawn(r *exchange.Reply) {
+	sent := r.Peer.Challenged
+	w.draws.add(sent, witness{r.Host, w.lead(r, sent), w.lead(r, sent+r.Took), r.Facts.Clock != 0}, w.x.Random)
+}
+
+// lead returns how many ticks a peer's clock is ahead, if it was read at a time. That lies between the challenge and the answer.
+func (w *Watch) lead(r *exchange.Reply, at time.Duration) int32 {
+	return int32(r.Facts.Clock - w.x.Clock(at))
+}
+
+// Advance begins a check if a sign or the latest draws call for one. Filled says that the memory holds most of the network.
+// A newcomer meets attackers first, so the witnesses from before that are dropped.
+func (w *Watch) Advance(filled bool) {
+	now := w.x.Now()
+	if filled && !w.filled {
+		w.filled, w.draws, w.known = true, newDraws(now), false
+	}
+	if now >= w.medianAt+time.Second || !w.known {
+		w.medianAt = now
+		w.findMedian()
+	}
+	if w.check == nil && (w.suspect || w.known && now >= w.rested && w.manyAhead(now)) {
+		w.begin()
+	}
+}
+
+// manyAhead looks at the latest draws, and at those before them too: on a slow link the latest have no answers yet.
+func (w *Watch) manyAhead(now time.Duration) bool {
+	for ago := time.Duration(0); ago < slowestAnswer; ago += time.Duration(latestPeriods) * period {
+		if all, ahead := w.draws.latest(now-ago, w.median+slack); ahead >= leastAhead && ahead > all/3 {
+			return true
+		}
+	}
+	return false
+}
+
+// findMedian counts a witness that states no clock as the furthest ahead. So where most state none, the few who do can begin no check.
+func (w *Watch) findMedian() {
+	all, leads := w.draws.witnesses(w.x.Now(), make([]witness, 0, mostWitnesses)), make([]int32, 0, mostWitnesses)
+	for _, kept := range all {
+		if kept.stated {
+			leads = append(leads, kept.lead)
+		}
+	}
+	if w.known = len(all) >= leastWitnesses && len(leads) > len(all)/2; w.known {
+		slices.Sort(leads)
+		w.median = leads[(len(all)-1)/2]
+	}
+}
+
+// Doubting reports whether the node must wait for a check.
+func (w *Watch) Doubting() bool { return w.doubted || w.check != nil && w.check.doubted }
+
+// Checking reports whether any has yet to end.
+func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
+
+func (w *Watch) begin() {
+	all, began, stepped := w.draws.witnesses(w.x.Now(), nil), w.x.Now(), w.suspect
+	c := &check{doubted: w.doubted, all: len(all), open: len(all)}
+	w.check, w.suspect, w.doubted = c, false, false
+	w.judge()
+	moot := func() bool { return w.check != c && (!stepped || c.inStep > c.all/2) }
+	for _, kept := range all {
+		w.x.Ask(exchange.Request{Kind: wire.Challenge, To: kept.host, Tries: exchange.Insist, Aside: true, Moot: moot, Done: func(r *exchange.Reply) {
+			if w.count(c, kept, r); c.inStep > c.all/2 {
+				w.clear(began)
+			}
+			if w.check == c {
+				w.judge()
+			}
+		}})
+	}
+}
+
+// count takes a witness's answer, or nil. One that is slow or states no clock is neither surely in step nor surely ahead.
+func (w *Watch) count(c *check, kept witness, r *exchange.Reply) {
+	c.open--
+	switch {
+	case r == nil:
+		c.silent++
+	case !kept.stated || r.Facts.Clock == 0:
+		c.notAhead++
+	case w.lead(r, r.Peer.Challenged)-kept.lead <= slack:
+		c.inStep, c.notAhead = c.inStep+1, c.notAhead+1
+	case w.lead(r, r.Peer.Challenged+r.Took)-kept.lead <= slack:
+		c.notAhead++
+	}
+}
+
+// judge ends the check once its outcome is sure. After a long step most witnesses must show that no time was lost. Otherwise
+// they need only not show the opposite, and up to half may abstain by silence. So no slow link, old release or sudden loss stops the node.
+func (w *Watch) judge() {
+	c := w.check
+	voters, clearing := c.all, c.inStep
+	if !c.doubted {
+		voters, clearing = c.all-min(c.silent, c.all/2), c.notAhead
+	}
+	if cleared := clearing > voters/2; cleared || clearing+c.open <= voters/2 {
+		w.end(!cleared)
+	}
+}
+
+func (w *Watch) end(frozen bool) {
+	w.check, w.rested = nil, w.x.Now()+restTime
+	if frozen {
+		w.draws, w.known, w.steps = newDraws(w.x.Now()), false, nil
+		w.frozen()
+	}
+}
+
+// Covered returns from when on draws have a full set of witnesses before them. A freeze just after an earlier one could pass.
+func (w *Watch) Covered() time.Duration { return w.draws.covered }

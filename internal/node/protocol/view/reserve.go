@@ -1,0 +1,39 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/exchange"
+)
+
+// spare is a winner on standby that was passed over. While its seat would have
+// lasted, it fills up rounds that would otherwise be refused.
+type spare struct {
+	exchange.Reply
+	from time.Duration
+}
+
+// reserve keeps a winner as a spare. There are no more of those than of standing slots.
+func (v *View) reserve(r *exchange.Reply, from, until time.Duration) {
+	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return s.Peer.Until <= v.x.Now() })
+	if len(v.spares) < standingSlots {
+		s := spare{*r, from}
+		s.Peer.Until, s.Peer.Cookie = until, r.Cookie
+		v.spares = append(v.spares, s)
+	}
+}
+
+func (s *spare) sits(now time.Duration) bool { return s.from <= now && now < s.Peer.Until }
+
+// addSpares adds random spares, as far as a round is short of need. They have no rests.
+func (v *View) addSpares(now time.Duration, r *round, need int) {
+	if len(r.peers) >= need || len(v.spares) == 0 {
+		return
+	}
+	for _, i := range v.x.Random.Perm(len(v.spares)) {
+		if s := &v.spares[i]; len(r.peers) < need && s.sits(now) && r.add(&s.Peer) {
+			r.tooSoon++
+		}
+	}
+}

@@ -1,0 +1,64 @@
+package advice
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/node/protocol/core"
+)
+
+func TestWarningsAgreeWithTheCountInAHalt(t *testing.T) {
+	s := settled()
+	s.Refusal = &core.Refusal{Reason: core.ErrCutOff, Have: 400, Need: 600}
+	if v := s.JudgeFloor(); v.TooLow || !v.TooHigh {
+		t.Errorf("%+v", v)
+	}
+	s.Refusal.Reason = core.ErrCatchingUp
+	if v := s.JudgeFloor(); v.TooLow || v.TooHigh {
+		t.Errorf("while it learns: %+v", v)
+	}
+}
+
+func TestSuddenGrowthGivesOneAdviceOnTheFloor(t *testing.T) {
+	s := settled()
+	s.Live, s.Signals.SuddenGrowth, s.Signals.Growth = 1500, true, 1
+	if advice := s.Advice(); strings.Count(advice, "raise") != 1 || !strings.Contains(advice, "see who holds the new prefixes") {
+		t.Error(advice)
+	}
+}
+
+func TestSmallestNetworkIsToldToGrow(t *testing.T) {
+	s := settled()
+	s.Floor, s.Live = 8, 8
+	if advice := s.Advice(); !s.JudgeFloor().TooHigh || !strings.Contains(advice, "start nodes in more prefixes") {
+		t.Error(advice)
+	}
+}
+
+func TestHaltAdvisesTheNewestFileAndNoLowerFloor(t *testing.T) {
+	for _, need := range []int{600, 700} {
+		s := settled()
+		s.Refusal = &core.Refusal{Reason: core.ErrCutOff, Have: 400, Need: need}
+		advice := s.Advice()
+		// Only the usual size needs reset-reach, and only the publishers can tell that it is safe.
+		resets, waits := strings.Contains(advice, "reset-reach"), strings.Contains(advice, "once its publishers confirm")
+		if !strings.Contains(advice, "fetch its newest file") || strings.Contains(advice, "lower") || resets != (need > s.Floor) || resets != waits {
+			t.Errorf("needing %d: %s", need, advice)
+		}
+	}
+}
+
+func TestNoCountIsQuotedInACut(t *testing.T) {
+	for _, refusal := range []*core.Refusal{nil, {Need: 600}, {Need: 700}, {Need: 600, Pace: 80}} {
+		s := settled()
+		s.Live, s.Pressed, s.Refusal = 457, refusal == nil, refusal
+		text := ""
+		if refusal != nil {
+			refusal.Reason, refusal.Have = core.ErrCutOff, 457
+			text = refusal.Error()
+		}
+		if text += s.Advice(); strings.Contains(text, "457") || !strings.Contains(strings.ToLower(text), "few") {
+			t.Error(text)
+		}
+	}
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // lateDaemon gives a number of rounds whose last peer has expired, and then good ones.
@@ -68,48 +69,56 @@ func newClient(t *testing.T, address string) *Client {
 }
 
 func TestExpiredRoundIsNeverReturned(t *testing.T) {
-	if peers, err := lateClient(t, 1).Sample(2); err != nil || len(peers) != 2 || time.Until(peers[1].ExpiresAt) < 0 {
-		t.Errorf("after one late round: %v, %v", peers, err)
-	}
-	if peers, err := lateClient(t, 2).Sample(2); !errors.Is(err, ErrExpired) || peers != nil {
-		t.Errorf("after two late rounds: %v, %v", peers, err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		if peers, err := lateClient(t, 1).Sample(2); err != nil || len(peers) != 2 || time.Until(peers[1].ExpiresAt) < 0 {
+			t.Errorf("after one late round: %v, %v", peers, err)
+		}
+		if peers, err := lateClient(t, 2).Sample(2); !errors.Is(err, ErrExpired) || peers != nil {
+			t.Errorf("after two late rounds: %v, %v", peers, err)
+		}
+	})
 }
 
 func TestStreamMarksAnExpiredRoundAndEndsWithClose(t *testing.T) {
-	c := lateClient(t, 2) // the round that is asked for in its place is late too
-	var events []Event
-	var end error
-	for event, err := range c.Rounds(t.Context(), peersample.Request{Count: 2}, 0) {
-		if end = err; err == nil {
-			events = append(events, event)
+	bubble.Test(t, func(t *testing.T) {
+		c := lateClient(t, 2) // the round that is asked for in its place is late too
+		var events []Event
+		var end error
+		for event, err := range c.Rounds(t.Context(), peersample.Request{Count: 2}, 0) {
+			if end = err; err == nil {
+				events = append(events, event)
+			}
+			c.Close()
 		}
-		c.Close()
-	}
-	if len(events) != 1 || !errors.Is(events[0].Refusal, ErrExpired) || events[0].Peers != nil || !errors.Is(end, peersample.ErrClosed) {
-		t.Errorf("got %+v, and then %v", events, end)
-	}
+		if len(events) != 1 || !errors.Is(events[0].Refusal, ErrExpired) || events[0].Peers != nil || !errors.Is(end, peersample.ErrClosed) {
+			t.Errorf("got %+v, and then %v", events, end)
+		}
+	})
 }
 
 func TestClockSetBackDoesNotFreshenARound(t *testing.T) {
-	round := roundExpiringIn(time.Hour)
-	round.Peers[1].Age = 20 * time.Second
-	c := newClient(t, "unix:none")
-	now := c.now()
-	if !c.admit(peersOf(round), now, time.Now()) || c.admit(peersOf(round), moment{at: now.at - 11*time.Second}, time.Now()) {
-		t.Error("a peer 20 s old should pass at once, and not after 11 s")
-	}
+	bubble.Test(t, func(t *testing.T) {
+		round := roundExpiringIn(time.Hour)
+		round.Peers[1].Age = 20 * time.Second
+		c := newClient(t, "unix:none")
+		now := c.now()
+		if !c.admit(peersOf(round), now, time.Now()) || c.admit(peersOf(round), moment{at: now.at - 11*time.Second}, time.Now()) {
+			t.Error("a peer 20 s old should pass at once, and not after 11 s")
+		}
+	})
 }
 
 func TestWaitReadyAsksAnOlderDaemonForItsStatusTenTimesASecond(t *testing.T) {
-	if err := lateClient(t, 2).WaitReady(t.Context()); err != nil {
-		t.Error(err)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if err := lateClient(t, 13).WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, peersample.ErrCatchingUp) {
-		t.Errorf("a daemon that never serves: %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		if err := lateClient(t, 2).WaitReady(t.Context()); err != nil {
+			t.Error(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if err := lateClient(t, 13).WaitReady(ctx); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, peersample.ErrCatchingUp) {
+			t.Errorf("a daemon that never serves: %v", err)
+		}
+	})
 }
 
 func TestErrorsWithoutADaemon(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // heldFor is how long a steppingDaemon's first round is on its way.
@@ -100,98 +101,112 @@ var waysToAsk = map[string]func(*testing.T, *Client) ([]peersample.Peer, error){
 }
 
 func TestRoundThatExpiresWhileTheClockIsSetBackIsReplaced(t *testing.T) {
-	for name, ask := range waysToAsk {
-		d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
-		if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 {
-			t.Errorf("%s: %v, %v", name, peers, err)
+	bubble.Test(t, func(t *testing.T) {
+		for name, ask := range waysToAsk {
+			d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+			if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 {
+				t.Errorf("%s: %v, %v", name, peers, err)
+			}
+			d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor, refusal: &peersample.Refusal{Reason: peersample.ErrCutOff}}
+			if peers, err := ask(t, d.client(t)); !errors.Is(err, peersample.ErrCutOff) || peers != nil {
+				t.Errorf("%s, with a daemon that has been cut off since: %v, %v", name, peers, err)
+			}
 		}
-		d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor, refusal: &peersample.Refusal{Reason: peersample.ErrCutOff}}
-		if peers, err := ask(t, d.client(t)); !errors.Is(err, peersample.ErrCutOff) || peers != nil {
-			t.Errorf("%s, with a daemon that has been cut off since: %v, %v", name, peers, err)
-		}
-	}
+	})
 }
 
 func TestVotesThatExpireWhileTheClockIsSetBackAreRefused(t *testing.T) {
-	var schedule peersample.PollSchedule
-	schedule.Count = 1
-	d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
-	if result, err := d.client(t).Poll(t.Context(), schedule.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
-		t.Errorf("Poll: %v, %v", result, err)
-	}
-
-	d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
-	var events []peersample.PollEvent
-	for event, err := range d.client(t).Polls(t.Context(), schedule) {
-		events = append(events, event)
-		if err != nil || len(events) == 2 {
-			break
+	bubble.Test(t, func(t *testing.T) {
+		var schedule peersample.PollSchedule
+		schedule.Count = 1
+		d := &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+		if result, err := d.client(t).Poll(t.Context(), schedule.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
+			t.Errorf("Poll: %v, %v", result, err)
 		}
-	}
-	if len(events) != 2 || !errors.Is(events[0].Refusal, ErrExpired) || events[0].Votes != nil || len(events[1].Votes) != 1 || events[1].Number < 2 {
-		t.Errorf("Polls: %+v", events)
-	}
+
+		d = &steppingDaemon{step: -time.Hour, firstAge: core.Validity - heldFor}
+		var events []peersample.PollEvent
+		for event, err := range d.client(t).Polls(t.Context(), schedule) {
+			events = append(events, event)
+			if err != nil || len(events) == 2 {
+				break
+			}
+		}
+		if len(events) != 2 || !errors.Is(events[0].Refusal, ErrExpired) || events[0].Votes != nil || len(events[1].Votes) != 1 || events[1].Number < 2 {
+			t.Errorf("Polls: %+v", events)
+		}
+	})
 }
 
 func TestClockSetBackDoesNotPostponeAnExpiry(t *testing.T) {
-	for name, ask := range waysToAsk {
-		d := &steppingDaemon{step: -time.Hour, firstAge: time.Second}
-		peers, err := ask(t, d.client(t))
-		if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
-			t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
+	bubble.Test(t, func(t *testing.T) {
+		for name, ask := range waysToAsk {
+			d := &steppingDaemon{step: -time.Hour, firstAge: time.Second}
+			peers, err := ask(t, d.client(t))
+			if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
+				t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
+			}
+			if left := peers[1].ExpiresAt.Sub(d.wallClock()); left <= 0 || left > core.Validity-d.firstAge-heldFor {
+				t.Errorf("%s: a peer has %v left", name, left)
+			}
 		}
-		if left := peers[1].ExpiresAt.Sub(d.wallClock()); left <= 0 || left > core.Validity-d.firstAge-heldFor {
-			t.Errorf("%s: a peer has %v left", name, left)
-		}
-	}
+	})
 }
 
 // The machine may have been frozen for that long.
 func TestARoundOnItsWayWhileTheClockIsSetForwardIsReplaced(t *testing.T) {
-	for name, ask := range waysToAsk {
-		for _, step := range []time.Duration{time.Second, time.Hour} {
-			d := &steppingDaemon{step: step, firstAge: time.Second}
-			if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 || !peers[0].ExpiresAt.After(d.wallClock()) {
-				t.Errorf("%s, with a step of %v: %v, %v", name, step, peers, err)
+	bubble.Test(t, func(t *testing.T) {
+		for name, ask := range waysToAsk {
+			for _, step := range []time.Duration{time.Second, time.Hour} {
+				d := &steppingDaemon{step: step, firstAge: time.Second}
+				if peers, err := ask(t, d.client(t)); err != nil || len(peers) != 2 || peers[0].Age != 0 || !peers[0].ExpiresAt.After(d.wallClock()) {
+					t.Errorf("%s, with a step of %v: %v, %v", name, step, peers, err)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestDatesAreByTheClientsClockWhateverTheDaemonsSays(t *testing.T) {
-	for name, ask := range waysToAsk {
-		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
-			d := &steppingDaemon{step: skew, firstAge: time.Second}
-			d.shift.Store(int64(skew))
-			peers, err := ask(t, clientOf(t, d))
-			if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
-				t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
-			}
-			if left := time.Until(peers[0].ExpiresAt); left <= 0 || left > core.Validity-d.firstAge-heldFor {
-				t.Errorf("%s, with a skew of %v: a peer has %v left", name, skew, left)
+	bubble.Test(t, func(t *testing.T) {
+		for name, ask := range waysToAsk {
+			for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+				d := &steppingDaemon{step: skew, firstAge: time.Second}
+				d.shift.Store(int64(skew))
+				peers, err := ask(t, clientOf(t, d))
+				if err != nil || len(peers) != 2 || peers[0].Age != d.firstAge {
+					t.Fatalf("%s: the first round was not kept: %v, %v", name, peers, err)
+				}
+				if left := time.Until(peers[0].ExpiresAt); left <= 0 || left > core.Validity-d.firstAge-heldFor {
+					t.Errorf("%s, with a skew of %v: a peer has %v left", name, skew, left)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestAStreamsOriginFollowsADaemonWhoseClockRunsFastOrSlow(t *testing.T) {
-	const hour, drift = time.Hour, 400 * time.Millisecond
-	for _, gained := range []time.Duration{drift, -drift} {
-		began := clock.Now() - hour
-		o := origin{earliest: moment{at: began}, latest: began, heard: clock.Now() - time.Minute}
-		before := clock.Now()
-		drawn := o.date(hour + gained)
-		if after := clock.Now(); drawn.at > after || drawn.at < before-hour/1000 || o.latest+hour+gained < before || o.latest+hour+gained > after {
-			t.Errorf("with %v gained: drawn %v ago, from %+v", gained, after-drawn.at, o)
+	bubble.Test(t, func(t *testing.T) {
+		const hour, drift = time.Hour, 400 * time.Millisecond
+		for _, gained := range []time.Duration{drift, -drift} {
+			began := clock.Now() - hour
+			o := origin{earliest: moment{at: began}, latest: began, heard: clock.Now() - time.Minute}
+			before := clock.Now()
+			drawn := o.date(hour + gained)
+			if after := clock.Now(); drawn.at > after || drawn.at < before-hour/1000 || o.latest+hour+gained < before || o.latest+hour+gained > after {
+				t.Errorf("with %v gained: drawn %v ago, from %+v", gained, after-drawn.at, o)
+			}
 		}
-	}
+	})
 }
 
 func TestNoPeerIsHandedOverAsItExpires(t *testing.T) {
-	for name, left := range map[string]time.Duration{"Sample": 2900 * time.Millisecond, "Rounds": 200 * time.Millisecond} {
-		d := &steppingDaemon{firstAge: core.Validity - heldFor - left}
-		if peers, err := waysToAsk[name](t, d.client(t)); !errors.Is(err, ErrExpired) && (err != nil || peers[0].Age != 0) {
-			t.Errorf("%s, with %v left: %v, %v", name, left, peers, err)
+	bubble.Test(t, func(t *testing.T) {
+		for name, left := range map[string]time.Duration{"Sample": 2900 * time.Millisecond, "Rounds": 200 * time.Millisecond} {
+			d := &steppingDaemon{firstAge: core.Validity - heldFor - left}
+			if peers, err := waysToAsk[name](t, d.client(t)); !errors.Is(err, ErrExpired) && (err != nil || peers[0].Age != 0) {
+				t.Errorf("%s, with %v left: %v, %v", name, left, peers, err)
+			}
 		}
-	}
+	})
 }

@@ -15,22 +15,19 @@ import (
 	api "github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // clientOf serves a stand-in for a daemon. Its pipes pass each call on over HTTP. Only that of rounds keeps its reader's pace.
 func clientOf(t *testing.T, daemon api.SamplerServiceHandler) *Client {
 	_, handler := api.NewSamplerServiceHandler(daemon)
-	behind := httptest.NewServer(handler)
-	t.Cleanup(behind.Close)
-	calls, mux := api.NewSamplerServiceClient(behind.Client(), behind.URL), http.NewServeMux()
+	calls, mux := api.NewSamplerServiceClient(bubble.HTTPClient(t), "http://"+bubble.Serve(t, handler)), http.NewServeMux()
 	mux.Handle("/", handler)
 	mux.Handle("GET "+api.SamplerServiceSampleProcedure, pipeTo(oneReply(calls.Sample)))
 	mux.Handle("GET "+api.SamplerServicePollProcedure, pipeTo(oneReply(calls.Poll)))
 	mux.Handle("GET "+api.SamplerServiceStreamRoundsProcedure, pipeTo(manyReplies(calls.StreamRounds)))
 	mux.Handle("GET "+api.SamplerServiceStreamPollsProcedure, pipeTo(manyReplies(calls.StreamPolls)))
-	front := httptest.NewServer(mux)
-	t.Cleanup(front.Close)
-	return newClient(t, "tcp:"+front.Listener.Addr().String())
+	return newClient(t, "tcp:"+bubble.Serve(t, mux))
 }
 
 type method[Request any] func(ctx context.Context, request *Request, send func(reply any)) error

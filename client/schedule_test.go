@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,6 +20,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 const (
@@ -107,172 +107,182 @@ func (d *eagerDaemon) StreamRounds(ctx context.Context, _ *pb.StreamRoundsReques
 }
 
 func TestSlowReaderGetsOnlyWholeAndFreshResults(t *testing.T) {
-	t.Parallel()
-	var cases sync.WaitGroup
-	defer cases.Wait()
-	for name, c := range map[string]struct {
-		busy, query time.Duration
-		eachVote    bool
-	}{
-		"a slow loop":           {busy: 4 * tick},
-		"a stalled loop":        {busy: 15 * tick},
-		"slow single votes":     {busy: tick / 2, eachVote: true},
-		"stalled single votes":  {busy: 15 * tick, eachVote: true},
-		"a slow NextQuery":      {query: 3 * tick},
-		"a very slow NextQuery": {query: 15 * tick},
-	} {
-		cases.Go(func() {
-			schedule := quickPolls
-			if schedule.EachVote = c.eachVote; c.query > 0 {
-				schedule.NextQuery = func() []byte { time.Sleep(c.query); return nil }
-			}
-			began, partial, last, results := time.Now(), map[uint64]bool{}, uint64(0), 0
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			defer cancel()
-			for event, err := range new(eagerDaemon).client(t).Polls(ctx, schedule) {
-				if err != nil {
-					t.Errorf("%s: %v", name, err)
-					return
+	bubble.Test(t, func(t *testing.T) {
+		var cases sync.WaitGroup
+		defer cases.Wait()
+		for name, c := range map[string]struct {
+			busy, query time.Duration
+			eachVote    bool
+		}{
+			"a slow loop":           {busy: 4 * tick},
+			"a stalled loop":        {busy: 15 * tick},
+			"slow single votes":     {busy: tick / 2, eachVote: true},
+			"stalled single votes":  {busy: 15 * tick, eachVote: true},
+			"a slow NextQuery":      {query: 3 * tick},
+			"a very slow NextQuery": {query: 15 * tick},
+		} {
+			cases.Go(func() {
+				schedule := quickPolls
+				if schedule.EachVote = c.eachVote; c.query > 0 {
+					schedule.NextQuery = func() []byte { time.Sleep(c.query); return nil }
 				}
-				if len(event.Votes) > 0 {
-					results++
-					made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
-					if age := time.Since(made); age > fresh.Grace+3*tick || len(event.Votes) != votesEach {
-						t.Errorf("%s: a result of %d votes is %v old", name, len(event.Votes), age)
+				began, partial, last, results := time.Now(), map[uint64]bool{}, uint64(0), 0
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				for event, err := range new(eagerDaemon).client(t).Polls(ctx, schedule) {
+					if err != nil {
+						t.Errorf("%s: %v", name, err)
+						return
 					}
+					if len(event.Votes) > 0 {
+						results++
+						made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
+						if age := time.Since(made); age > fresh.Grace+3*tick || len(event.Votes) != votesEach {
+							t.Errorf("%s: a result of %d votes is %v old", name, len(event.Votes), age)
+						}
+					}
+					if partial[event.Number] = true; event.Arrived == nil {
+						if delete(partial, event.Number); event.Number <= last || len(partial) > 0 {
+							t.Errorf("%s: outcome %d follows %d, and %v have none", name, event.Number, last, partial)
+						}
+						if last = event.Number; time.Since(began) > 3*time.Second {
+							break
+						}
+					}
+					time.Sleep(c.busy)
 				}
-				if partial[event.Number] = true; event.Arrived == nil {
-					if delete(partial, event.Number); event.Number <= last || len(partial) > 0 {
-						t.Errorf("%s: outcome %d follows %d, and %v have none", name, event.Number, last, partial)
-					}
-					if last = event.Number; time.Since(began) > 3*time.Second {
-						break
-					}
+				if results < 2 && (!c.eachVote || c.busy < fresh.Grace) {
+					t.Errorf("%s: %d results", name, results)
 				}
-				time.Sleep(c.busy)
-			}
-			if results < 2 && (!c.eachVote || c.busy < fresh.Grace) {
-				t.Errorf("%s: %d results", name, results)
-			}
-		})
-	}
+			})
+		}
+	})
 }
 
 func TestLateResultOfPollIsRefused(t *testing.T) {
-	t.Parallel()
-	c := (&eagerDaemon{firstPause: fresh.Grace + 2*tick}).client(t)
-	if result, err := c.Poll(t.Context(), quickPolls.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
-		t.Errorf("got %d votes, and %v", len(result.Votes), err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		c := (&eagerDaemon{firstPause: fresh.Grace + 2*tick}).client(t)
+		if result, err := c.Poll(t.Context(), quickPolls.PollRequest); !errors.Is(err, ErrExpired) || result.Votes != nil {
+			t.Errorf("got %d votes, and %v", len(result.Votes), err)
+		}
+	})
 }
 
 func TestTheRoundsOfAStreamThatOpensLateDoNotLookOld(t *testing.T) {
-	t.Parallel()
-	d, request, last, rounds := &eagerDaemon{firstPause: 1500 * time.Millisecond}, farAhead, uint64(0), 0
-	request.Interval = tick
-	for event, err := range d.client(t).Stream(t.Context(), request) {
-		if err != nil || event.Refusal != nil || event.Expired(event.DueAt) || event.Number <= last || time.Since(event.DrawnAt) > fresh.Grace {
-			t.Fatalf("after event %d: %+v, %v", last, event, err)
+	bubble.Test(t, func(t *testing.T) {
+		d, request, last, rounds := &eagerDaemon{firstPause: 1500 * time.Millisecond}, farAhead, uint64(0), 0
+		request.Interval = tick
+		for event, err := range d.client(t).Stream(t.Context(), request) {
+			if err != nil || event.Refusal != nil || event.Expired(event.DueAt) || event.Number <= last || time.Since(event.DrawnAt) > fresh.Grace {
+				t.Fatalf("after event %d: %+v, %v", last, event, err)
+			}
+			if last, rounds = event.Number, rounds+1; rounds == 5 {
+				break
+			}
 		}
-		if last, rounds = event.Number, rounds+1; rounds == 5 {
-			break
-		}
-	}
+	})
 }
 
 func TestPollsThatOpenLateStillGiveSingleVotes(t *testing.T) {
-	t.Parallel()
-	// The pause makes single votes look too old, and results not.
-	d, schedule, votes := &eagerDaemon{firstPause: tick + fresh.Grace*2/3}, quickPolls, 0
-	schedule.EachVote = true
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	for event, err := range d.client(t).Polls(ctx, schedule) {
-		if err != nil {
-			t.Fatalf("after %d single votes: %v", votes, err)
+	bubble.Test(t, func(t *testing.T) {
+		// The pause makes single votes look too old, and results not.
+		d, schedule, votes := &eagerDaemon{firstPause: tick + fresh.Grace*2/3}, quickPolls, 0
+		schedule.EachVote = true
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		for event, err := range d.client(t).Polls(ctx, schedule) {
+			if err != nil {
+				t.Fatalf("after %d single votes: %v", votes, err)
+			}
+			if event.Arrived != nil {
+				votes++
+			}
+			if votes == 3*votesEach {
+				return
+			}
 		}
-		if event.Arrived != nil {
-			votes++
-		}
-		if votes == 3*votesEach {
-			return
-		}
-	}
+	})
 }
 
 func TestLateVoteReplacesOnlyAStreamThatMayHaveBegunLate(t *testing.T) {
-	for _, beganOnTime := range []bool{true, false} {
-		s := &pollStream{
-			client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]openPoll{},
-			yield: func(peersample.PollEvent, error) bool { return true },
+	bubble.Test(t, func(t *testing.T) {
+		for _, beganOnTime := range []bool{true, false} {
+			s := &pollStream{
+				client: newClient(t, "unix:none"), schedule: quickPolls, open: map[uint64]openPoll{},
+				yield: func(peersample.PollEvent, error) bool { return true },
+			}
+			// The first poll is too old for single votes, and not for its result.
+			m := pollMessage{origin: origin{earliest: moment{at: clock.Now() - tick - fresh.Grace/2 - time.Millisecond}}}
+			if beganOnTime {
+				m.origin.date(6 * tick) // a vote of the seventh has just come
+			}
+			m.Number, m.Arrived, m.began = 1, new(peersample.Vote), m.origin.date(0)
+			if kept := s.deliver(m); kept != beganOnTime {
+				t.Errorf("began on time: %v; kept: %v", beganOnTime, kept)
+			}
 		}
-		// The first poll is too old for single votes, and not for its result.
-		m := pollMessage{origin: origin{earliest: moment{at: clock.Now() - tick - fresh.Grace/2 - time.Millisecond}}}
-		if beganOnTime {
-			m.origin.date(6 * tick) // a vote of the seventh has just come
-		}
-		m.Number, m.Arrived, m.began = 1, new(peersample.Vote), m.origin.date(0)
-		if kept := s.deliver(m); kept != beganOnTime {
-			t.Errorf("began on time: %v; kept: %v", beganOnTime, kept)
-		}
-	}
+	})
 }
 
 func TestAHangUpOnANewQueryEndsNoSchedule(t *testing.T) {
-	t.Parallel()
-	c, schedule := new(eagerDaemon).client(t), quickPolls
-	var queries, calls atomic.Int32
-	schedule.NextQuery = func() []byte { return []byte{byte(queries.Add(1))} }
-	c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-		if calls.Add(1)%mostTries != 0 {
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("broken pipe"))
+	bubble.Test(t, func(t *testing.T) {
+		c, schedule := new(eagerDaemon).client(t), quickPolls
+		var queries, calls atomic.Int32
+		schedule.NextQuery = func() []byte { return []byte{byte(queries.Add(1))} }
+		c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+			if calls.Add(1)%mostTries != 0 {
+				return nil, connect.NewError(connect.CodeUnavailable, errors.New("broken pipe"))
+			}
+			return new(pb.SetQueryResponse), nil
 		}
-		return new(pb.SetQueryResponse), nil
-	}
-	for _, err := range c.Polls(t.Context(), schedule) {
-		if err != nil {
-			t.Fatal(err)
+		for _, err := range c.Polls(t.Context(), schedule) {
+			if err != nil {
+				t.Fatal(err)
+			}
+			if calls.Load() >= 2*mostTries {
+				return
+			}
 		}
-		if calls.Load() >= 2*mostTries {
-			return
-		}
-	}
+	})
 }
 
 func TestResultsDoNotWaitForANewQueryToArrive(t *testing.T) {
-	t.Parallel()
-	c, schedule, queries, results := new(eagerDaemon).client(t), quickPolls, byte(0), 0
-	schedule.NextQuery = func() []byte { queries++; return []byte{queries} }
-	c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	for event, err := range c.Polls(ctx, schedule) {
-		if err != nil {
-			t.Fatalf("after %d results: %v", results, err)
+	bubble.Test(t, func(t *testing.T) {
+		c, schedule, queries, results := new(eagerDaemon).client(t), quickPolls, byte(0), 0
+		schedule.NextQuery = func() []byte { queries++; return []byte{queries} }
+		c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
 		}
-		if results += min(len(event.Votes), 1); results == 10 {
-			return
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		for event, err := range c.Polls(ctx, schedule) {
+			if err != nil {
+				t.Fatalf("after %d results: %v", results, err)
+			}
+			if results += min(len(event.Votes), 1); results == 10 {
+				return
+			}
 		}
-	}
+	})
 }
 
 func TestAQueryIsSentOnceTheLastHasArrived(t *testing.T) {
-	c, sent := new(eagerDaemon).client(t), 0
-	c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-		sent++
-		return new(pb.SetQueryResponse), nil
-	}
-	for try := 1; try <= 64; try++ {
-		q := querySetter{client: c, revision: newRevision(), calls: new(sync.WaitGroup), done: make(chan error, 1)}
-		q.done <- nil
-		err := q.set(t.Context(), []byte("next"))
-		if q.calls.Wait(); err != nil || sent != try {
-			t.Fatalf("query %d was not sent: %v", try, err)
+	bubble.Test(t, func(t *testing.T) {
+		c, sent := new(eagerDaemon).client(t), 0
+		c.setQuery = func(context.Context, *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+			sent++
+			return new(pb.SetQueryResponse), nil
 		}
-	}
+		for try := 1; try <= 64; try++ {
+			q := querySetter{client: c, revision: newRevision(), calls: new(sync.WaitGroup), done: make(chan error, 1)}
+			q.done <- nil
+			err := q.set(t.Context(), []byte("next"))
+			if q.calls.Wait(); err != nil || sent != try {
+				t.Fatalf("query %d was not sent: %v", try, err)
+			}
+		}
+	})
 }
 
 // farPipe takes a tick to open a paced pipe, and then sends a result at each.
@@ -293,47 +303,48 @@ func (d *eagerDaemon) farPipe(w http.ResponseWriter, r *http.Request) {
 
 // A reader that waited would never be this quick, so once is enough.
 func TestAFarReaderThatKeepsUpDoesNotWaitForItsQuery(t *testing.T) {
-	t.Parallel()
-	server := httptest.NewServer(http.HandlerFunc(new(eagerDaemon).farPipe))
-	t.Cleanup(server.Close)
-	c := newClient(t, "tcp:"+server.Listener.Addr().String())
-	c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	for range 30 {
-		var changed time.Time
-		schedule, query := quickPolls, []byte(nil)
-		schedule.NextQuery = func() []byte {
-			if query != nil && changed.IsZero() {
-				changed = time.Now()
-			}
-			return query
+	bubble.Test(t, func(t *testing.T) {
+		c := newClient(t, "tcp:"+bubble.Serve(t, http.HandlerFunc(new(eagerDaemon).farPipe)))
+		c.setQuery = func(ctx context.Context, _ *pb.SetQueryRequest) (*pb.SetQueryResponse, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
 		}
-		for _, err := range c.Polls(t.Context(), schedule) {
-			if err != nil {
-				t.Fatal(err)
+		for range 30 {
+			var changed time.Time
+			schedule, query := quickPolls, []byte(nil)
+			schedule.NextQuery = func() []byte {
+				if query != nil && changed.IsZero() {
+					changed = time.Now()
+				}
+				return query
 			}
-			if query = []byte("next"); !changed.IsZero() {
-				break
+			for _, err := range c.Polls(t.Context(), schedule) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				if query = []byte("next"); !changed.IsZero() {
+					break
+				}
+			}
+			if time.Since(changed) < queryWait {
+				return
 			}
 		}
-		if time.Since(changed) < queryWait {
-			return
-		}
-	}
-	t.Error("it waited each time")
+		t.Error("it waited each time")
+	})
 }
 
 func TestADaemonsWordThatAPollExpiredIsPassedOnHoweverLate(t *testing.T) {
-	var got []peersample.PollEvent
-	s := &pollStream{client: new(eagerDaemon).client(t), schedule: quickPolls, yield: func(event peersample.PollEvent, _ error) bool {
-		got = append(got, event)
-		return true
-	}}
-	expired := peersample.PollEvent{Number: 2, Refusal: ErrExpired}
-	goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(flow).arrived(2)})
-	if !goesOn || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
-		t.Errorf("the reader got %v", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		var got []peersample.PollEvent
+		s := &pollStream{client: new(eagerDaemon).client(t), schedule: quickPolls, yield: func(event peersample.PollEvent, _ error) bool {
+			got = append(got, event)
+			return true
+		}}
+		expired := peersample.PollEvent{Number: 2, Refusal: ErrExpired}
+		goesOn := s.deliver(pollMessage{PollEvent: expired, began: moment{at: clock.Now() - time.Minute}, turn: new(flow).arrived(2)})
+		if !goesOn || len(got) != 1 || !errors.Is(got[0].Refusal, ErrExpired) {
+			t.Errorf("the reader got %v", got)
+		}
+	})
 }

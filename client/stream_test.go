@@ -17,6 +17,7 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 var (
@@ -59,24 +60,28 @@ func first(events iter.Seq2[Event, error]) (Event, error) {
 }
 
 func TestRefusalWithdrawsHeldRounds(t *testing.T) {
-	c := scripted(t, dueIn(time.Hour, 1, nil), dueIn(time.Hour, 2, nil), dueIn(time.Hour, 3, cutOff), dueIn(time.Second, 4, nil))
-	var got []uint64
-	for event, err := range peersample.WhenDue(t.Context(), c, farAhead, nil) {
-		if got = append(got, event.Number); err != nil || event.Refusal == nil {
-			break
+	bubble.Test(t, func(t *testing.T) {
+		c := scripted(t, dueIn(time.Hour, 1, nil), dueIn(time.Hour, 2, nil), dueIn(time.Hour, 3, cutOff), dueIn(time.Second, 4, nil))
+		var got []uint64
+		for event, err := range peersample.WhenDue(t.Context(), c, farAhead, nil) {
+			if got = append(got, event.Number); err != nil || event.Refusal == nil {
+				break
+			}
 		}
-	}
-	if !slices.Equal(got, []uint64{3, 4}) {
-		t.Errorf("got events %v, want the refusal and the round after it", got)
-	}
+		if !slices.Equal(got, []uint64{3, 4}) {
+			t.Errorf("got events %v, want the refusal and the round after it", got)
+		}
+	})
 }
 
 func TestClockSetBackDoesNotPostponeARound(t *testing.T) {
-	asked := time.Now()
-	event, err := first(scripted(t, dueIn(time.Hour, 1, nil)).Stream(t.Context(), farAhead))
-	if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(asked) < 5*time.Second || time.Until(event.Peers[0].KeepUntil) > 5*time.Second {
-		t.Errorf("got %+v, %v", event, err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		asked := time.Now()
+		event, err := first(scripted(t, dueIn(time.Hour, 1, nil)).Stream(t.Context(), farAhead))
+		if err != nil || time.Until(event.DueAt) > farAhead.Ahead || event.Peers[0].KeepUntil.Sub(asked) < 5*time.Second || time.Until(event.Peers[0].KeepUntil) > 5*time.Second {
+			t.Errorf("got %+v, %v", event, err)
+		}
+	})
 }
 
 func TestBadLookAheadNamesTheCause(t *testing.T) {
@@ -89,11 +94,13 @@ func TestBadLookAheadNamesTheCause(t *testing.T) {
 }
 
 func TestStreamEndsWithItsContext(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if _, err := first(scripted(t).Stream(ctx, farAhead)); !errors.Is(err, context.DeadlineExceeded) {
-		t.Errorf("got %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		if _, err := first(scripted(t).Stream(ctx, farAhead)); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestTheStockLeavesTimeToDial(t *testing.T) {

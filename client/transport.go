@@ -75,7 +75,7 @@ func (c *Client) dial(ctx context.Context) (socket, error) {
 	ctx, cancel = context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
-		conn, err := new(net.Dialer).DialContext(ctx, c.at.Network, c.at.Address)
+		conn, err := endpoint.Dial(ctx, c.at.Network, c.at.Address)
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			// Or the kernel would go on sending a call that was given up, which could then undo a later one.
 			_ = tcp.SetLinger(0) // it fails only for a closed socket

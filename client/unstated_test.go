@@ -15,6 +15,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // formerDaemon streams as 0.8.2 does: it states no times, and its numbers leap with its date.
@@ -64,67 +65,72 @@ func (d *formerDaemon) StreamNeighbours(ctx context.Context, _ *pb.StreamNeighbo
 }
 
 func TestPollsOfAFormerDaemonStayFreshThoughItsNumbersLeap(t *testing.T) {
-	t.Parallel()
-	for _, leap := range []uint64{0, 10, 600} {
-		d, results := &formerDaemon{leap: leap}, 0
-		for event, err := range clientOf(t, d).Polls(t.Context(), quickPolls) {
-			if err != nil || event.Refusal != nil {
-				t.Fatal(err, event.Refusal)
-			}
-			made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
-			if time.Since(made) > fresh.Grace+3*tick || event.AskedAt.After(made.Add(time.Millisecond)) {
-				t.Errorf("after a leap of %d, a result of %v ago says %v", leap, time.Since(made), time.Since(event.AskedAt))
-			}
-			if results++; results == 6 {
-				time.Sleep(2 * fresh.Grace)
-			} else if results == 10 {
-				break
+	bubble.Test(t, func(t *testing.T) {
+		for _, leap := range []uint64{0, 10, 600} {
+			d, results := &formerDaemon{leap: leap}, 0
+			for event, err := range clientOf(t, d).Polls(t.Context(), quickPolls) {
+				if err != nil || event.Refusal != nil {
+					t.Fatal(err, event.Refusal)
+				}
+				made, _ := time.Parse(time.RFC3339Nano, string(event.Votes[0].Reply))
+				if time.Since(made) > fresh.Grace+3*tick || event.AskedAt.After(made.Add(time.Millisecond)) {
+					t.Errorf("after a leap of %d, a result of %v ago says %v", leap, time.Since(made), time.Since(event.AskedAt))
+				}
+				if results++; results == 6 {
+					time.Sleep(2 * fresh.Grace)
+				} else if results == 10 {
+					break
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestRoundsOfAFormerDaemonGoOnThoughItsNumbersLeap(t *testing.T) {
-	t.Parallel()
-	for _, leap := range []uint64{0, 600} {
-		d, rounds := &formerDaemon{leap: leap}, 0
-		for event, err := range clientOf(t, d).Rounds(t.Context(), farAhead.Request, tick) {
-			if err != nil || event.Refusal != nil || time.Until(event.DueAt) > 0 || event.Expired(time.Now()) {
-				t.Fatalf("%+v, %v", event, err)
+	bubble.Test(t, func(t *testing.T) {
+		for _, leap := range []uint64{0, 600} {
+			d, rounds := &formerDaemon{leap: leap}, 0
+			for event, err := range clientOf(t, d).Rounds(t.Context(), farAhead.Request, tick) {
+				if err != nil || event.Refusal != nil || time.Until(event.DueAt) > 0 || event.Expired(time.Now()) {
+					t.Fatalf("%+v, %v", event, err)
+				}
+				if rounds++; rounds == 6 {
+					break
+				}
 			}
-			if rounds++; rounds == 6 {
-				break
+			if d.streams.Load() != 1 {
+				t.Errorf("a leap of %d took %d streams", leap, d.streams.Load())
 			}
 		}
-		if d.streams.Load() != 1 {
-			t.Errorf("a leap of %d took %d streams", leap, d.streams.Load())
-		}
-	}
+	})
 }
 
 func TestLateRoundsOfAFormerDaemonHardlyPutOffItsSchedule(t *testing.T) {
-	began := clock.Now() - time.Minute
-	o := origin{earliest: moment{at: began}, latest: began, heard: began}
-	if o.dateByNumber(time.Second, 60); o.latest-began > 10*time.Millisecond {
-		t.Errorf("by %v in a minute", o.latest-began)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		began := clock.Now() - time.Minute
+		o := origin{earliest: moment{at: began}, latest: began, heard: began}
+		if o.dateByNumber(time.Second, 60); o.latest-began > 10*time.Millisecond {
+			t.Errorf("by %v in a minute", o.latest-began)
+		}
+	})
 }
 
 func TestNeighboursOfAFormerDaemonAreDatedByTheirExpiry(t *testing.T) {
-	t.Parallel()
-	for _, age := range []time.Duration{0, time.Minute} {
-		refused := false
-		for hood, err := range clientOf(t, &formerDaemon{reportAge: age}).Neighbours(t.Context(), peersample.NeighboursRequest{Count: 1}) {
-			if err != nil || len(hood.Peers) != 1 {
-				t.Fatalf("%+v, %v", hood, err)
+	bubble.Test(t, func(t *testing.T) {
+		for _, age := range []time.Duration{0, time.Minute} {
+			refused := false
+			for hood, err := range clientOf(t, &formerDaemon{reportAge: age}).Neighbours(t.Context(), peersample.NeighboursRequest{Count: 1}) {
+				if err != nil || len(hood.Peers) != 1 {
+					t.Fatalf("%+v, %v", hood, err)
+				}
+				if !errors.Is(hood.Refusal, peersample.ErrCatchingUp) {
+					break
+				}
+				refused = true
 			}
-			if !errors.Is(hood.Refusal, peersample.ErrCatchingUp) {
-				break
+			if refused != (age > 0) {
+				t.Errorf("a report that is %v old: refused %v", age, refused)
 			}
-			refused = true
 		}
-		if refused != (age > 0) {
-			t.Errorf("a report that is %v old: refused %v", age, refused)
-		}
-	}
+	})
 }

@@ -12,7 +12,7 @@ import (
 
 // conn is a client's connection.
 type conn struct {
-	*rawconn.Conn
+	rawconn.Conn
 	occupant
 	room    *room
 	arrived time.Time

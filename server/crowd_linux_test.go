@@ -19,10 +19,11 @@ import (
 	"golang.org/x/net/http2"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 func (r *rig) dial(t *testing.T) net.Conn {
-	conn, err := net.Dial("unix", r.path)
+	conn, err := bubble.Dial("unix", r.path)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	check(t, conn.SetDeadline(time.Now().Add(servedWithin)))
@@ -214,52 +215,57 @@ func TestLargePollsOfOneProcessLeavePeersForOthers(t *testing.T) {
 }
 
 func TestStreamsOfPollsCountTowardTheirProcessesShare(t *testing.T) {
-	r := newRig(t)
-	for range 7 {
-		r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":1000,"query":"YmUgc2xvdw==","timeout":"3s"},"interval":"3600s"}`)
-	}
-	await(t, "the polls have started", func() bool { return r.fake.schedules.Load() == 7 })
-	refused := func() bool {
-		_, err := r.client.Poll(t.Context(), asking(500, ""))
-		return errors.Is(err, peersample.ErrTooManyPolls)
-	}
-	await(t, "the process has its share", refused)
-	close(r.fake.release)
-	await(t, "the places are free", func() bool { return !refused() })
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for range 7 {
+			r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":1000,"query":"YmUgc2xvdw==","timeout":"3s"},"interval":"3600s"}`)
+		}
+		await(t, "the polls have started", func() bool { return r.fake.schedules.Load() == 7 })
+		refused := func() bool {
+			_, err := r.client.Poll(t.Context(), asking(500, ""))
+			return errors.Is(err, peersample.ErrTooManyPolls)
+		}
+		await(t, "the process has its share", refused)
+		close(r.fake.release)
+		await(t, "the places are free", func() bool { return !refused() })
+	})
 }
 
 func TestPipeThatIsLeftOrIdleGivesUpItsPlaces(t *testing.T) {
-	r := newRig(t, func(s *service) { s.idleTimeout = 500 * time.Millisecond })
-	upgrade := func(method string) string {
-		return fmt.Sprintf("GET %s%s HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n\r\n", serviceURL, method)
-	}
-	left, idle := r.dial(t), r.dial(t)
-	write(t, left, upgrade("StreamRounds")+strings.Repeat(envelope(`{"round":{"count":1},"interval":"3600s"}`), 3))
-	write(t, idle, upgrade("Sample")+envelope(`{"count":1}`))
-	await(t, "the stream is open", func() bool { return r.openStreams() == 1 })
-	if _, err := io.ReadAll(idle); err != nil {
-		t.Errorf("the idle pipe stays: %v", err)
-	}
-	time.Sleep(2 * r.idleTimeout)
-	if r.openStreams() != 1 {
-		t.Error("a stream counted as idle")
-	}
-	left.Close()
-	await(t, "the stream has ended", func() bool { return r.openStreams() == 0 })
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, func(s *service) { s.idleTimeout = 500 * time.Millisecond })
+		upgrade := func(method string) string {
+			return fmt.Sprintf("GET %s%s HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n\r\n", serviceURL, method)
+		}
+		left, idle := r.dial(t), r.dial(t)
+		write(t, left, upgrade("StreamRounds")+strings.Repeat(envelope(`{"round":{"count":1},"interval":"3600s"}`), 3))
+		write(t, idle, upgrade("Sample")+envelope(`{"count":1}`))
+		await(t, "the stream is open", func() bool { return r.openStreams() == 1 })
+		if _, err := io.ReadAll(idle); err != nil {
+			t.Errorf("the idle pipe stays: %v", err)
+		}
+		time.Sleep(2 * r.idleTimeout)
+		if r.openStreams() != 1 {
+			t.Error("a stream counted as idle")
+		}
+		left.Close()
+		await(t, "the stream has ended", func() bool { return r.openStreams() == 0 })
+	})
 }
 
 func TestScheduleThatNobodyReadsIsFreedAndGoesOnLater(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	_, receive := r.openPipe(t, "StreamPolls", `{"poll":{"count":32,"timeout":"0.01s"},"interval":"0.01s"}`)
-	await(t, "the schedule runs", func() bool { return r.fake.schedules.Load() == 1 })
-	await(t, "the schedule is freed", func() bool { return r.fake.schedules.Load() == 0 })
-	made, last := uint64(r.fake.drawn()), uint64(0)
-	for range made + 5 {
-		number := numberOf(t, receive)
-		if number <= last {
-			t.Fatalf("%d came after %d", number, last)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, receive := r.openPipe(t, "StreamPolls", `{"poll":{"count":32,"timeout":"0.01s"},"interval":"0.01s"}`)
+		await(t, "the schedule runs", func() bool { return r.fake.schedules.Load() == 1 })
+		await(t, "the schedule is freed", func() bool { return r.fake.schedules.Load() == 0 })
+		made, last := uint64(r.fake.drawn()), uint64(0)
+		for range made + 5 {
+			number := numberOf(t, receive)
+			if number <= last {
+				t.Fatalf("%d came after %d", number, last)
+			}
+			last = number
 		}
-		last = number
-	}
+	})
 }

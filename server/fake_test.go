@@ -25,6 +25,7 @@ import (
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/node/report/census"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 const serviceURL = "http://localhost/peersample.v1.SamplerService/"
@@ -222,7 +223,7 @@ func newRigAt(t testing.TB, path string, adjust ...func(*service)) *rig {
 	for _, each := range adjust {
 		each(r.service)
 	}
-	listener, err := listenUnix(r.path)
+	listener, err := listenAt(r.path)
 	check(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	shutDown := r.serve(ctx, listener, slog.New(slog.DiscardHandler), make(chan error, 1))
@@ -230,6 +231,14 @@ func newRigAt(t testing.TB, path string, adjust ...func(*service)) *rig {
 	t.Cleanup(r.stop)
 	r.client = newClient(t, "unix:"+r.path)
 	return r
+}
+
+// listenAt listens in memory in a bubble, and as a daemon does otherwise.
+func listenAt(path string) (net.Listener, error) {
+	if bubble.Inside() {
+		return bubble.Listen("unix", path)
+	}
+	return listenUnix(path)
 }
 
 func newClient(t testing.TB, address string) *client.Client {
@@ -254,7 +263,7 @@ func socketPath(t testing.TB) string {
 func (r *rig) httpClient(t testing.TB, http2 bool) *http.Client {
 	transport := &http.Transport{
 		Protocols:   new(http.Protocols),
-		DialContext: func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", r.path) },
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return bubble.Dial("unix", r.path) },
 	}
 	transport.Protocols.SetHTTP1(!http2)
 	transport.Protocols.SetUnencryptedHTTP2(http2)

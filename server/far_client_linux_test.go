@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // carry passes on what it reads, each part after the delay of the moment.
@@ -38,7 +39,7 @@ func carry(to, from net.Conn, delay *atomic.Int64) {
 
 // farAway returns an address that is a round trip from the daemon, and a way to change that.
 func (r *rig) farAway(t *testing.T, network string, trip time.Duration) (address string, move func(time.Duration)) {
-	listener, err := net.Listen(network, map[string]string{"unix": socketPath(t), "tcp": "127.0.0.1:0"}[network])
+	listener, err := bubble.Listen(network, map[string]string{"unix": socketPath(t), "tcp": "127.0.0.1:0"}[network])
 	check(t, err)
 	t.Cleanup(func() { listener.Close() })
 	var delay atomic.Int64
@@ -46,7 +47,7 @@ func (r *rig) farAway(t *testing.T, network string, trip time.Duration) (address
 	move(trip)
 	go func() {
 		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-			if far, err := net.Dial("unix", r.path); err == nil {
+			if far, err := bubble.Dial("unix", r.path); err == nil {
 				go carry(near, far, &delay)
 				go carry(far, near, &delay)
 			}
@@ -74,10 +75,8 @@ func unbroken(t *testing.T, wanted int, read func(ctx context.Context, got func(
 }
 
 func TestPromptReaderOfAFarDaemonLosesNoRound(t *testing.T) {
-	t.Parallel()
 	for _, network := range []string{"unix", "tcp"} {
-		t.Run(network, func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, network, func(t *testing.T) {
 			address, _ := newRig(t).farAway(t, network, 200*time.Millisecond)
 			request := peersample.StreamRequest{Request: twenty, Interval: peersample.MinInterval, Ahead: peersample.MaxAhead}
 			wanted := uint64(1)
@@ -94,11 +93,9 @@ func TestPromptReaderOfAFarDaemonLosesNoRound(t *testing.T) {
 }
 
 func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
-	t.Parallel()
 	const interval, trip, wanted = 50 * time.Millisecond, 300 * time.Millisecond, 16
 	request := peersample.StreamRequest{Request: twenty, Interval: interval}
-	t.Run("WhenDue", func(t *testing.T) {
-		t.Parallel()
+	bubble.Run(t, "WhenDue", func(t *testing.T) {
 		address, _ := newRig(t).farAway(t, "tcp", trip)
 		unbroken(t, wanted, func(ctx context.Context, got func(uint64) bool) {
 			for event, err := range peersample.WhenDue(ctx, newClient(t, address), request, nil) {
@@ -108,8 +105,7 @@ func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
 			}
 		})
 	})
-	t.Run("Stream, whose daemon moves away", func(t *testing.T) {
-		t.Parallel()
+	bubble.Run(t, "Stream, whose daemon moves away", func(t *testing.T) {
 		address, move := newRig(t).farAway(t, "unix", 0)
 		unbroken(t, wanted, func(ctx context.Context, got func(uint64) bool) {
 			for event, err := range newClient(t, address).Stream(ctx, request) {
@@ -119,8 +115,7 @@ func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
 			}
 		})
 	})
-	t.Run("Polls", func(t *testing.T) {
-		t.Parallel()
+	bubble.Run(t, "Polls", func(t *testing.T) {
 		address, _ := newRig(t).farAway(t, "tcp", trip)
 		unbroken(t, wanted, func(ctx context.Context, got func(uint64) bool) {
 			for event, err := range newClient(t, address).Polls(ctx, peersample.PollSchedule{PollRequest: asking(1, ""), Interval: interval}) {
@@ -133,10 +128,8 @@ func TestFarReadersThatDoNotLookAheadKeepUp(t *testing.T) {
 }
 
 func TestRoundsComeAgainSoonAfterTheLinkHasGrownLonger(t *testing.T) {
-	t.Parallel()
 	for _, ahead := range []time.Duration{0, 200 * time.Millisecond} {
-		t.Run(ahead.String(), func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, ahead.String(), func(t *testing.T) {
 			address, move := newRig(t).farAway(t, "tcp", 100*time.Millisecond)
 			request := peersample.StreamRequest{Request: twenty, Interval: 100 * time.Millisecond, Ahead: ahead}
 			unbroken(t, 16, func(ctx context.Context, got func(uint64) bool) {
@@ -151,33 +144,35 @@ func TestRoundsComeAgainSoonAfterTheLinkHasGrownLonger(t *testing.T) {
 }
 
 func TestFarReaderThatStallsReportsWhatWasOnItsWay(t *testing.T) {
-	t.Parallel()
-	r, told := newHeedingRig(t)
-	address, _ := r.farAway(t, "tcp", 100*time.Millisecond)
-	for event, err := range newClient(t, address).Stream(t.Context(), peersample.StreamRequest{Request: twenty, Interval: peersample.MinInterval}) {
-		if check(t, err); told.missed.Load() > 0 {
-			return
+	bubble.Test(t, func(t *testing.T) {
+		r, told := newHeedingRig(t)
+		address, _ := r.farAway(t, "tcp", 100*time.Millisecond)
+		for event, err := range newClient(t, address).Stream(t.Context(), peersample.StreamRequest{Request: twenty, Interval: peersample.MinInterval}) {
+			if check(t, err); told.missed.Load() > 0 {
+				return
+			}
+			if event.Number > 50 {
+				time.Sleep(fresh.Grace + 300*time.Millisecond)
+			}
+			if event.Number > 2000 {
+				t.Fatal("no round was reported")
+			}
 		}
-		if event.Number > 50 {
-			time.Sleep(fresh.Grace + 300*time.Millisecond)
-		}
-		if event.Number > 2000 {
-			t.Fatal("no round was reported")
-		}
-	}
+	})
 }
 
 // The opening of the stream and a result's own way here take more than its second of grace.
 func TestPollsOfAFarDaemonDoNotExpireOnTheirWay(t *testing.T) {
-	t.Parallel()
-	address, _ := newRig(t).farAway(t, "tcp", 550*time.Millisecond)
-	schedule := peersample.PollSchedule{PollRequest: asking(1, "")}
-	schedule.Timeout = 10 * time.Millisecond
-	unbroken(t, 4, func(ctx context.Context, got func(uint64) bool) {
-		for event, err := range newClient(t, address).Polls(ctx, schedule) {
-			if err != nil || event.Votes != nil && !got(event.Number) {
-				return
+	bubble.Test(t, func(t *testing.T) {
+		address, _ := newRig(t).farAway(t, "tcp", 550*time.Millisecond)
+		schedule := peersample.PollSchedule{PollRequest: asking(1, "")}
+		schedule.Timeout = 10 * time.Millisecond
+		unbroken(t, 4, func(ctx context.Context, got func(uint64) bool) {
+			for event, err := range newClient(t, address).Polls(ctx, schedule) {
+				if err != nil || event.Votes != nil && !got(event.Number) {
+					return
+				}
 			}
-		}
+		})
 	})
 }

@@ -12,24 +12,26 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // The node keeps a caller's rounds independent as it deals them, so each that it deals must be seen.
 func TestNoRoundsAreDealtInVainForASlowReaderOfTheGoClient(t *testing.T) {
-	t.Parallel()
-	const reads, busy = 4, 30 * peersample.MinInterval
-	streams := map[string]peersample.StreamRequest{"plain": {}, "ahead": {Ahead: 100 * time.Millisecond}, "in bunches": {Bunch: 8}}
-	var readers sync.WaitGroup
-	defer readers.Wait()
-	for name, request := range streams {
+	bubble.Test(t, func(t *testing.T) {
+		const reads, busy = 4, 30 * peersample.MinInterval
+		streams := map[string]peersample.StreamRequest{"plain": {}, "ahead": {Ahead: 100 * time.Millisecond}, "in bunches": {Bunch: 8}}
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		for name, request := range streams {
+			r := newRig(t)
+			request.Count, request.Interval = 1, peersample.MinInterval
+			readers.Go(func() { readSlowly(t, name, r, r.client.Stream(t.Context(), request), reads, busy) })
+		}
 		r := newRig(t)
-		request.Count, request.Interval = 1, peersample.MinInterval
-		readers.Go(func() { readSlowly(t, name, r, r.client.Stream(t.Context(), request), reads, busy) })
-	}
-	r := newRig(t)
-	schedule := peersample.PollSchedule{PollRequest: asking(1, ""), Interval: peersample.MinInterval}
-	schedule.Timeout = peersample.MaxPollTimeout
-	readSlowly(t, "polls", r, r.client.Polls(t.Context(), schedule), reads, busy)
+		schedule := peersample.PollSchedule{PollRequest: asking(1, ""), Interval: peersample.MinInterval}
+		schedule.Timeout = peersample.MaxPollTimeout
+		readSlowly(t, "polls", r, r.client.Polls(t.Context(), schedule), reads, busy)
+	})
 }
 
 func readSlowly[Event any](t *testing.T, name string, r *rig, events iter.Seq2[Event, error], reads int, busy time.Duration) {
@@ -66,11 +68,9 @@ func (overlappingPolls) Polls(ctx context.Context, _ peersample.PollSchedule) it
 }
 
 func TestPollWhoseVotesWereSentHasAnOutcome(t *testing.T) {
-	t.Parallel()
 	// The shorter stall holds the schedule up, and the longer one ends it.
 	for _, stall := range []time.Duration{time.Second, 3 * time.Second} {
-		t.Run(fmt.Sprint(stall), func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, fmt.Sprint(stall), func(t *testing.T) {
 			r := newRig(t, func(s *service) { s.users.create = func() user { return overlappingPolls{} } })
 			receive := r.unbufferedPipe(t, "StreamPolls", `{"poll":{"count":100,"timeout":"0.01s"},"eachVote":true}`)
 			time.Sleep(stall)
@@ -95,15 +95,16 @@ func TestPollWhoseVotesWereSentHasAnOutcome(t *testing.T) {
 }
 
 func TestUsualScheduleOutlastsItsReadersStall(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	for _, err := range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(20, "")}) {
-		check(t, err)
-		if time.Sleep(peersample.DefaultPollTimeout + fresh.Grace + readerSlack); r.fake.schedules.Load() != 1 {
-			t.Error("the schedule has been ended")
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, err := range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(20, "")}) {
+			check(t, err)
+			if time.Sleep(peersample.DefaultPollTimeout + fresh.Grace + readerSlack); r.fake.schedules.Load() != 1 {
+				t.Error("the schedule has been ended")
+			}
+			break
 		}
-		break
-	}
+	})
 }
 
 func TestAPacedReaderThatHangsCanBeDisplaced(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 const healthURL = "http://localhost/grpc.health.v1.Health/"
@@ -73,7 +74,7 @@ func TestProbesTellARefusalFromAHang(t *testing.T) {
 
 func TestHealthWatchSeesARefusal(t *testing.T) {
 	r := newRig(t)
-	conn, err := net.Dial("unix", r.path)
+	conn, err := bubble.Dial("unix", r.path)
 	check(t, err)
 	defer conn.Close()
 	call := rawCall("Watch", "application/connect+json", envelope(`{"service":"peersample.v1.SamplerService"}`))
@@ -88,18 +89,20 @@ func TestHealthWatchSeesARefusal(t *testing.T) {
 }
 
 func TestHealthWatchOfAnUnknownServiceStaysOpen(t *testing.T) {
-	conn, err := net.Dial("unix", newRig(t).path)
-	check(t, err)
-	defer conn.Close()
-	call := rawCall("Watch", "application/connect+json", envelope(`{"service":"other"}`))
-	_, err = io.WriteString(conn, strings.Replace(call, serviceURL, healthURL, 1))
-	check(t, err)
-	check(t, conn.SetReadDeadline(time.Now().Add(2*watchEvery)))
-	got, _ := io.ReadAll(conn) // until the deadline
-	const lastChunk = "\r\n0\r\n\r\n"
-	if strings.Count(string(got), "SERVICE_UNKNOWN") != 1 || strings.HasSuffix(string(got), lastChunk) {
-		t.Errorf("got %q", got)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		conn, err := bubble.Dial("unix", newRig(t).path)
+		check(t, err)
+		defer conn.Close()
+		call := rawCall("Watch", "application/connect+json", envelope(`{"service":"other"}`))
+		_, err = io.WriteString(conn, strings.Replace(call, serviceURL, healthURL, 1))
+		check(t, err)
+		check(t, conn.SetReadDeadline(time.Now().Add(2*watchEvery)))
+		got, _ := io.ReadAll(conn) // until the deadline
+		const lastChunk = "\r\n0\r\n\r\n"
+		if strings.Count(string(got), "SERVICE_UNKNOWN") != 1 || strings.HasSuffix(string(got), lastChunk) {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
 func TestReflectionDescribesEveryService(t *testing.T) {

@@ -8,11 +8,12 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/rawconn"
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 func TestAReaderThatLeavesAReportUnreadHasStalled(t *testing.T) {
 	r := newRig(t, func(s *service) { s.rooms.streams.size, s.rooms.streams.patience = 1, readerCheck })
-	reader, err := net.Dial("unix", r.path)
+	reader, err := bubble.Dial("unix", r.path)
 	check(t, err)
 	defer reader.Close()
 	write(t, reader, rawCall("StreamNeighbours", "application/json", `{"count":8}`))

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/test/bubble"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -95,74 +96,80 @@ func (r *rig) awaitNoStream(t testing.TB) {
 }
 
 func TestEveryInterfaceGivesEachChangeOfNeighboursAndKeepsThemInAHalt(t *testing.T) {
-	r := newRig(t)
-	peers, halt := r.somePeers(t), &peersample.Refusal{Reason: peersample.ErrCutOff, Have: 3, Need: 9}
-	for name, way := range waysToNeighbours(t, r) {
-		script := []peersample.Neighbourhood{{}, {Peers: peers[:64]}, {Peers: peers[1:65]}, {Peers: peers[1:5], Refusal: halt}, {Peers: peers[1:5]}}
-		r.fake.hoods <- script[0]
-		way(peersample.MaxNeighbours, func(got peersample.Neighbourhood) bool {
-			want := script[0]
-			if differs := got.Since(want.Peers); differs.Added != nil || differs.Removed != nil || errors.Is(got.Refusal, peersample.ErrCutOff) != (want.Refusal != nil) {
-				t.Fatalf("%s: got %+v, want %+v", name, got, want)
-			}
-			if script = script[1:]; len(script) > 0 {
-				r.fake.hoods <- script[0]
-			}
-			return len(script) > 0
-		})
-		r.awaitNoStream(t)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		peers, halt := r.somePeers(t), &peersample.Refusal{Reason: peersample.ErrCutOff, Have: 3, Need: 9}
+		for name, way := range waysToNeighbours(t, r) {
+			script := []peersample.Neighbourhood{{}, {Peers: peers[:64]}, {Peers: peers[1:65]}, {Peers: peers[1:5], Refusal: halt}, {Peers: peers[1:5]}}
+			r.fake.hoods <- script[0]
+			way(peersample.MaxNeighbours, func(got peersample.Neighbourhood) bool {
+				want := script[0]
+				if differs := got.Since(want.Peers); differs.Added != nil || differs.Removed != nil || errors.Is(got.Refusal, peersample.ErrCutOff) != (want.Refusal != nil) {
+					t.Fatalf("%s: got %+v, want %+v", name, got, want)
+				}
+				if script = script[1:]; len(script) > 0 {
+					r.fake.hoods <- script[0]
+				}
+				return len(script) > 0
+			})
+			r.awaitNoStream(t)
+		}
+	})
 }
 
 func TestTheClientsChangesOfNeighboursAddUpWhateverItSkips(t *testing.T) {
-	r := newRig(t)
-	peers := r.somePeers(t)
-	const count = 8
-	go func() {
-		for i := range len(peers) - count + 1 {
-			r.fake.hoods <- peersample.Neighbourhood{Peers: peers[i:]}
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		peers := r.somePeers(t)
+		const count = 8
+		go func() {
+			for i := range len(peers) - count + 1 {
+				r.fake.hoods <- peersample.Neighbourhood{Peers: peers[i:]}
+			}
+		}()
+		held := map[peersample.ID]bool{}
+		for hood, err := range r.client.Neighbours(t.Context(), peersample.NeighboursRequest{Count: count}) {
+			check(t, err)
+			for _, p := range hood.Removed {
+				delete(held, p.ID)
+			}
+			for _, p := range hood.Added {
+				held[p.ID] = true
+			}
+			if len(held) != count || !held[hood.Peers[0].ID] || !held[hood.Peers[count-1].ID] {
+				t.Fatalf("the changes leave %v of %+v", held, hood)
+			}
+			if clear(hood.Peers); held[peers[len(peers)-1].ID] { // they belong to the caller
+				break
+			}
 		}
-	}()
-	held := map[peersample.ID]bool{}
-	for hood, err := range r.client.Neighbours(t.Context(), peersample.NeighboursRequest{Count: count}) {
-		check(t, err)
-		for _, p := range hood.Removed {
-			delete(held, p.ID)
-		}
-		for _, p := range hood.Added {
-			held[p.ID] = true
-		}
-		if len(held) != count || !held[hood.Peers[0].ID] || !held[hood.Peers[count-1].ID] {
-			t.Fatalf("the changes leave %v of %+v", held, hood)
-		}
-		if clear(hood.Peers); held[peers[len(peers)-1].ID] { // they belong to the caller
-			break
-		}
-	}
+	})
 }
 
 func TestTheClientRefusesForADaemonThatLetsItsNeighboursExpire(t *testing.T) {
-	r := newRig(t)
-	for _, left := range []time.Duration{-time.Second, 300 * time.Millisecond} {
-		old, fresh := r.somePeers(t), r.somePeers(t)
-		old[3].Age, old[3].ExpiresAt = 30*time.Second-left, time.Now().Add(left)
-		r.fake.hoods <- peersample.Neighbourhood{Peers: old}
-		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-		refused := false
-		for hood, err := range r.client.Neighbours(ctx, peersample.NeighboursRequest{Count: 8}) {
-			if check(t, err); refused && hood.Refusal == nil {
-				break
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, left := range []time.Duration{-time.Second, 300 * time.Millisecond} {
+			old, fresh := r.somePeers(t), r.somePeers(t)
+			old[3].Age, old[3].ExpiresAt = 30*time.Second-left, time.Now().Add(left)
+			r.fake.hoods <- peersample.Neighbourhood{Peers: old}
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			refused := false
+			for hood, err := range r.client.Neighbours(ctx, peersample.NeighboursRequest{Count: 8}) {
+				if check(t, err); refused && hood.Refusal == nil {
+					break
+				}
+				if len(hood.Peers) != 8 || len(hood.Removed) > 0 || refused || left < 0 && hood.Refusal == nil {
+					t.Fatalf("with %v left: %+v", left, hood)
+				}
+				if refused = errors.Is(hood.Refusal, peersample.ErrCatchingUp); refused {
+					r.fake.hoods <- peersample.Neighbourhood{Peers: fresh}
+				}
 			}
-			if len(hood.Peers) != 8 || len(hood.Removed) > 0 || refused || left < 0 && hood.Refusal == nil {
-				t.Fatalf("with %v left: %+v", left, hood)
-			}
-			if refused = errors.Is(hood.Refusal, peersample.ErrCatchingUp); refused {
-				r.fake.hoods <- peersample.Neighbourhood{Peers: fresh}
-			}
+			cancel()
+			r.awaitNoStream(t)
 		}
-		cancel()
-		r.awaitNoStream(t)
-	}
+	})
 }
 
 func TestAStreamOfNeighboursSaysWhyItEnds(t *testing.T) {

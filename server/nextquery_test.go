@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // overduePolls has the next poll ready as soon as its reader is.
@@ -23,17 +24,18 @@ func (overduePolls) Polls(ctx context.Context, _ peersample.PollSchedule) iter.S
 }
 
 func TestAPollThatFellDueDuringTheFirstResultGetsANewQuery(t *testing.T) {
-	t.Parallel()
-	r, calls, first := newRig(t, func(s *service) { s.users.create = func() user { return overduePolls{} } }), 0, true
-	schedule := peersample.PollSchedule{PollRequest: asking(1, ""), Interval: time.Second, NextQuery: func() []byte { calls++; return nil }}
-	for _, err := range r.client.Polls(t.Context(), schedule) {
-		if check(t, err); !first {
-			break
+	bubble.Test(t, func(t *testing.T) {
+		r, calls, first := newRig(t, func(s *service) { s.users.create = func() user { return overduePolls{} } }), 0, true
+		schedule := peersample.PollSchedule{PollRequest: asking(1, ""), Interval: time.Second, NextQuery: func() []byte { calls++; return nil }}
+		for _, err := range r.client.Polls(t.Context(), schedule) {
+			if check(t, err); !first {
+				break
+			}
+			first = false
+			time.Sleep(schedule.Interval * 5 / 4)
 		}
-		first = false
-		time.Sleep(schedule.Interval * 5 / 4)
-	}
-	if calls < 2 {
-		t.Error("the second poll had the first one's query")
-	}
+		if calls < 2 {
+			t.Error("the second poll had the first one's query")
+		}
+	})
 }

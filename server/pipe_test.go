@@ -3,18 +3,18 @@ package server
 import (
 	"bufio"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // openPipe sends its first request without waiting for the upgrade.
 func (r *rig) openPipe(t *testing.T, method, first string) (send func(string), receive func() (string, bool)) {
-	conn, err := net.Dial("unix", r.path)
+	conn, err := bubble.Dial("unix", r.path)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	_, err = io.WriteString(conn, "GET "+serviceURL+method+" HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: pipe+json\r\n\r\n"+envelope(first))

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"net"
 	"net/http"
 	"net/netip"
 	"reflect"
@@ -20,6 +19,7 @@ import (
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/node/host/latest"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // Poll echoes the query in every vote but the first, which is declined. Some queries are orders.
@@ -129,42 +129,48 @@ func TestAPollInJSONHasAReplyOrAnErrorForEachPeer(t *testing.T) {
 }
 
 func TestTheLargestPollReachesTheClientWhole(t *testing.T) {
-	longest := strings.Repeat("x", peersample.MaxPollBytes)
-	result, err := newRig(t).client.Poll(t.Context(), asking(peersample.MaxCount, longest))
-	check(t, err)
-	if len(result.Votes) != peersample.MaxCount || !errors.Is(result.Votes[0].Err, peersample.ErrDeclined) || string(result.Votes[999].Reply) != longest {
-		t.Errorf("%d votes, the first %+v", len(result.Votes), result.Votes[0])
-	}
+	bubble.Test(t, func(t *testing.T) {
+		longest := strings.Repeat("x", peersample.MaxPollBytes)
+		result, err := newRig(t).client.Poll(t.Context(), asking(peersample.MaxCount, longest))
+		check(t, err)
+		if len(result.Votes) != peersample.MaxCount || !errors.Is(result.Votes[0].Err, peersample.ErrDeclined) || string(result.Votes[999].Reply) != longest {
+			t.Errorf("%d votes, the first %+v", len(result.Votes), result.Votes[0])
+		}
+	})
 }
 
 func TestPollsKeepTheirRefusalsThroughTheAPI(t *testing.T) {
-	r := newRig(t)
-	for _, c := range []struct {
-		query   string
-		refusal *peersample.Refusal
-		want    error
-	}{
-		{"be busy", nil, peersample.ErrTooManyPolls},
-		{"be overloaded", nil, peersample.ErrOverloaded},
-		{"be old", nil, client.ErrExpired},
-		{"", &peersample.Refusal{Reason: peersample.ErrCutOff}, peersample.ErrCutOff},
-	} {
-		r.fake.refuse(c.refusal)
-		_, alone := r.client.Poll(t.Context(), asking(2, c.query))
-		scheduled := firstPollEvents(t, r, 1, peersample.PollSchedule{PollRequest: asking(2, c.query)})[0]
-		for _, err := range []error{alone, scheduled.Refusal} {
-			if !errors.Is(err, c.want) {
-				t.Errorf("got %v, want %v", err, c.want)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for _, c := range []struct {
+			query   string
+			refusal *peersample.Refusal
+			want    error
+		}{
+			{"be busy", nil, peersample.ErrTooManyPolls},
+			{"be overloaded", nil, peersample.ErrOverloaded},
+			{"be old", nil, client.ErrExpired},
+			{"", &peersample.Refusal{Reason: peersample.ErrCutOff}, peersample.ErrCutOff},
+		} {
+			r.fake.refuse(c.refusal)
+			_, alone := r.client.Poll(t.Context(), asking(2, c.query))
+			scheduled := firstPollEvents(t, r, 1, peersample.PollSchedule{PollRequest: asking(2, c.query)})[0]
+			for _, err := range []error{alone, scheduled.Refusal} {
+				if !errors.Is(err, c.want) {
+					t.Errorf("got %v, want %v", err, c.want)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestSingleVotesReachTheClientBeforeTheirResult(t *testing.T) {
-	events := firstPollEvents(t, newRig(t), 2, peersample.PollSchedule{PollRequest: asking(3, "hi"), EachVote: true})
-	if events[0].Number != 1 || events[1].Arrived != nil || !reflect.DeepEqual(*events[0].Arrived, events[1].Votes[2]) {
-		t.Errorf("got %+v", events)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		events := firstPollEvents(t, newRig(t), 2, peersample.PollSchedule{PollRequest: asking(3, "hi"), EachVote: true})
+		if events[0].Number != 1 || events[1].Arrived != nil || !reflect.DeepEqual(*events[0].Arrived, events[1].Votes[2]) {
+			t.Errorf("got %+v", events)
+		}
+	})
 }
 
 func TestTheLongestAnswersFitARequest(t *testing.T) {
@@ -189,50 +195,54 @@ func TestDaemonSendsNoExpiredVote(t *testing.T) {
 }
 
 func TestScheduleAsksEachNewQuery(t *testing.T) {
-	long := strings.Repeat("x", 100_000)
-	script := []string{long, "first", "second", long, "last"}
-	schedule := peersample.PollSchedule{PollRequest: asking(2, ""), Interval: 20 * time.Millisecond}
-	step := 0
-	schedule.NextQuery = func() []byte { return []byte(script[step]) }
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for event, err := range newRig(t).client.Polls(ctx, schedule) {
-		check(t, err)
-		if event.Refusal == nil && !bytes.Equal(event.Query, event.Votes[1].Reply) {
-			t.Fatalf("the result names %q, and the peers were asked %q", event.Query, event.Votes[1].Reply)
+	bubble.Test(t, func(t *testing.T) {
+		long := strings.Repeat("x", 100_000)
+		script := []string{long, "first", "second", long, "last"}
+		schedule := peersample.PollSchedule{PollRequest: asking(2, ""), Interval: 20 * time.Millisecond}
+		step := 0
+		schedule.NextQuery = func() []byte { return []byte(script[step]) }
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		for event, err := range newRig(t).client.Polls(ctx, schedule) {
+			check(t, err)
+			if event.Refusal == nil && !bytes.Equal(event.Query, event.Votes[1].Reply) {
+				t.Fatalf("the result names %q, and the peers were asked %q", event.Query, event.Votes[1].Reply)
+			}
+			if string(event.Query) == script[step] || script[step] == long && errors.Is(event.Refusal, peersample.ErrInvalidRequest) {
+				step++
+			}
+			if step == len(script) {
+				break
+			}
 		}
-		if string(event.Query) == script[step] || script[step] == long && errors.Is(event.Refusal, peersample.ErrInvalidRequest) {
-			step++
-		}
-		if step == len(script) {
-			break
-		}
-	}
+	})
 }
 
 func TestStreamThatNobodyReadsStopsPolling(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux says whether a socket has been read")
-	}
-	r := newRig(t)
-	conn, err := net.Dial("unix", r.path)
-	check(t, err)
-	defer conn.Close()
-	_, err = io.WriteString(conn, rawCall("StreamPolls", "application/connect+json", envelope(`{"poll":{"count":1},"interval":"0.05s"}`)))
-	check(t, err)
-	time.Sleep(3 * readerSlack)
-	made := r.fake.drawn()
-	if most := int(readerSlack/(50*time.Millisecond)) + 2; made > most {
-		t.Errorf("%d polls were made, and %d may wait for their reader", made, most)
-	}
-	go func() { _, _ = io.Copy(io.Discard, conn) }()
-	await(t, "the polls go on", func() bool { return r.fake.drawn() > made+2 })
+	bubble.Test(t, func(t *testing.T) {
+		if runtime.GOOS != "linux" {
+			t.Skip("only Linux says whether a socket has been read")
+		}
+		r := newRig(t)
+		conn, err := bubble.Dial("unix", r.path)
+		check(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, rawCall("StreamPolls", "application/connect+json", envelope(`{"poll":{"count":1},"interval":"0.05s"}`)))
+		check(t, err)
+		time.Sleep(3 * readerSlack)
+		made := r.fake.drawn()
+		if most := int(readerSlack/(50*time.Millisecond)) + 2; made > most {
+			t.Errorf("%d polls were made, and %d may wait for their reader", made, most)
+		}
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		await(t, "the polls go on", func() bool { return r.fake.drawn() > made+2 })
+	})
 }
 
 // The polls here last until they are released, so the excess can only be refused.
 func TestPollsBeyondTheLimitAreRefusedAndHoldNothingUp(t *testing.T) {
 	for name, clients := range map[string]int{"by the client": 1, "by the daemon": 8} {
-		t.Run(name, func(t *testing.T) {
+		bubble.Run(t, name, func(t *testing.T) {
 			r := newRig(t)
 			const excess = 128
 			request := asking(2, "be slow")

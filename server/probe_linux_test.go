@@ -121,7 +121,7 @@ func TestBurstsOfSlowProbesAreNotHurried(t *testing.T) {
 	}
 }
 
-func socketPair(t *testing.T) (client net.Conn, server *rawconn.Conn) {
+func socketPair(t *testing.T) (client net.Conn, server rawconn.Conn) {
 	listener, err := net.Listen("unix", socketPath(t))
 	check(t, err)
 	defer listener.Close()

@@ -14,6 +14,7 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 func numberOf(t *testing.T, receive func() (string, bool)) uint64 {
@@ -106,31 +107,34 @@ func TestStalledReaderFindsOnlyWhatCanBeInTime(t *testing.T) {
 }
 
 func TestLargeRoundsOfABunchAreNotTakenForABacklog(t *testing.T) {
-	r := newRig(t)
-	receive := r.unbufferedPipe(t, "StreamRounds", `{"round":{"count":33},"interval":"0.5s","bunch":4}`)
-	await(t, "the bunch is drawn", func() bool { return r.fake.drawn() >= 4 })
-	for want := uint64(1); want <= 4; want++ {
-		if got := numberOf(t, receive); got != want {
-			t.Fatalf("got %d, want %d", got, want)
-		}
-	}
-}
-
-func TestLargeStreamsOutlastAStallShorterThanAhead(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	var streams []func() (string, bool)
-	for range 3 {
-		streams = append(streams, r.unbufferedPipe(t, "StreamRounds", `{"round":{"count":600},"interval":"0.1s","ahead":"3s"}`))
-	}
-	time.Sleep(time.Second)
-	for want := uint64(1); want <= 4; want++ {
-		for _, receive := range streams {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		receive := r.unbufferedPipe(t, "StreamRounds", `{"round":{"count":33},"interval":"0.5s","bunch":4}`)
+		await(t, "the bunch is drawn", func() bool { return r.fake.drawn() >= 4 })
+		for want := uint64(1); want <= 4; want++ {
 			if got := numberOf(t, receive); got != want {
 				t.Fatalf("got %d, want %d", got, want)
 			}
 		}
-	}
+	})
+}
+
+func TestLargeStreamsOutlastAStallShorterThanAhead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var streams []func() (string, bool)
+		for range 3 {
+			streams = append(streams, r.unbufferedPipe(t, "StreamRounds", `{"round":{"count":600},"interval":"0.1s","ahead":"3s"}`))
+		}
+		time.Sleep(time.Second)
+		for want := uint64(1); want <= 4; want++ {
+			for _, receive := range streams {
+				if got := numberOf(t, receive); got != want {
+					t.Fatalf("got %d, want %d", got, want)
+				}
+			}
+		}
+	})
 }
 
 func TestChannelThatReadsDoesNotLookStalled(t *testing.T) {

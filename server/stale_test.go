@@ -12,80 +12,85 @@ import (
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 func TestNeighboursThatExpireForABusyReaderAreRefusedThoughTheClockIsSetBack(t *testing.T) {
-	t.Parallel()
-	const left = 500 * time.Millisecond
-	r := newRig(t)
-	var step atomic.Int64
-	r.client.WallClock = func() time.Time { return time.Now().Round(0).Add(time.Duration(step.Load())) }
-	r.fake.hoods <- peersample.Neighbourhood{}
-	ctx, cancel := context.WithTimeout(t.Context(), 20*left)
-	defer cancel()
-	for hood, err := range r.client.Neighbours(ctx, peersample.NeighboursRequest{Count: 1}) {
-		if err != nil || errors.Is(hood.Refusal, peersample.ErrCatchingUp) {
-			return
-		} else if len(hood.Peers) > 0 {
-			t.Fatalf("got %+v", hood)
+	bubble.Test(t, func(t *testing.T) {
+		const left = 500 * time.Millisecond
+		r := newRig(t)
+		var step atomic.Int64
+		r.client.WallClock = func() time.Time { return time.Now().Round(0).Add(time.Duration(step.Load())) }
+		r.fake.hoods <- peersample.Neighbourhood{}
+		ctx, cancel := context.WithTimeout(t.Context(), 20*left)
+		defer cancel()
+		for hood, err := range r.client.Neighbours(ctx, peersample.NeighboursRequest{Count: 1}) {
+			if err != nil || errors.Is(hood.Refusal, peersample.ErrCatchingUp) {
+				return
+			} else if len(hood.Peers) > 0 {
+				t.Fatalf("got %+v", hood)
+			}
+			peers := r.somePeers(t)
+			peers[0].Age, peers[0].ExpiresAt = core.Validity-left, time.Now().Add(left)
+			r.fake.hoods <- peersample.Neighbourhood{Peers: peers}
+			time.Sleep(2 * left)
+			step.Store(int64(-time.Minute))
 		}
-		peers := r.somePeers(t)
-		peers[0].Age, peers[0].ExpiresAt = core.Validity-left, time.Now().Add(left)
-		r.fake.hoods <- peersample.Neighbourhood{Peers: peers}
-		time.Sleep(2 * left)
-		step.Store(int64(-time.Minute))
-	}
+	})
 }
 
 // Such a report may have lain in the socket of a frozen machine.
 func TestNeighboursThatAreReadAfterTheClockWasSetForwardAreAskedForAgain(t *testing.T) {
-	r := newRig(t)
-	peers := r.somePeers(t)
-	var step atomic.Int64
-	r.client.WallClock = func() time.Time { return time.Now().Round(0).Add(time.Duration(step.Load())) }
-	r.fake.hoods <- peersample.Neighbourhood{}
-	for hood, err := range r.client.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 1}) {
-		if check(t, err); len(hood.Peers) > 0 {
-			if hood.Peers[0].ID != peers[1].ID || hood.Refusal != nil {
-				t.Errorf("got %+v", hood)
-			}
-			return
-		}
-		step.Store(int64(time.Minute))
-		r.fake.hoods <- peersample.Neighbourhood{Peers: peers}
-		go func() {
-			for ctx := t.Context(); ctx.Err() == nil; {
-				sleep(ctx, 100*time.Millisecond)
-				select {
-				case r.fake.hoods <- peersample.Neighbourhood{Peers: peers[1:]}:
-				default:
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		peers := r.somePeers(t)
+		var step atomic.Int64
+		r.client.WallClock = func() time.Time { return time.Now().Round(0).Add(time.Duration(step.Load())) }
+		r.fake.hoods <- peersample.Neighbourhood{}
+		for hood, err := range r.client.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 1}) {
+			if check(t, err); len(hood.Peers) > 0 {
+				if hood.Peers[0].ID != peers[1].ID || hood.Refusal != nil {
+					t.Errorf("got %+v", hood)
 				}
+				return
 			}
-		}()
-	}
+			step.Store(int64(time.Minute))
+			r.fake.hoods <- peersample.Neighbourhood{Peers: peers}
+			go func() {
+				for ctx := t.Context(); ctx.Err() == nil; {
+					sleep(ctx, 100*time.Millisecond)
+					select {
+					case r.fake.hoods <- peersample.Neighbourhood{Peers: peers[1:]}:
+					default:
+					}
+				}
+			}()
+		}
+	})
 }
 
 func TestAClientThatIsPausedYieldsNoOverdueSingleRound(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	began := time.Now()
-	// No round is received without a look at the wall clock.
-	pause := sync.OnceFunc(func() {
-		r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff})
-		time.Sleep(fresh.Grace + 100*time.Millisecond)
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		began := time.Now()
+		// No round is received without a look at the wall clock.
+		pause := sync.OnceFunc(func() {
+			r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff})
+			time.Sleep(fresh.Grace + 100*time.Millisecond)
+		})
+		r.client.WallClock = func() time.Time {
+			if r.fake.drawn() > 0 {
+				pause()
+			}
+			return time.Now()
+		}
+		for event, err := range r.client.Rounds(t.Context(), twenty, time.Minute) {
+			if check(t, err); !errors.Is(event.Refusal, peersample.ErrCutOff) || event.DueAt.Sub(began) < fresh.Grace {
+				t.Errorf("a round came %v overdue, from a node that refuses", time.Since(event.DueAt))
+			}
+			break
+		}
 	})
-	r.client.WallClock = func() time.Time {
-		if r.fake.drawn() > 0 {
-			pause()
-		}
-		return time.Now()
-	}
-	for event, err := range r.client.Rounds(t.Context(), twenty, time.Minute) {
-		if check(t, err); !errors.Is(event.Refusal, peersample.ErrCutOff) || event.DueAt.Sub(began) < fresh.Grace {
-			t.Errorf("a round came %v overdue, from a node that refuses", time.Since(event.DueAt))
-		}
-		break
-	}
 }
 
 // stumbling is a user that takes four of its reader's intervals over one round in six, and then catches up.
@@ -106,11 +111,9 @@ func (s stumbling) StreamInto(ctx context.Context, buffer []peersample.Peer, req
 }
 
 func TestLongDelaysDoNotAddUpOverBunchesWhenTheWallClocksDiffer(t *testing.T) {
-	t.Parallel()
 	request := peersample.StreamRequest{Request: twenty, Interval: 50 * time.Millisecond, Ahead: time.Second, Bunch: 2}
 	for _, skew := range []time.Duration{-5 * time.Second, 0, 5 * time.Second} {
-		t.Run(skew.String(), func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, skew.String(), func(t *testing.T) {
 			r := newRig(t, func(s *service) {
 				create := s.users.create
 				s.users.create = func() user { return stumbling{create()} }

@@ -23,57 +23,62 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 var twenty = peersample.Request{Count: 20}
 
 func TestStreamCarriesRefusalsAndEndsWithTheDaemon(t *testing.T) {
-	r := newRig(t)
-	r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCatchingUp})
-	var last uint64
-	var refusals, rounds int
-	var end error
-	for event, err := range r.client.Rounds(t.Context(), twenty, peersample.MinInterval) {
-		if end = err; err != nil {
-			break
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCatchingUp})
+		var last uint64
+		var refusals, rounds int
+		var end error
+		for event, err := range r.client.Rounds(t.Context(), twenty, peersample.MinInterval) {
+			if end = err; err != nil {
+				break
+			}
+			if event.Number <= last {
+				t.Fatalf("round %d came after %d", event.Number, last)
+			}
+			last = event.Number
+			if errors.Is(event.Refusal, peersample.ErrCatchingUp) {
+				refusals++
+				r.fake.refuse(nil)
+			} else if len(event.Peers) == 20 {
+				rounds++
+				r.stop()
+			}
 		}
-		if event.Number <= last {
-			t.Fatalf("round %d came after %d", event.Number, last)
+		if refusals == 0 || rounds == 0 || connect.CodeOf(end) != connect.CodeUnavailable {
+			t.Errorf("%d refusals, %d rounds, and then %v", refusals, rounds, end)
 		}
-		last = event.Number
-		if errors.Is(event.Refusal, peersample.ErrCatchingUp) {
-			refusals++
-			r.fake.refuse(nil)
-		} else if len(event.Peers) == 20 {
-			rounds++
-			r.stop()
-		}
-	}
-	if refusals == 0 || rounds == 0 || connect.CodeOf(end) != connect.CodeUnavailable {
-		t.Errorf("%d refusals, %d rounds, and then %v", refusals, rounds, end)
-	}
+	})
 }
 
 func TestSlowLoopGetsTheNewestRound(t *testing.T) {
-	r := newRig(t)
-	var before, caughtUp uint64
-	for event, err := range r.client.Rounds(t.Context(), twenty, peersample.MinInterval) {
-		check(t, err)
-		if caughtUp = event.Number; before != 0 {
-			break
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		var before, caughtUp uint64
+		for event, err := range r.client.Rounds(t.Context(), twenty, peersample.MinInterval) {
+			check(t, err)
+			if caughtUp = event.Number; before != 0 {
+				break
+			}
+			before = event.Number
+			time.Sleep(21 * peersample.MinInterval)
 		}
-		before = event.Number
-		time.Sleep(21 * peersample.MinInterval)
-	}
-	if caughtUp < before+20 {
-		t.Errorf("round %d followed round %d after a stall", caughtUp, before)
-	}
-	await(t, "leaving the loop closes the stream", func() bool { return r.openStreams() == 0 })
+		if caughtUp < before+20 {
+			t.Errorf("round %d followed round %d after a stall", caughtUp, before)
+		}
+		await(t, "leaving the loop closes the stream", func() bool { return r.openStreams() == 0 })
+	})
 }
 
 // openStream starts a Connect stream of JSON on a connection that nothing reads ahead.
 func (r *rig) openStream(t *testing.T, body string, headers ...string) net.Conn {
-	conn, err := net.Dial("unix", r.path)
+	conn, err := bubble.Dial("unix", r.path)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	_, err = io.WriteString(conn, rawStream(body, headers...))
@@ -122,34 +127,36 @@ func (r *rig) hasSent() bool {
 }
 
 func TestStalledReaderOverHTTPFindsOneRoundOrAllThatItLooksAhead(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux says whether a socket has been read")
-	}
-	// After 32 intervals of 10 ms round 21 is overdue without look-ahead, and not with 3 s unless this machine stands still.
-	for ahead, want := range map[string]uint64{"0s": 1, "3s": 21} {
-		r := newRig(t)
-		conn := r.openStream(t, `{"round":{"count":1},"interval":"0.01s","ahead":"`+ahead+`"}`)
-		await(t, "the first round is sent", r.hasSent)
-		time.Sleep(32 * peersample.MinInterval)
-		drawn := uint64(r.fake.drawn())
-		next, queued := messages(t, conn), uint64(0)
-		for ; queued < 21; queued++ {
-			var reply pb.StreamRoundsResponse
-			check(t, protojson.Unmarshal(next(), &reply))
-			if reply.GetNumber() != queued+1 {
-				if reply.GetNumber() < 21 {
-					t.Errorf("ahead %s: after %d queued rounds came the stale round %d", ahead, queued, reply.GetNumber())
+	bubble.Test(t, func(t *testing.T) {
+		if runtime.GOOS != "linux" {
+			t.Skip("only Linux says whether a socket has been read")
+		}
+		// After 32 intervals of 10 ms round 21 is overdue without look-ahead, and not with 3 s unless this machine stands still.
+		for ahead, want := range map[string]uint64{"0s": 1, "3s": 21} {
+			r := newRig(t)
+			conn := r.openStream(t, `{"round":{"count":1},"interval":"0.01s","ahead":"`+ahead+`"}`)
+			await(t, "the first round is sent", r.hasSent)
+			time.Sleep(32 * peersample.MinInterval)
+			drawn := uint64(r.fake.drawn())
+			next, queued := messages(t, conn), uint64(0)
+			for ; queued < 21; queued++ {
+				var reply pb.StreamRoundsResponse
+				check(t, protojson.Unmarshal(next(), &reply))
+				if reply.GetNumber() != queued+1 {
+					if reply.GetNumber() < 21 {
+						t.Errorf("ahead %s: after %d queued rounds came the stale round %d", ahead, queued, reply.GetNumber())
+					}
+					break
 				}
-				break
+			}
+			if dropped := r.droppedRounds.Load(); queued != want || queued+dropped < 21 {
+				t.Errorf("ahead %s: %d rounds were queued, and %d dropped", ahead, queued, dropped)
+			}
+			if queued < 21 && drawn > queued {
+				t.Errorf("ahead %s: %d rounds were drawn, and %d sent", ahead, drawn, queued)
 			}
 		}
-		if dropped := r.droppedRounds.Load(); queued != want || queued+dropped < 21 {
-			t.Errorf("ahead %s: %d rounds were queued, and %d dropped", ahead, queued, dropped)
-		}
-		if queued < 21 && drawn > queued {
-			t.Errorf("ahead %s: %d rounds were drawn, and %d sent", ahead, drawn, queued)
-		}
-	}
+	})
 }
 
 func TestStreamedJSONSaysWhenToPollAndToHangUp(t *testing.T) {
@@ -169,14 +176,16 @@ func TestStreamedJSONSaysWhenToPollAndToHangUp(t *testing.T) {
 
 // The client here has no deadline of its own, so the verdict is the daemon's.
 func TestStreamEndsAtItsDeadline(t *testing.T) {
-	next := messages(t, newRig(t).openStream(t, `{"round":{"count":1},"interval":"3600s"}`, "Connect-Timeout-Ms: 100"))
-	end := next()
-	if bytes.Contains(end, []byte("peers")) {
-		end = next()
-	}
-	if !bytes.Contains(end, []byte(`"deadline_exceeded"`)) {
-		t.Errorf("the stream ended with %s", end)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		next := messages(t, newRig(t).openStream(t, `{"round":{"count":1},"interval":"3600s"}`, "Connect-Timeout-Ms: 100"))
+		end := next()
+		if bytes.Contains(end, []byte("peers")) {
+			end = next()
+		}
+		if !bytes.Contains(end, []byte(`"deadline_exceeded"`)) {
+			t.Errorf("the stream ended with %s", end)
+		}
+	})
 }
 
 func (r *rig) openStreams() int {
@@ -185,26 +194,28 @@ func (r *rig) openStreams() int {
 }
 
 func TestStreamsAreBounded(t *testing.T) {
-	r := newRig(t)
-	open := func() (func(), error) {
-		next, stop := iter.Pull2(r.client.Rounds(t.Context(), twenty, time.Hour))
-		t.Cleanup(stop)
-		_, err, _ := next()
-		return stop, err
-	}
-	var stop func()
-	for range maxStreams {
-		var err error
-		stop, err = open()
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		open := func() (func(), error) {
+			next, stop := iter.Pull2(r.client.Rounds(t.Context(), twenty, time.Hour))
+			t.Cleanup(stop)
+			_, err, _ := next()
+			return stop, err
+		}
+		var stop func()
+		for range maxStreams {
+			var err error
+			stop, err = open()
+			check(t, err)
+		}
+		if _, err := open(); connect.CodeOf(err) != connect.CodeResourceExhausted {
+			t.Errorf("a stream over the limit: %v", err)
+		}
+		_, err := r.client.Sample(1)
 		check(t, err)
-	}
-	if _, err := open(); connect.CodeOf(err) != connect.CodeResourceExhausted {
-		t.Errorf("a stream over the limit: %v", err)
-	}
-	_, err := r.client.Sample(1)
-	check(t, err)
-	stop()
-	await(t, "a freed stream can be used", func() bool { _, err := open(); return err == nil })
+		stop()
+		await(t, "a freed stream can be used", func() bool { _, err := open(); return err == nil })
+	})
 }
 
 func TestBadStreamsNameTheCause(t *testing.T) {
@@ -229,8 +240,7 @@ func TestStreamsOutliveTheHeaderTimeout(t *testing.T) {
 		t.Skip("takes as long as the timeout")
 	}
 	for name, http2 := range map[string]bool{"HTTP1": false, "HTTP2": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, name, func(t *testing.T) {
 			api := peersamplev1connect.NewSamplerServiceClient(newRig(t).httpClient(t, http2), "http://localhost")
 			// No deadline of an earlier call on the connection may end the stream.
 			_, err := api.Sample(t.Context(), &pb.SampleRequest{Count: 1})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 func TestEveryReasonForAMissingVoteSurvivesTheAPI(t *testing.T) {
@@ -24,18 +25,20 @@ func TestEveryReasonForAMissingVoteSurvivesTheAPI(t *testing.T) {
 }
 
 func TestAResultHasTheQueryThatWasAskedThoughTheCallerReusesItsBytes(t *testing.T) {
-	schedule := peersample.PollSchedule{PollRequest: asking(2, "a"), Interval: peersample.MinInterval}
-	for event, err := range newRig(t).client.Polls(t.Context(), schedule) {
-		if check(t, err); event.Refusal != nil {
-			continue
+	bubble.Test(t, func(t *testing.T) {
+		schedule := peersample.PollSchedule{PollRequest: asking(2, "a"), Interval: peersample.MinInterval}
+		for event, err := range newRig(t).client.Polls(t.Context(), schedule) {
+			if check(t, err); event.Refusal != nil {
+				continue
+			}
+			if string(event.Query) != "a" || string(event.Votes[1].Reply) != "a" {
+				t.Fatalf("a vote on %q is given for %q", event.Votes[1].Reply, event.Query)
+			}
+			if schedule.Query[0]++; schedule.Query[0] == 'd' {
+				break
+			}
 		}
-		if string(event.Query) != "a" || string(event.Votes[1].Reply) != "a" {
-			t.Fatalf("a vote on %q is given for %q", event.Votes[1].Reply, event.Query)
-		}
-		if schedule.Query[0]++; schedule.Query[0] == 'd' {
-			break
-		}
-	}
+	})
 }
 
 // The server's clock moves on by 2 s with each round, which leaves its peers valid.

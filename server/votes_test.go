@@ -15,6 +15,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // Votes yields what Poll returns, bit by bit. Some queries are orders.
@@ -102,65 +103,71 @@ func waysToVote(t testing.TB, r *rig) map[string]wayToVote {
 }
 
 func TestEveryInterfaceGivesTheRoundThenEachVoteThenTheResult(t *testing.T) {
-	for name, way := range waysToVote(t, newRig(t)) {
-		for _, request := range []peersample.PollRequest{asking(20, "blue"), asking(20, ""), asking(peersample.MaxCount, "red")} {
-			request.Quorum = request.Count - 1
-			var events []peersample.PollEvent
-			check(t, way(t.Context(), request, func(event peersample.PollEvent) bool {
-				events = append(events, event)
-				return true
-			}))
-			if reply, ok := events[len(events)-1].Agreed(); len(events) != request.Count+2 || !ok || string(reply) != string(request.Query) {
-				t.Fatalf("%s: %d events, and %q for %q", name, len(events), reply, request.Query)
-			}
-			for i, peer := range events[0].Asked.Peers {
-				if vote := events[i+1].Arrived; vote.Peer.Addr != peer.Addr || errors.Is(vote.Err, peersample.ErrDeclined) != (i == 0) {
-					t.Fatalf("%s: vote %d is %+v", name, i, vote)
+	bubble.Test(t, func(t *testing.T) {
+		for name, way := range waysToVote(t, newRig(t)) {
+			for _, request := range []peersample.PollRequest{asking(20, "blue"), asking(20, ""), asking(peersample.MaxCount, "red")} {
+				request.Quorum = request.Count - 1
+				var events []peersample.PollEvent
+				check(t, way(t.Context(), request, func(event peersample.PollEvent) bool {
+					events = append(events, event)
+					return true
+				}))
+				if reply, ok := events[len(events)-1].Agreed(); len(events) != request.Count+2 || !ok || string(reply) != string(request.Query) {
+					t.Fatalf("%s: %d events, and %q for %q", name, len(events), reply, request.Query)
+				}
+				for i, peer := range events[0].Asked.Peers {
+					if vote := events[i+1].Arrived; vote.Peer.Addr != peer.Addr || errors.Is(vote.Err, peersample.ErrDeclined) != (i == 0) {
+						t.Fatalf("%s: vote %d is %+v", name, i, vote)
+					}
 				}
 			}
 		}
-	}
+	})
 }
 
 func TestVotesComeBeforeThePollEndsAndStoppingEndsIt(t *testing.T) {
-	r := newRig(t)
-	for name, way := range waysToVote(t, r) {
-		for range 300 { // more than may be open
-			votes := 0
-			check(t, way(t.Context(), asking(20, "never end"), func(event peersample.PollEvent) bool {
-				if event.Asked == nil {
-					votes++
-				} else if event.Asked.TooSoon > 0 {
-					t.Fatalf("%s: stopping has been reported as a miss", name)
-				}
-				return votes < 15
-			}))
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		for name, way := range waysToVote(t, r) {
+			for range 300 { // more than may be open
+				votes := 0
+				check(t, way(t.Context(), asking(20, "never end"), func(event peersample.PollEvent) bool {
+					if event.Asked == nil {
+						votes++
+					} else if event.Asked.TooSoon > 0 {
+						t.Fatalf("%s: stopping has been reported as a miss", name)
+					}
+					return votes < 15
+				}))
+			}
+			await(t, "the node's polls have ended", func() bool { return r.fake.schedules.Load() == 0 })
 		}
-		await(t, "the node's polls have ended", func() bool { return r.fake.schedules.Load() == 0 })
-	}
+	})
 }
 
 func TestAPollThatFailsEndsItsVotesWithTheReason(t *testing.T) {
-	minority := asking(20, "")
-	minority.Quorum = 10
-	for name, way := range waysToVote(t, newRig(t)) {
-		for _, c := range []struct {
-			request      peersample.PollRequest
-			events       int
-			status, want string
-		}{
-			{minority, 0, "400", "from 11 to 20"},
-			{asking(20, "be busy"), 0, "429", "too_many_polls"},
-			{asking(20, "be old"), 0, "503", "expired"},
-			{asking(20, "expire"), 21, "200", "expired"},
-		} {
-			events := 0
-			err := way(t.Context(), c.request, func(peersample.PollEvent) bool { events++; return true })
-			if text := fmt.Sprint(err); events != c.events || !strings.Contains(text, c.want) || name == "JSON" && !strings.HasPrefix(text, c.status+` {"code"`) {
-				t.Errorf("%s: %d events and %v, want %d and %s", name, events, err, c.events, c.want)
+	bubble.Test(t, func(t *testing.T) {
+		minority := asking(20, "")
+		minority.Quorum = 10
+		for name, way := range waysToVote(t, newRig(t)) {
+			for _, c := range []struct {
+				request      peersample.PollRequest
+				events       int
+				status, want string
+			}{
+				{minority, 0, "400", "from 11 to 20"},
+				{asking(20, "be busy"), 0, "429", "too_many_polls"},
+				{asking(20, "be old"), 0, "503", "expired"},
+				{asking(20, "expire"), 21, "200", "expired"},
+			} {
+				events := 0
+				err := way(t.Context(), c.request, func(peersample.PollEvent) bool { events++; return true })
+				if text := fmt.Sprint(err); events != c.events || !strings.Contains(text, c.want) || name == "JSON" && !strings.HasPrefix(text, c.status+` {"code"`) {
+					t.Errorf("%s: %d events and %v, want %d and %s", name, events, err, c.events, c.want)
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestABadRequestForVotesInPlainJSONGetsItsReason(t *testing.T) {
@@ -173,24 +180,26 @@ func TestABadRequestForVotesInPlainJSONGetsItsReason(t *testing.T) {
 }
 
 func TestTheClientGivesNoVoteThatHasGrownOldInItsSocketAndReportsTheMiss(t *testing.T) {
-	r := newRig(t)
-	way, events := waysToVote(t, r)["Go"], 0
-	err := way(t.Context(), asking(20, ""), func(peersample.PollEvent) bool {
-		if events++; events == 3 {
-			r.client.WallClock = func() time.Time { return time.Now().Add(time.Minute) }
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		way, events := waysToVote(t, r)["Go"], 0
+		err := way(t.Context(), asking(20, ""), func(peersample.PollEvent) bool {
+			if events++; events == 3 {
+				r.client.WallClock = func() time.Time { return time.Now().Add(time.Minute) }
+			}
+			return true
+		})
+		if events != 3 || !errors.Is(err, peersample.ErrExpired) {
+			t.Errorf("%d events, and %v", events, err)
 		}
-		return true
+		r.client.WallClock = time.Now
+		check(t, way(t.Context(), asking(20, ""), func(event peersample.PollEvent) bool {
+			if event.Asked.TooSoon != 1 {
+				t.Errorf("%d misses were reported", event.Asked.TooSoon)
+			}
+			return false
+		}))
 	})
-	if events != 3 || !errors.Is(err, peersample.ErrExpired) {
-		t.Errorf("%d events, and %v", events, err)
-	}
-	r.client.WallClock = time.Now
-	check(t, way(t.Context(), asking(20, ""), func(event peersample.PollEvent) bool {
-		if event.Asked.TooSoon != 1 {
-			t.Errorf("%d misses were reported", event.Asked.TooSoon)
-		}
-		return false
-	}))
 }
 
 func TestTheMetricsHaveTheDurationsOfPolls(t *testing.T) {

@@ -18,6 +18,9 @@ const (
 	RefusalDelay = 250 * time.Millisecond
 )
 
+// Dial is how a client connects. Tests in virtual time replace it.
+var Dial = new(net.Dialer).DialContext
+
 // maxSocketPath is the longest path that Linux fits in a socket address.
 const maxSocketPath = 107
 

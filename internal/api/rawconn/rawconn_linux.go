@@ -1,7 +1,3 @@
-// Package rawconn reads and writes a socket without telling the Go scheduler, which is safe because
-// the socket never blocks. In a process that is mostly asleep, an ordinary system call wakes the
-// runtime's monitor thread, which then polls every 20 µs until all work is done. That costs as
-// much as a round.
 package rawconn
 
 import (
@@ -15,8 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Conn is a TCP or Unix socket.
-type Conn struct {
+type conn struct {
 	net.Conn
 	raw syscall.RawConn
 
@@ -25,13 +20,12 @@ type Conn struct {
 	received atomic.Uint64
 }
 
-// New wraps an open socket of package net.
-func New(socket net.Conn) *Conn {
+func wrap(socket net.Conn) *conn {
 	raw, _ := socket.(syscall.Conn).SyscallConn() // it fails only for the zero socket
-	return &Conn{Conn: socket, raw: raw}
+	return &conn{Conn: socket, raw: raw}
 }
 
-func (c *Conn) Read(p []byte) (int, error) {
+func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.transfer(c.raw.Read, unix.SYS_READ, p)
 	if n == 0 && err == nil && len(p) > 0 {
 		return 0, io.EOF
@@ -39,14 +33,14 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *Conn) Write(p []byte) (written int, err error) {
+func (c *conn) Write(p []byte) (written int, err error) {
 	for n := 0; written < len(p) && err == nil; written += n {
 		n, err = c.transfer(c.raw.Write, unix.SYS_WRITE, p[written:])
 	}
 	return written, err
 }
 
-func (c *Conn) transfer(whenReady func(func(uintptr) bool) error, trap uintptr, p []byte) (int, error) {
+func (c *conn) transfer(whenReady func(func(uintptr) bool) error, trap uintptr, p []byte) (int, error) {
 	var n uintptr
 	var errno unix.Errno
 	if err := whenReady(func(fd uintptr) (done bool) {
@@ -68,30 +62,27 @@ func (c *Conn) transfer(whenReady func(func(uintptr) bool) error, trap uintptr, 
 	return int(n), nil
 }
 
-// Received counts the bytes that Read has returned.
-func (c *Conn) Received() uint64 { return c.received.Load() }
+func (c *conn) Received() uint64 { return c.received.Load() }
 
-// Arrived counts the bytes that have been read, or wait to be.
-func (c *Conn) Arrived() uint64 {
+func (c *conn) Arrived() uint64 {
 	c.reading.Lock()
 	defer c.reading.Unlock()
 	return c.received.Load() + uint64(c.queue(unix.SIOCINQ))
 }
 
-// Queued returns the kernel's memory for what the other end is known to have left in the socket.
-func (c *Conn) Queued() int {
+func (c *conn) Queued() int {
 	if other, overTCP := c.RemoteAddr().(*net.TCPAddr); overTCP {
 		return unreadAt(other.AddrPort(), c.LocalAddr().(*net.TCPAddr).AddrPort())
 	}
 	return c.queue(unix.SIOCOUTQ)
 }
 
-func (c *Conn) isLocal() bool {
+func (c *conn) isLocal() bool {
 	_, local := c.Conn.(*net.UnixConn)
 	return local
 }
 
-func (c *Conn) queue(which uintptr) int {
+func (c *conn) queue(which uintptr) int {
 	var size int32
 	// The next read or write will find a broken socket.
 	_ = c.raw.Control(func(fd uintptr) {
@@ -100,9 +91,7 @@ func (c *Conn) queue(which uintptr) int {
 	return int(size)
 }
 
-// HungUp reports whether either end has closed the socket, whatever is left to read.
-// Over TCP an end that has only finished sending looks the same.
-func (c *Conn) HungUp() bool {
+func (c *conn) HungUp() bool {
 	var state unix.PollFd
 	if !c.isLocal() {
 		state.Events = unix.POLLRDHUP
@@ -117,5 +106,4 @@ func (c *Conn) HungUp() bool {
 	return err != nil || state.Revents != 0
 }
 
-// StillReads reports whether the other end is known to be there, even if it has finished sending.
-func (c *Conn) StillReads() bool { return !c.HungUp() }
+func (c *conn) StillReads() bool { return !c.HungUp() }

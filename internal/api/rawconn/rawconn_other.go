@@ -6,23 +6,16 @@ import (
 	"net"
 )
 
-// Conn is an ordinary socket here.
-type Conn struct{ net.Conn }
+type conn struct{ net.Conn }
 
-// New wraps an open socket of package net.
-func New(socket net.Conn) *Conn { return &Conn{socket} }
+func wrap(socket net.Conn) *conn { return &conn{socket} }
 
-// Received is not counted here.
-func (*Conn) Received() uint64 { return 0 }
+func (*conn) Received() uint64 { return 0 }
 
-// Arrived is not counted here.
-func (*Conn) Arrived() uint64 { return 0 }
+func (*conn) Arrived() uint64 { return 0 }
 
-// Queued cannot tell here.
-func (*Conn) Queued() int { return 0 }
+func (*conn) Queued() int { return 0 }
 
-// HungUp leaves it to the next read to tell.
-func (*Conn) HungUp() bool { return false }
+func (*conn) HungUp() bool { return false }
 
-// StillReads cannot tell here.
-func (*Conn) StillReads() bool { return false }
+func (*conn) StillReads() bool { return false }

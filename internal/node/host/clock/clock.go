@@ -4,3 +4,8 @@
 // while the machine is suspended. Either would make an old handshake look fresh.
 // Now is immune to both. Its zero is arbitrary and does not outlive the process.
 package clock
+
+import "time"
+
+// Virtual, if a test sets it, is what Now says in a bubble of testing/synctest.
+var Virtual func() time.Duration

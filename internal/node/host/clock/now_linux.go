@@ -16,6 +16,9 @@ import (
 func Now() time.Duration {
 	date := time.Now()
 	if date == date.Round(0) { //nolint:staticcheck // it has no monotonic reading, as in testing/synctest
+		if Virtual != nil {
+			return Virtual()
+		}
 		return bootTime()
 	}
 	return boot.at(readingOf(date), bootTime, func() reading { return readingOf(time.Now()) })

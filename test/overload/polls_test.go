@@ -261,40 +261,72 @@ func TestAnOverloadedNodeMakesAPollASecondOfAnySize(t *testing.T) {
 
 // Its turn among the clients comes less often than a reply expires.
 func TestAScheduleThatOverloadLeavesNoPollSaysSo(t *testing.T) {
-	scheduleAmongRivals(t, time.Second, peersample.DefaultReplyExpiry/2, peersample.ErrOverloaded)
-}
-
-// The rivals' first polls take 3 s to send, and so do their next.
-func TestAScheduleWhosePollsAllGoStaleSaysSoBeforeItsReplyLapses(t *testing.T) {
-	scheduleAmongRivals(t, 0, peersample.DefaultReplyExpiry, peersample.ErrExpired)
-}
-
-// scheduleAmongRivals wants an event within each longest, and a refusal with the reason, while twelve greedy clients come so far apart.
-func scheduleAmongRivals(t *testing.T, apart, longest time.Duration, reason error) {
 	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
-		p.PacketCost.Store(int64(time.Millisecond))
-		large := peersample.PollRequest{Request: peersample.Request{Count: 200}}
-		for range 12 {
-			time.Sleep(apart)
-			p.Background(func(ctx context.Context) {
-				for rival := p.NewClient(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-					_, _ = rival.Poll(ctx, large) // most are refused
-				}
-			})
-		}
-		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: large}))
-		told := false
-		for range 40 {
-			began := time.Now()
-			event, err := next()
-			if told = told || errors.Is(event.Refusal, reason); err != nil || time.Since(began) > longest {
-				t.Fatalf("poll %d came after %v, error %v", event.Number, time.Since(began), err)
-			}
-		}
-		if !told {
-			t.Error("no refusal gave the reason")
+		startRivals(p, time.Second)
+		if got := outcomesOf(t, p, nil, peersample.DefaultReplyExpiry/2); got.overloaded == 0 {
+			t.Errorf("no refusal gave the reason: %+v", got)
 		}
 	})
+}
+
+// The rivals' first polls take 3 s to send. Whether the schedule's go stale behind them depends on who wins each race.
+func TestAScheduleAmongRivalsWhoComeAtOnceHasAnEventBeforeItsReplyLapses(t *testing.T) {
+	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+		startRivals(p, 0)
+		outcomesOf(t, p, nil, peersample.DefaultReplyExpiry)
+	})
+}
+
+// Each poll takes 3 s to send, so none can be in time.
+func TestAScheduleWhosePollsAllGoStaleSaysSoBeforeItsReplyLapses(t *testing.T) {
+	harness.AmongPuppets(t, 300, func(t *testing.T, p *harness.Puppets) {
+		holdUp := func() []byte {
+			p.StallBeforeWrite.Store(int64(3 * time.Second))
+			return nil
+		}
+		if got := outcomesOf(t, p, holdUp, peersample.DefaultReplyExpiry); got.expired == 0 || got.results > 0 {
+			t.Errorf("no refusal gave the reason: %+v", got)
+		}
+	})
+}
+
+var largePoll = peersample.PollRequest{Request: peersample.Request{Count: 200}}
+
+// startRivals has twelve greedy clients come so far apart.
+func startRivals(p *harness.Puppets, apart time.Duration) {
+	p.PacketCost.Store(int64(time.Millisecond))
+	for range 12 {
+		time.Sleep(apart)
+		p.Background(func(ctx context.Context) {
+			for rival := p.NewClient(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_, _ = rival.Poll(ctx, largePoll) // most are refused
+			}
+		})
+	}
+}
+
+type outcomes struct{ results, expired, overloaded int }
+
+// outcomesOf counts a schedule's first 40 events, and wants one within each longest.
+func outcomesOf(t *testing.T, p *harness.Puppets, nextQuery func() []byte, longest time.Duration) (got outcomes) {
+	next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: largePoll, NextQuery: nextQuery}))
+	for range 40 {
+		began := time.Now()
+		event, err := next()
+		if err != nil || time.Since(began) > longest {
+			t.Fatalf("poll %d came after %v, error %v", event.Number, time.Since(began), err)
+		}
+		switch {
+		case event.Refusal == nil:
+			got.results++
+		case errors.Is(event.Refusal, peersample.ErrExpired):
+			got.expired++
+		case errors.Is(event.Refusal, peersample.ErrOverloaded):
+			got.overloaded++
+		}
+	}
+	t.Logf("%+v", got)
+	return got
 }
 
 func TestOneStallOfAHealthyNodeRefusesNoPoll(t *testing.T) {

@@ -146,7 +146,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
-	c.self.Advance(c.memory.Len(), fair)
+	c.self.Advance(c.memory.Len(), required, fair)
 	if met {
 		c.self.ForgetWithdrawn()
 	}

@@ -289,7 +289,7 @@ func (l *line) run(duration time.Duration) {
 	for end := l.now + duration; l.now < end; {
 		l.now += step
 		l.x.Begin(l.now, l)
-		l.Advance(l.peers, l.fair)
+		l.Advance(l.peers, 0.8*float64(l.peers), l.fair)
 		l.draw()
 		var flags wire.Flags
 		if l.knocking && l.knocksUnder == knockNetwork && l.peers < knockNetwork {

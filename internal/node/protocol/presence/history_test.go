@@ -84,7 +84,7 @@ func TestAnAdvertisedIPv6AddressLeavesAHomeItsIPv4Share(t *testing.T) {
 func (l *line) runAmongIPv6(duration time.Duration, share float64, seen prefix.Host) {
 	for end := l.now + duration; l.now < end; l.now += step {
 		l.x.Begin(l.now, l)
-		l.Advance(l.peers, true)
+		l.Advance(l.peers, 0.8*float64(l.peers), true)
 		contact := exchange.Contact{Host: peer6, Observed: own6, Direct: true}
 		if l.random.Float64() < share {
 			contact = exchange.Contact{Host: l.anyPeer(), Observed: seen}

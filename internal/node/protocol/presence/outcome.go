@@ -37,7 +37,7 @@ func (p *Presence) Outcome() (prefix.Host, Outcome) {
 	for _, l := range p.locals {
 		// A small network has few strangers to confirm the oldest address, so a host with two would waver between them.
 		oldest := p.bound(familyOf(l.host))
-		if waits := p.isExempt(oldest) && p.outcomeAt(oldest) == Pending; !waits && p.outcomeAt(l.host) == Confirmed {
+		if waits := p.remembered < smallNetwork && p.outcomeAt(oldest) == Pending; !waits && p.outcomeAt(l.host) == Confirmed {
 			return l.host, Confirmed
 		}
 	}
@@ -77,7 +77,7 @@ func (p *Presence) outcomeAt(h prefix.Host) Outcome {
 	case h.IsZero():
 	case p.stands(p.door(h).entered):
 		return Confirmed
-	case p.isOpen(h) && (!p.peersKnock() || !p.Offered() || !p.isExempt(h)):
+	case p.isOpen(h), !p.Offered() && p.isHeldBack(h):
 		// Its probation goes on, or nobody can come, or the node asks nobody to.
 		return Pending
 	}

@@ -193,7 +193,8 @@ func TestTheNewestOfManyTemporaryAddressesIsAnnounced(t *testing.T) {
 	for range 16 {
 		at.Lo++
 		peer := exchange.Contact{Host: peer6, Observed: at, Direct: true}
-		if l.Greet(peer, false); l.PullFlags(peer) == 0 {
+		l.Greet(peer, false)
+		if l.knockAt(withPort(peer6, 1), at, at); l.PullFlags(peer) == 0 {
 			t.Fatalf("%v is not announced", at)
 		}
 	}

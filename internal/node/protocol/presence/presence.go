@@ -8,8 +8,8 @@
 // Nobody can make a node announce or sign for another's address. But a node that can't be reached is sometimes
 // announced, which wastes some of its peers' draws:
 //
-//   - A public address is announced untested in the first minute, and for good under 4,096 prefixes, where there are too
-//     few strangers to test it. So is a home whose peers can't test it, or at that size one whose NAT filters only by IP address.
+//   - From 4,096 prefixes on, a public address is announced untested in the first minute. Under that size an address is
+//     announced untested where no peer can test it, and so is one whose NAT filters only by IP address.
 //   - After a restart behind a closed NAT, a contact of the last run passes for a stranger unless it says that it is none.
 //   - A hostile peer that keeps its way through a closed NAT open for ten minutes passes for a stranger too.
 //
@@ -111,16 +111,17 @@ func New(x *exchange.Exchange, view View, config Config) *Presence {
 	}
 }
 
-// Advance does what is due. Remembered is the memory's size, and fair says that
-// attackers can't be most of the draws.
-func (p *Presence) Advance(remembered int, fair bool) {
+// Advance does what is due. Remembered is the memory's size, and required the number of prefixes that the node
+// must reach. Fair says that attackers can't be most of the draws.
+func (p *Presence) Advance(remembered int, required float64, fair bool) {
 	if p.x.Now() >= p.offered.flips {
 		p.SetOffered(!p.offered.value, 0)
 	}
 	if p.Standing().Standby {
 		p.stoodBy = p.x.Now()
 	}
-	p.remembered, p.fair = remembered, fair
+	p.remembered, p.required, p.fair = remembered, required, fair
+	p.followKnocks()
 	if fair && !p.tooFew {
 		p.couldVote = p.x.Now()
 	}

@@ -43,12 +43,19 @@ const (
 	knockLists = 32
 	// spareTime is enough to ask a seed twice for a stranger, though both rest before they read a request.
 	spareTime = 4 * time.Second
+	// No node serves among under fewestPeers prefixes. Their knocks are awaited only for launchWait, since
+	// a seed can't tell that its own are dropped until somebody has been announced.
+	fewestPeers = 8
+	launchWait  = 10 * time.Second
 )
 
 // probation holds what peers have shown of the node's addresses.
 type probation struct {
-	// remembered is the number of prefixes in the memory.
+	// remembered is the number of prefixes in the memory, and required that of those which the node must reach.
 	remembered int
+	required   float64
+	// awaitedKnocks is what awaitsKnocks last said.
+	awaitedKnocks bool
 	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
 	forgot time.Duration
 	// echoed is, for each family, the last reply to say that a packet came from the candidate,
@@ -126,10 +133,36 @@ func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
 // nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
 func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }
 
+// awaitsKnocks reports whether an address must be tested before it is announced. In a small network a closed one would
+// stay for good: the node's own calls keep it open to every peer, and they would count it in the size that newcomers must reach.
+func (p *Presence) awaitsKnocks() bool {
+	switch {
+	case max(float64(p.remembered), p.required) >= smallNetwork:
+		return false
+	case p.remembered < fewestPeers && p.answered && p.x.Now() >= p.began+launchWait:
+		return false
+	case p.lists == 0:
+		return p.knocker.knock != nil // the peers of a node that can't knock seldom can
+	}
+	return p.peersKnock()
+}
+
+// isHeldBack reports whether an address would be announced, if the node awaited no knock.
+func (p *Presence) isHeldBack(h prefix.Host) bool { return p.isVouched(h) && p.awaitsKnocks() }
+
+// followKnocks makes news of a node that has waited for knocks in vain, once none are to be had.
+func (p *Presence) followKnocks() {
+	awaits := p.awaitsKnocks()
+	if p.awaitedKnocks && !awaits && p.remembered < smallNetwork && !p.isNew() {
+		p.Renew()
+	}
+	p.awaitedKnocks = awaits
+}
+
 // isExempt reports whether an address that packets leave by is announced without strangers:
 // the network is too small to have any, and there is other reason to trust it, or no way to test it.
 func (p *Presence) isExempt(h prefix.Host) bool {
-	if p.remembered >= smallNetwork {
+	if p.remembered >= smallNetwork || p.awaitsKnocks() {
 		return false
 	}
 	// Where peers knock, they would have come. Earlier releases do so only in a tiny network, and don't say so.
@@ -143,11 +176,11 @@ func (p *Presence) isEarly(came time.Duration) bool {
 	return p.remembered < smallNetwork && came < p.started+contactPeriod/2
 }
 
-// isOpen reports whether to announce an address that packets leave by. Only one that is
-// vouched for, or has worked before, has the benefit of the doubt while on probation.
+// isOpen reports whether to announce an address that packets leave by. Only one that has worked
+// before, or is vouched for and awaits no knock, has the benefit of the doubt while on probation.
 func (p *Presence) isOpen(h prefix.Host) bool {
 	door := p.door(h)
-	trusted := p.stands(door.entered) || door.entered != longAgo && !p.isEarly(door.entered) || p.isVouched(h)
+	trusted := p.stands(door.entered) || door.entered != longAgo && !p.isEarly(door.entered) || p.isVouched(h) && !p.awaitsKnocks()
 	return trusted && p.x.Now() < p.probationEnds(door.due) || p.isExempt(h)
 }
 
@@ -202,7 +235,8 @@ func (p *Presence) wantsVisit(peer exchange.Contact, wanted bool) bool {
 	case p.leavesElsewhere(familyOf(candidate)) || !p.isCandidate(candidate):
 		return wanted || p.mayAsk(p.visitDue(candidate))
 	}
-	return wanted && p.isOpen(candidate)
+	// This peer has no hole to the candidate, so its visit is a test too.
+	return wanted && (p.isOpen(candidate) || p.isHeldBack(candidate))
 }
 
 // NoteCall notes a host that the node writes to.

@@ -213,6 +213,7 @@ func TestCallerThatKeepsItsHoleOpenNeverBecomesAStranger(t *testing.T) {
 
 func TestPeerIsNotSentToAnotherFamily(t *testing.T) {
 	l := newLine(t, 30, home)
+	l.knockAt(withPort(peer6, 1), own6, own6)
 	l.Greet(exchange.Contact{Host: peer6, Observed: own6, Direct: true}, true)
 	if l.flags != wire.Announce {
 		t.Errorf("it has pushed with the flags %b", l.flags)

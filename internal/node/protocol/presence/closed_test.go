@@ -1,0 +1,70 @@
+package presence
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// Peers would reach such an address through the holes of the node's own calls, and count it for newcomers, who can't.
+func TestInASmallNetworkOnlyAnAddressThatAKnockHasReachedIsAnnounced(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for range 40 {
+		l := newLine(t, fewestPeers<<random.IntN(9)+random.IntN(fewestPeers), none)
+		l.random = rand.New(rand.NewPCG(random.Uint64(), 0))
+		switch random.IntN(3) {
+		case 0:
+			l.direct = true
+		case 1:
+			l.SetAdvertised(home)
+		default:
+			l.SetMapped(home)
+		}
+		l.run(time.Duration(random.Int64N(int64(4 * time.Minute))))
+		l.Renew()
+		l.run(promised)
+		l.wantUnannounced()
+		l.wantOutcome(home, Unconfirmed)
+
+		l.forwarded = home
+		l.run(promised)
+		l.wantSampled(home)
+	}
+}
+
+func TestAnOpenAddressWaitsOnlyForItsFirstKnock(t *testing.T) {
+	for _, peers := range []int{2, 30, 2000} {
+		l := newLine(t, peers, none)
+		l.direct, l.forwarded = true, home
+		l.run(time.Second)
+		l.wantSampled(home)
+	}
+}
+
+func TestAPublicAddressIsAnnouncedWhereNoKnockIsToBeHad(t *testing.T) {
+	for name, c := range map[string]struct {
+		peers  int
+		set    func(*line)
+		within time.Duration
+	}{
+		"peers do not knock":            {30, func(l *line) { l.knocking = false }, time.Second},
+		"a lone seed's knocks are lost": {1, func(l *line) { l.losesKnocks = true }, launchWait + time.Second},
+	} {
+		l := newLine(t, c.peers, none)
+		l.direct, l.forwarded = true, home
+		c.set(l)
+		if l.run(c.within); !l.known[home] {
+			t.Errorf("%s: it is not announced", name)
+		}
+	}
+}
+
+// Every memory is small at first, so all lists say that their senders knock.
+func TestTheLaunchOfALargeNetworkAwaitsNoKnock(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.direct, l.losesKnocks = true, true
+	l.run(time.Second)
+	if l.Advance(l.peers, 9000, true); l.PullFlags(l.holders[0].Contact) == 0 {
+		t.Error("it is not announced")
+	}
+}

@@ -29,7 +29,6 @@ const (
 	honestHosts, hostilePrefixes, sybils, besiegers, discoverers = 45, 5, 180, 50, 20
 	// An honest host is replaced after meanLife, which is ten times the usual churn. The first two are seeds, and stay.
 	meanLife    = 200 * time.Second
-	hostileNet  = 66
 	servicePort = 30303
 )
 

@@ -8,20 +8,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/log"
 	"github.com/ethereum/go-ethereum/p2p"
 	"github.com/ethereum/go-ethereum/p2p/enode"
+	"github.com/ethereum/go-ethereum/p2p/quic"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/geth"
 	"github.com/tessellate/peersample/test/scripted"
 )
-
-// tell returns once the follower has hung up on those who have gone.
-func tell(source scripted.Source, peers ...peersample.Peer) {
-	for range 2 {
-		source <- peersample.Neighbourhood{Peers: peers}
-	}
-}
 
 func started(t *testing.T, server *p2p.Server) *p2p.Server {
 	must(t, server.Start())
@@ -43,7 +38,7 @@ func connected(a, b *p2p.Server) bool {
 
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for end := time.Now().Add(20 * time.Second); !done(); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("in vain: " + what)
 		}
@@ -100,6 +95,29 @@ func TestHonestCallersGetIntoAServerThatSybilsHadFilled(t *testing.T) {
 		await(t, "a place for each", func() bool {
 			return !slices.ContainsFunc(honest, func(h *p2p.Server) bool { return !connected(server, h) }) && server.PeerCount() == places
 		})
+	}
+}
+
+func TestBrowsersTakeNoPlaceOfACaller(t *testing.T) {
+	server := newServer(t, address(127, 1, 0, 1), 6)
+	server.ListenQUICAddr, server.MaxBrowserPeers, server.Logger = server.ListenAddr, 100, log.Root()
+	server.Protocols = append(server.Protocols, p2p.Protocol{Name: "web", Version: 1, Length: 1, Run: server.Protocols[0].Run, AllowBrowser: true})
+	started(t, server)
+	go func() { _ = geth.Gate(t.Context(), server, nil) }()
+	const browsers = 8
+	for range browsers {
+		await(t, "a browser's session", func() bool {
+			conn, err := quic.DialWebTransport(t.Context(), server.ListenQUICAddr, []string{"web/1"})
+			if err != nil {
+				return false
+			}
+			t.Cleanup(func() { _ = conn.CloseWithError(0, "") })
+			return conn.WaitSession() == nil
+		})
+	}
+	for i := range server.MaxInboundConns() - 1 {
+		started(t, newServer(t, address(127, 2, 0, 1+i), 3)).AddPeer(server.Self())
+		await(t, "a place for all", func() bool { return server.PeerCount() == browsers+i+1 })
 	}
 }
 

@@ -1,0 +1,29 @@
+# The go-ethereum adapter makes its own connections
+
+## The problem
+
+`geth.Follow` told the server of each neighbour by `AddPeer` and `RemovePeer`. Both go by a key that any neighbour can publish, and neither reaches a dial that is under way. So a neighbour could [keep places](bugs/closed/geth-late-hello-stays.md), and [have any peer hung up on](bugs/closed/geth-liar-kicks-trusted.md).
+
+## Options
+
+Only the last was built. The others were ruled out by reading go-ethereum v1.17.12.
+
+| Option | |
+|---|---|
+| Keep static peers, and at each event hang up on outbound peers that lead to no neighbour | It ends the late hello. But a static entry can only be deleted by `RemovePeer`, which ends any connection with the key, and the server does not say which entries are the operator's. A liar's dial also holds the key's one entry, and its 35 s of history |
+| Give neighbours as `DialCandidates` | A server with `NoDiscovery` reads none. They must be set before it starts, and a dial still can't be called off |
+| Dial, and call `SetupConn` with the flag of a static or a dynamic dial | The server then counts its dials as used up, and no longer dials a peer of `AddPeer`. The flags have no exported names |
+| **Dial, and call `SetupConn` with no flag** | The peer is outbound, and counts toward `MaxPeers` only. Closing the socket ends it at any stage |
+
+So each slot has one goroutine and at most one socket, and attackers can't have more places than slots. The property test has real servers in virtual time, with `MaxPeers` of 6 to 50, an outage of the honest ones, and Sybils, trusted, static and added peers beside them. Over 100 seeds attackers had the slots of 3,136 of 15,600 places, and connections in 1,085. At no look did they have more connections than slots. The slots there are drawn by the test: that a node's are fair is for [its own tests](neighbours.md).
+
+## What it costs
+
+- The adapter now has what the server's dialer had: `NetRestrict`, the pause between calls, and the meters of traffic. The server's counts of dials leave neighbours out.
+- Neighbours no longer show as static. So the `eth` package may drop one at random every few minutes, as it does any peer. The adapter dials it again.
+- A peer of `AddPeer` comes on top of the neighbours, and takes a caller's place.
+- A server in `StaticNodes` or `TrustedNodes` is dialled as a neighbour only at the IP address that it has there.
+
+## What is left
+
+RLPx does not bind a key to an address, and a server has one connection for each key. So a hostile neighbour that publishes another's key, and passes the bytes on to its owner, can be the path to that owner, if the server has no connection to it yet. It can't read or forge, but it can stall, until it loses its slot. If the owner is a neighbour too, that slot stays empty meanwhile. The attacker still has one place. Keys in the server's configuration are safe from this, and those added while it runs are not, since the server does not list them. Hanging up on the doubtful connection would let a published key end another's again.

@@ -11,12 +11,14 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/host/driver"
+	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
 // DefaultReplyExpiry is how long a reply stands unless SetReply is told otherwise.
 const DefaultReplyExpiry = 10 * time.Second
 
 // ErrReplyStands refuses TakeQueries while a reply that was set with SetReply answers every query.
+// A reply also ends with it the calls of TakeQueries and AnswerQueries that began before, however briefly it stands.
 var ErrReplyStands = driver.ErrReplyStands
 
 // SetReply has the node give this reply, of up to MaxPollBytes, to every query, until it is replaced,
@@ -45,7 +47,7 @@ func (n *Node) ClearReply(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return n.driver.ClearReply()
+	return n.driver.ClearReply(ctx)
 }
 
 // ClearReply is [Node.ClearReply].
@@ -121,6 +123,7 @@ func (c *Client) TakeQueries(ctx context.Context, answers []Answer) ([]Query, er
 // It runs until ctx ends or something fails, and returns why: ErrReplyStands if a reply has been set since.
 // Callers wait for under a second as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {
+	ctx = term.With(ctx, new(term.Term))
 	if source, ok := source.(interface{ ClearReply(context.Context) error }); ok {
 		if err := source.ClearReply(ctx); err != nil {
 			return err

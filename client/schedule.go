@@ -32,9 +32,10 @@ func (c *Client) Polls(ctx context.Context, schedule peersample.PollSchedule) it
 		s.schedule.Query = bytes.Clone(schedule.Query)
 		err := schedule.Validate()
 		for err == nil && !s.stopped {
-			if err = s.run(ctx); err != nil {
+			if err = c.persist(ctx, func() (bool, error) { return s.run(ctx) }); err != nil {
 				break
 			}
+			s.schedule.Missed = 0
 			if !s.heard {
 				s.open[1] = openPoll{pollStart{moment: s.asked}, true} // a daemon that is always too late must not look idle
 			}
@@ -108,11 +109,11 @@ type pollMessage struct {
 	turn   turn
 }
 
-// run returns nil once the reader has stopped, or the stream is to be replaced.
-func (s *pollStream) run(ctx context.Context) error {
+// run reads one of the daemon's streams. What the client believes of that, such as its query, ends with the call.
+// The error is nil once the reader has stopped, or the stream is to be replaced. Begun says whether any message has come.
+func (s *pollStream) run(ctx context.Context) (begun bool, _ error) {
 	c := s.client
 	request := apiconv.EncodeSchedule(s.schedule)
-	s.schedule.Missed = 0
 	if s.schedule.NextQuery != nil {
 		request.Name, request.Poll.Query = rand.Text(), s.nextQuery()
 	}
@@ -122,7 +123,7 @@ func (s *pollStream) run(ctx context.Context) error {
 	defer reader.Wait()
 	defer cancel()
 	messages, ended := make(chan pollMessage), make(chan error, 1)
-	reader.Go(func() { ended <- c.persist(ctx, func() (bool, error) { return s.receive(ctx, request, messages) }) })
+	reader.Go(func() { ended <- s.receive(ctx, request, messages) })
 	var next <-chan time.Time
 	setter := querySetter{client: c, name: request.GetName(), revision: newRevision(), calls: &reader, known: request.GetPoll().GetQuery()}
 	renewQuery := func() error {
@@ -135,14 +136,15 @@ func (s *pollStream) run(ctx context.Context) error {
 		}
 		select {
 		case err := <-ended:
-			return c.explain(err)
+			return begun, c.explain(err)
 		case m := <-messages:
+			begun = true
 			if err := c.ended(ctx); err != nil {
-				return err
+				return begun, err
 			}
 			began := clock.Now()
 			if !s.deliver(m) || s.stopped {
-				return nil
+				return begun, nil
 			}
 			if m.Arrived != nil {
 				continue
@@ -151,29 +153,29 @@ func (s *pollStream) run(ctx context.Context) error {
 			select {
 			case <-next: // a poll has fallen due meanwhile, and will start at once
 				if err := renewQuery(); err != nil {
-					return err
+					return begun, err
 				}
 			default:
 			}
 			m.turn.done(clock.Now()-m.origin.heard < s.schedule.Interval)
 		case <-look.C:
 			if c.frozenSince(s.asked) {
-				return nil
+				return begun, nil
 			}
 		case <-next:
 			if err := renewQuery(); err != nil {
-				return err
+				return begun, err
 			}
 		}
 	}
 }
 
-// receive passes the daemon's messages on. It returns why the stream has ended, and whether any had come.
-func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) (begun bool, _ error) {
+// receive passes the daemon's messages on. It returns why the stream has ended.
+func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
 	c := s.client
 	end, err := c.streamPolls.openPaced(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
 	flow := &flow{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
 	defer func() { end.leave(flow.end()) }()
@@ -184,11 +186,11 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 	flow.start(end.trip, c.at.Network == "tcp")
 	for m := new(pb.StreamPollsResponse); ctx.Err() == nil; m.Reset() {
 		if err := end.receive(m); err != nil {
-			return begun, broken(ctx, err)
+			return broken(ctx, err)
 		}
 		event, err := apiconv.DecodePollEvent(m)
-		if begun = true; err != nil {
-			return begun, err
+		if err != nil {
+			return err
 		}
 		message := pollMessage{PollEvent: event}
 		if m.ElapsedMs != nil {
@@ -204,7 +206,7 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 		case <-ctx.Done():
 		}
 	}
-	return begun, broken(ctx, nil)
+	return broken(ctx, nil)
 }
 
 // timeLeft returns how long it is until a poll is stale.

@@ -10,6 +10,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
 // SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.
@@ -26,7 +27,10 @@ func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duratio
 func (c *Client) ClearReply(ctx context.Context) error {
 	// A daemon of release 0.8 ignores Clear, and sets a reply that expires at once.
 	request := &pb.SetReplyRequest{Clear: true, ExpiresIn: durationpb.New(time.Nanosecond)}
-	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
+	reply, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
+	if err == nil {
+		*term.Of(ctx) = term.Term(reply.GetTerm())
+	}
 	return err
 }
 
@@ -42,7 +46,7 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 		part := fitting(answers)
 		request := apiconv.EncodeAnswers(answers[:part])
 		answers = answers[part:]
-		request.AnswersOnly = len(answers) > 0
+		request.AnswersOnly, request.Term = len(answers) > 0, uint64(*term.Of(ctx))
 		reply, err := call(ctx, c, c.takeQueries, request)
 		if err != nil {
 			return nil, err

@@ -4,23 +4,33 @@ import (
 	"context"
 	"errors"
 
+	"connectrpc.com/connect"
+
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/node/host/term"
 )
+
+// mostTerms is more than a node has in its life. Callers get them counted from a random number, so that none of an earlier run fits.
+const mostTerms = 1 << 40
 
 // SetReply chooses how the node answers, and has a revision. TakeQueries has none, and so can't change that choice.
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
 	if m.GetClear() && len(m.GetReply()) > 0 {
 		return nil, invalid("give a reply or clear, not both")
 	}
+	var callersTerm *uint64
 	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
 		if m.GetClear() {
-			return failure(ctx, s.node.ClearReply(ctx))
+			var present term.Term
+			err := s.node.ClearReply(term.With(ctx, &present))
+			callersTerm = new(s.termsFrom + uint64(present))
+			return failure(ctx, err)
 		}
 		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
 	})
-	return &pb.SetReplyResponse{Revision: revision}, err
+	return &pb.SetReplyResponse{Revision: revision, Term: callersTerm}, err
 }
 
 func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*pb.TakeQueriesResponse, error) {
@@ -28,6 +38,12 @@ func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*p
 	// A call that was given up would take queries that nobody answers.
 	if err := c.givenUp(ctx); err != nil {
 		return nil, err
+	}
+	var own term.Term
+	if m.GetTerm() != 0 {
+		if own = term.Term(m.GetTerm() - s.termsFrom); own > mostTerms {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the daemon has restarted: clear the reply again, to take queries"))
+		}
 	}
 	if m.GetAnswersOnly() || !s.rooms.takes.enter(&c.occupant) {
 		// It wants no queries, or enough callers wait for them already. Its answers go out.
@@ -42,7 +58,7 @@ func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*p
 		return &pb.TakeQueriesResponse{}, nil
 	}
 	defer s.rooms.takes.leave(&c.occupant)
-	queries, err := s.node.TakeQueries(ctx, apiconv.DecodeAnswers(m))
+	queries, err := s.node.TakeQueries(term.With(ctx, &own), apiconv.DecodeAnswers(m))
 	if err != nil {
 		return nil, failure(ctx, err)
 	}

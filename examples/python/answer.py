@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Answer each query of a peersample network with its SHA-256: answer.py SOCKET.
 
+It waits for a daemon that is away, and ends once somebody sets a reply in its place.
+
 Needs Python 3.11, and voter.py beside it.
 """
 
@@ -9,23 +11,26 @@ import hashlib
 import sys
 from collections.abc import Callable
 
-from voter import Pipe
+from voter import Pipe, wait_after
 
 
 def answer_queries(path: str, answer: Callable[[bytes], bytes]) -> None:
     """Reply to every query. Anyone may ask, and may ask anything."""
-    Pipe(path, "SetReply").change({"clear": True})  # in case a reply stands
-    pipe = Pipe(path, "TakeQueries")
+    with Pipe(path, "SetReply") as pipe:
+        cleared = pipe.change({"clear": True})  # in case a reply stands
+    # With the term, any later reply ends this loop, however briefly it stands.
+    request = {"term": cleared["term"]} if "term" in cleared else {}
     answers: list[dict[str, str]] = []
-    while True:
-        # Each call carries the answers to the last queries, and waits for more.
-        pipe.send({"answers": answers})
-        answers = []
-        for query in pipe.receive()["queries"]:
-            reply = answer(base64.b64decode(query["query"]))
-            answers.append(
-                {"id": query["id"], "reply": base64.b64encode(reply).decode()}
-            )
+    with Pipe(path, "TakeQueries") as pipe:
+        while True:
+            # Each call carries the answers to the last queries, and waits for more.
+            pipe.send(request | {"answers": answers})
+            answers = []
+            for query in pipe.receive()["queries"]:
+                reply = answer(base64.b64decode(query["query"]))
+                answers.append(
+                    {"id": query["id"], "reply": base64.b64encode(reply).decode()}
+                )
 
 
 if __name__ == "__main__":
@@ -33,6 +38,10 @@ if __name__ == "__main__":
         sys.exit(__doc__)
     try:
         path = sys.argv[1].removeprefix("unix:")
-        answer_queries(path, lambda query: hashlib.sha256(query).digest())
+        while True:
+            try:
+                answer_queries(path, lambda query: hashlib.sha256(query).digest())
+            except OSError as error:
+                wait_after(error)
     except (OSError, ValueError) as error:
         sys.exit(f"{sys.argv[1]}: {error}")

@@ -3,6 +3,7 @@
 
 It prints each new colour that a streak of polls backs, and polls on until it is stopped.
 None is final: in a split, each side can have a streak for its own.
+It waits for a daemon that is away.
 
 Needs Python 3.11 and nothing else.
 """
@@ -14,13 +15,14 @@ import struct
 import sys
 import time
 from collections import Counter
-from collections.abc import Iterator
-from typing import Any
+from collections.abc import Callable, Iterator
+from typing import Any, Self
 
 K = 20  # peers in a poll
 ALPHA = 15  # votes with which a colour wins a poll
 BETA = 20  # wins in a row that make a streak
 STALE = 1.7  # seconds after its start that a poll is stale: its timeout, and one more
+SILENCE = 10  # seconds after which a daemon that says nothing is taken to be away
 FRAME = struct.Struct(">BI")  # before each message: whether it is a failure, its length
 
 
@@ -30,11 +32,15 @@ def now() -> float:
 
 
 class Pipe:
-    """A connection for calls of one method, without HTTP around each."""
+    """A connection for calls of one method, without HTTP around each.
+
+    OSError says that the daemon is away, and ValueError that it has rejected a call.
+    """
 
     def __init__(self, path: str, method: str) -> None:
         self.revision = "0"
         self.daemon = socket.socket(socket.AF_UNIX)
+        self.daemon.settimeout(SILENCE)
         self.daemon.connect(path)
         self.daemon.sendall(
             f"GET /peersample.v1.SamplerService/{method} HTTP/1.1\r\n"
@@ -43,27 +49,38 @@ class Pipe:
         self.replies = self.daemon.makefile("rb")
         status = self.replies.readline()
         if b" 101 " not in status:
-            raise OSError(f"the daemon has no pipe for {method}: {status!r}")
+            raise OSError(f"the daemon has opened no pipe for {method}: {status!r}")
         while self.replies.readline().strip():
             pass  # the other headers
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.replies.close()
+        self.daemon.close()
 
     def send(self, request: dict[str, Any]) -> None:
         message = json.dumps(request).encode()
         self.daemon.sendall(FRAME.pack(0, len(message)) + message)
 
-    def receive(self) -> Any:
-        header = self.replies.read(FRAME.size)
-        if len(header) < FRAME.size:
+    def read(self, length: int) -> bytes:
+        data = self.replies.read(length)
+        if len(data) < length:
             raise OSError("the daemon has hung up")
-        failed, length = FRAME.unpack(header)
-        reply = json.loads(self.replies.read(length))
+        return data
+
+    def receive(self) -> Any:
+        failed, length = FRAME.unpack(self.read(FRAME.size))
+        reply = json.loads(self.read(length))
         if failed and "stale" not in reply:
-            raise OSError(reply["message"])
+            passes = reply["code"] in ("unavailable", "resource_exhausted")
+            raise (OSError if passes else ValueError)(reply["message"])
         return reply
 
     def stream(self, request: dict[str, Any], limit: float) -> Iterator[Any]:
         """Yield a stream's messages, and hang up at the first that is over limit seconds old."""
-        with self.daemon, self.replies:
+        with self:
             start, offset = now(), time.time() - now()
             self.send(request)
             while True:
@@ -76,14 +93,14 @@ class Pipe:
                     return
                 yield message
 
-    def change(self, request: dict[str, Any]) -> None:
+    def change(self, request: dict[str, Any]) -> Any:
         """Name the daemon's present revision, so that no earlier call can undo this one."""
         while True:
             self.send(request | {"ifRevision": self.revision})
             reply = self.receive()
             if "revision" in reply:
                 self.revision = reply["revision"]
-                return
+                return reply
             self.revision = reply["stale"]["revision"]
 
 
@@ -92,21 +109,44 @@ def set_reply(pipe: Pipe, colour: bytes) -> None:
     pipe.change({"reply": base64.b64encode(colour).decode(), "expiresIn": "10s"})
 
 
-def polls(path: str) -> Iterator[Counter[bytes]]:
-    """Yield the tally of each of four polls a second. That of a refused one is empty."""
+def wait_after(error: OSError) -> None:
+    """Pause before the next try to reach the daemon, unless none can succeed."""
+    if isinstance(error, PermissionError):
+        raise error
+    print("waiting for the daemon:", error, file=sys.stderr)
+    time.sleep(1)
+
+
+def polls(path: str, own_vote: Callable[[], bytes]) -> Iterator[Counter[bytes]]:
+    """Yield the tally of each of four polls a second, and renew the node's vote after each.
+
+    The tally is empty for a refused poll, and while the daemon is away.
+    """
     while True:
-        for message in Pipe(path, "StreamPolls").stream({"poll": {"count": K}}, STALE):
-            votes = message.get("result", {}).get("votes", [])
-            yield Counter(base64.b64decode(v["reply"]) for v in votes if "reply" in v)
+        try:
+            with Pipe(path, "SetReply") as replies:
+                set_reply(replies, own_vote())
+                schedule = {"poll": {"count": K}}
+                for message in Pipe(path, "StreamPolls").stream(schedule, STALE):
+                    votes = message.get("result", {}).get("votes", [])
+                    yield Counter(
+                        base64.b64decode(v["reply"]) for v in votes if "reply" in v
+                    )
+                    set_reply(replies, own_vote())
+        except OSError as error:
+            wait_after(error)
+            yield Counter()
 
 
 def preferences(path: str, preference: bytes) -> Iterator[bytes]:
     """Yield each new colour that a streak backs."""
     wins: Counter[bytes] = Counter()
     latest, streak, reported = b"", 0, None
-    own_vote = Pipe(path, "SetReply")
-    set_reply(own_vote, preference)
-    for tally in polls(path):
+
+    def own_vote() -> bytes:
+        return preference
+
+    for tally in polls(path, own_vote):
         # ALPHA is out of K, so a missing vote counts against every colour.
         colour, votes = tally.most_common(1)[0] if tally else (b"", 0)
         if votes < ALPHA:
@@ -116,7 +156,6 @@ def preferences(path: str, preference: bytes) -> Iterator[bytes]:
             latest, streak = colour, streak + 1 if colour == latest else 1
             if wins[colour] > wins[preference] or streak >= BETA:
                 preference = colour
-        set_reply(own_vote, preference)
         if streak >= BETA and preference != reported:
             reported = preference
             yield preference

@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { answerQueries } from "./answers.js";
 import { type Call, Turns } from "./call.js";
 import { Daemon, Revision } from "./daemon.js";
 import { ApiError, Refusal, Unreachable } from "./errors.js";
@@ -9,14 +10,11 @@ import { neighbours } from "./neighbours.js";
 import { polls, rounds, timeoutOf, votersOf } from "./streams.js";
 import type * as types from "./types.js";
 
-/** The daemon's limits on one process's open polls, and on a reply. */
+/** The daemon's limit on one process's open polls. */
 const MAX_OPEN_POLLS = 256;
-const MAX_REPLY_BYTES = 1024;
 /** A poll beyond the limit waits for its refusal, so that a loop which asks again at once leaves time for the others. */
 const REFUSAL_DELAY_MS = 250;
-/** How long the daemon waits for queries. */
-const TAKE_MS = 2000;
-/** How long it holds each call of `waitReady`, and the pace of calls while it is absent. */
+/** How long the daemon holds each call of `waitReady`, and the pace of calls while it is absent. */
 const READY_MS = 5000;
 const ABSENT_MS = 100;
 
@@ -115,8 +113,8 @@ export class Client {
   }
 
   /** Ends the reply of `setReply`, if one stands. */
-  clearReply({ signal }: types.Cancellable = {}): Promise<void> {
-    return this.#daemon.change("SetReply", this.#reply, { clear: true } satisfies api.SetReplyRequestJson, signal);
+  async clearReply({ signal }: types.Cancellable = {}): Promise<void> {
+    await this.#clear(signal);
   }
 
   /**
@@ -124,22 +122,8 @@ export class Client {
    * A later `setReply` ends it with an `ApiError`. A reply of over 1,024 bytes declines its query, with a warning.
    */
   async answer(answerer: types.Answerer, { signal }: types.Cancellable = {}): Promise<never> {
-    let warned = false;
-    const respond = async ({ id, address = "", query }: api.QueryJson): Promise<api.AnswerJson> => {
-      const reply = await answerer({ address, data: messages.decodeBytes(query) });
-      if (reply === undefined) return { id, decline: true };
-      if (Buffer.byteLength(reply) <= MAX_REPLY_BYTES) return { id, reply: messages.encodeBytes(reply) };
-      if (!warned) process.emitWarning(`peersample declines queries whose reply has over ${MAX_REPLY_BYTES} bytes`);
-      warned = true;
-      return { id, decline: true };
-    };
-    await this.clearReply({ signal });
-    return this.#daemon.run(signal, async (call) => {
-      for (let answers: api.AnswerJson[] = []; ;) {
-        const taken = await this.#daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", { answers }, TAKE_MS);
-        answers = await call.wait(Promise.all((taken.queries ?? []).map(respond)), Infinity);
-      }
-    });
+    const { term } = await this.#clear(signal);
+    return this.#daemon.run(signal, (call) => answerQueries(this.#daemon, call, term, answerer));
   }
 
   /** Keeps the node out of most rounds while you sync. After any expiry the setting becomes the opposite. */
@@ -167,6 +151,10 @@ export class Client {
   /** Ends all calls and streams. They, and later ones, fail with an `AbortError`. The daemon keeps running. */
   close(): void {
     this.#daemon.close();
+  }
+
+  #clear(signal?: AbortSignal): Promise<api.SetReplyResponseJson> {
+    return this.#daemon.change("SetReply", this.#reply, { clear: true } satisfies api.SetReplyRequestJson, signal);
   }
 
   /** Makes a call that draws a round, which takes up to so long, and keeps count of those that are lost. */

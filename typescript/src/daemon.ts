@@ -97,14 +97,15 @@ export class Daemon {
   }
 
   /** Makes a change that no earlier one can undo, even one that was given up and arrives late. */
-  change(method: string, revision: Revision, message: object, signal?: AbortSignal): Promise<void> {
+  change<Reply>(method: string, revision: Revision, message: object, signal?: AbortSignal): Promise<Reply> {
     return this.run(signal, (call) =>
       revision.turns.take(call, async () => {
         for (;;) {
           try {
-            const reply = await this.exchange<{ revision: string }>(call, method, { ...message, ifRevision: revision.known });
+            const request = { ...message, ifRevision: revision.known };
+            const reply = await this.exchange<Reply & { revision: string }>(call, method, request);
             revision.known = reply.revision;
-            return;
+            return reply;
           } catch (error) {
             if (!(error instanceof StaleRevision)) throw error;
             revision.known = error.revision;

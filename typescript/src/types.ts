@@ -124,5 +124,8 @@ export interface Query {
   data: Buffer;
 }
 
-/** Returns the reply, or undefined to decline. It must be quick, and may be asked the same query twice. */
+/**
+ * Returns the reply, or undefined to decline. It must be quick, and may be asked the same query twice.
+ * The reply is copied as soon as it is returned, or its promise gives it. While one call awaits I/O, others may run.
+ */
 export type Answerer = (query: Query) => Bytes | undefined | Promise<Bytes | undefined>;

@@ -1737,7 +1737,9 @@ func (x *SetReplyRequest) GetEndsTakes() *CallID {
 type SetReplyResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The if_revision for the next change.
-	Revision      *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	Revision *uint64 `protobuf:"varint,1,opt,name=revision,proto3,oneof" json:"revision,omitempty"`
+	// After a clear: the term for each TakeQueries that follows.
+	Term          *uint64 `protobuf:"varint,2,opt,name=term,proto3,oneof" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1779,6 +1781,13 @@ func (x *SetReplyResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *SetReplyResponse) GetTerm() uint64 {
+	if x != nil && x.Term != nil {
+		return *x.Term
+	}
+	return 0
+}
+
 type TakeQueriesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Answers []*Answer              `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -1787,7 +1796,10 @@ type TakeQueriesRequest struct {
 	// Ignored.
 	//
 	// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
-	Call          *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	Call *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
+	// From the reply to your clear, if that has one. The call then fails with reply_stands if any reply has been
+	// set since, even one that is gone again, and as unavailable if the daemon has restarted.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1842,6 +1854,13 @@ func (x *TakeQueriesRequest) GetCall() *CallID {
 		return x.Call
 	}
 	return nil
+}
+
+func (x *TakeQueriesRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
 }
 
 // Callers of release 0.8 send it, and JSON with an unknown field would be refused.
@@ -4953,14 +4972,17 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x05clear\x18\x05 \x01(\bR\x05clear\x128\n" +
 	"\n" +
 	"ends_takes\x18\x04 \x01(\v2\x15.peersample.v1.CallIDB\x02\x18\x01R\tendsTakesB\x0e\n" +
-	"\f_if_revision\"@\n" +
+	"\f_if_revision\"b\n" +
 	"\x10SetReplyResponse\x12\x1f\n" +
-	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
-	"\t_revision\"\x97\x01\n" +
+	"\brevision\x18\x01 \x01(\x04H\x00R\brevision\x88\x01\x01\x12\x17\n" +
+	"\x04term\x18\x02 \x01(\x04H\x01R\x04term\x88\x01\x01B\v\n" +
+	"\t_revisionB\a\n" +
+	"\x05_term\"\xab\x01\n" +
 	"\x12TakeQueriesRequest\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.peersample.v1.AnswerR\aanswers\x12!\n" +
 	"\fanswers_only\x18\x02 \x01(\bR\vanswersOnly\x12-\n" +
-	"\x04call\x18\x03 \x01(\v2\x15.peersample.v1.CallIDB\x02\x18\x01R\x04call\"8\n" +
+	"\x04call\x18\x03 \x01(\v2\x15.peersample.v1.CallIDB\x02\x18\x01R\x04call\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"8\n" +
 	"\x06CallID\x12\x16\n" +
 	"\x06caller\x18\x01 \x01(\x04R\x06caller\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"E\n" +

@@ -1512,6 +1512,11 @@ func (m *SetReplyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Term))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.Revision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Revision))
 		i--
@@ -1549,6 +1554,11 @@ func (m *TakeQueriesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Call != nil {
 		size, err := m.Call.MarshalToSizedBufferVT(dAtA[:i])
@@ -4869,6 +4879,9 @@ func (m *SetReplyResponse) SizeVT() (n int) {
 	if m.Revision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Revision))
 	}
+	if m.Term != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Term))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4891,6 +4904,9 @@ func (m *TakeQueriesRequest) SizeVT() (n int) {
 	if m.Call != nil {
 		l = m.Call.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9470,6 +9486,26 @@ func (m *SetReplyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Revision = &v
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Term = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9611,6 +9647,25 @@ func (m *TakeQueriesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

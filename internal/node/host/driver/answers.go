@@ -1,11 +1,13 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
@@ -15,20 +17,23 @@ import (
 const longestTake = 2 * time.Second
 
 // ErrReplyStands refuses TakeQueries. A call that its caller gave up can arrive at any time, so none may displace a reply.
-var ErrReplyStands = errors.New(`reply_stands: a reply that was set answers every query; end it first, with ClearReply, SetReply's "clear" or peersample set-reply --clear`)
+var ErrReplyStands = errors.New(`reply_stands: a reply has been set in place of taking queries; to take them again, end it first, with ClearReply, SetReply's "clear" or peersample set-reply --clear`)
 
-// SetReply makes reply the answer to every query for so long.
+// SetReply makes reply the answer to every query for so long. It ends the term of those who take queries.
 func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.SetReply(reply, now+min(expiry, poll.Never/2))
+		p.term++
+		p.queriesWait.Raise()
 		return nil
 	})
 }
 
-// ClearReply ends that reply, and has queries wait for TakeQueries.
-func (d *Driver) ClearReply() error {
+// ClearReply ends that reply, and has queries wait for TakeQueries. It tells the context's taker its term.
+func (d *Driver) ClearReply(ctx context.Context) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.ClearReply(now)
+		*term.Of(ctx) = p.term
 		return nil
 	})
 }
@@ -41,8 +46,10 @@ type PollAnswer struct {
 }
 
 // TakeQueries sends answers, and then waits for queries. It returns none after longestTake.
+// A taker that has no term yet gets the present one.
 func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries []poll.Query, err error) {
 	var queriesWait clock.Signal
+	own := term.Of(ctx)
 	exchange := func(p *polls, now core.Instant) error {
 		for _, a := range answers {
 			p.Answer(now, a.ID, a.Reply, a.Decline)
@@ -51,7 +58,8 @@ func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if p.ReplyStands(now) {
+		if *own = cmp.Or(*own, p.term); *own != p.term || p.ReplyStands(now) {
+			queriesWait.Raise() // for the next that waits
 			return ErrReplyStands
 		}
 		queries = p.Take(now)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
@@ -25,6 +26,7 @@ type polls struct {
 	standingBy bool
 	// queriesWait wakes a caller of TakeQueries.
 	queriesWait clock.Signal
+	term        term.Term
 	// peers is scratch space.
 	peers []poll.Peer
 }
@@ -37,7 +39,7 @@ type alarm struct {
 // openPolls returns the polls, which it makes at the first call. The caller holds mu.
 func (d *Driver) openPolls(now core.Instant) *polls {
 	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal()}
+		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal(), term: 1}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
 		d.polls.SetUplink(now, d.uplink)
 	}

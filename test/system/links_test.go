@@ -59,13 +59,12 @@ func testUpload(t *testing.T, w *world) {
 	}
 	time.Sleep(30 * time.Second)
 	refused := len(d.Refusals())
-	var after float64
-	stood := stallsIn(func() { after = callers.shareInTime(10 * time.Second) })
+	after := callers.shareInTime(10 * time.Second)
 	if refusals := d.Refusals()[refused:]; len(refusals) > 0 {
 		t.Errorf("it still refuses rounds: %v", refusals[0])
 	}
 	if t.Logf("%.0f%% of replies came in time before, and %.0f%% from 30 s after", 100*before, 100*after); after < 0.95 {
-		tooFewVotes(t, 0.95-after, 10*time.Second, stood, "it has not recovered")
+		t.Error("it has not recovered")
 	}
 }
 
@@ -76,14 +75,13 @@ func testThinLink(t *testing.T, w *world) {
 	time.Sleep(25 * time.Second)
 	refused := len(d.Refusals())
 	// Beside the sampler's packets, the link has room for three fifths of the replies.
-	var share float64
-	stood := stallsIn(func() { share = callers.shareInTime(25 * time.Second) })
+	share := callers.shareInTime(25 * time.Second)
 	if refusals := d.Refusals()[refused:]; len(refusals) > 0 {
 		t.Errorf("it has refused %d rounds: %v", len(refusals), refusals[0])
 	}
 	d.AwaitAdvice(time.Since(d.Started), "The uplink is full")
 	if t.Logf("%.0f%% of replies come in time", 100*share); share < 0.4 {
-		tooFewVotes(t, 0.4-share, 25*time.Second, stood, "that is under two thirds of what the link carries")
+		t.Error("that is under two thirds of what the link carries")
 	}
 }
 
@@ -98,19 +96,19 @@ func testPolicer(t *testing.T, w *world) {
 	counting.Go(func() { given = callers.shareInTime(30 * time.Second) })
 	const polls = 120
 	votes := 0
-	stood := stallsIn(func() {
-		for range polls {
-			began := time.Now()
-			replies, _ := pollFrom(d) // a refused poll has no votes
-			votes += len(replies)
-			time.Sleep(250*time.Millisecond - time.Since(began))
+	for made, deadline := 0, time.Now().Add(longestMeasure); made < polls && time.Now().Before(deadline); {
+		began := time.Now()
+		replies, _ := pollFrom(d) // a refused poll has no votes
+		if !callers.stalls.touch(began, time.Now()) {
+			made, votes = made+1, votes+len(replies)
 		}
-		counting.Wait()
-	})
+		time.Sleep(250*time.Millisecond - time.Since(began))
+	}
+	counting.Wait()
 	expectNoRefusals(t, d)
 	got := float64(votes) / (20 * polls)
 	if t.Logf("it gets %.1f%% of its votes, and gives %.1f%%", 100*got, 100*given); got < 0.97 || given < 0.97 {
-		tooFewVotes(t, 0.97-min(got, given), 30*time.Second, stood, "that is under 97%")
+		t.Error("that is under 97%")
 	}
 }
 
@@ -143,11 +141,18 @@ func dialFrom(t *testing.T, site *rig.Site, address string) (conn net.Conn) {
 	return conn
 }
 
+const (
+	queryRate, queryTimeout = 333, 700 * time.Millisecond
+	// What a measure has not seen after longestMeasure counts as missing.
+	longestMeasure = 4 * time.Minute
+)
+
 // callers put 333 queries a second to a voter, as a network does to one that is alone in its
 // prefix. Like the last release's callers, they ask again after 300 and 600 ms.
 type callers struct {
 	conn    net.Conn
 	network *wire.Network
+	stalls  *stalls
 
 	mu    sync.Mutex
 	query wire.PollPacket
@@ -157,12 +162,14 @@ type callers struct {
 }
 
 func startCallers(t *testing.T, from, voter *rig.Site) *callers {
-	c := &callers{conn: dialFrom(t, from, at(voter.IPv4)), network: wire.NewNetwork("rig"), inTime: map[int]bool{}}
+	c := &callers{conn: dialFrom(t, from, at(voter.IPv4)), network: wire.NewNetwork("rig"), stalls: watchStalls(t.Context()), inTime: map[int]bool{}}
 	c.query = wire.PollPacket{Kind: wire.TicketQuery}
 	go c.read(t.Context())
 	go func() {
-		for number, first := 0, time.Now(); t.Context().Err() == nil; number++ {
-			time.Sleep(time.Until(first.Add(time.Duration(number) * time.Second / 333)))
+		for number, due := 0, time.Now(); t.Context().Err() == nil; number, due = number+1, due.Add(time.Second/queryRate) {
+			if time.Sleep(time.Until(due)); time.Since(due) >= leastStall {
+				due = time.Now() // or all the queries of a stall would come in one burst
+			}
 			c.mu.Lock()
 			c.began = append(c.began, time.Now())
 			c.mu.Unlock()
@@ -193,31 +200,31 @@ func (c *callers) read(ctx context.Context) {
 		c.mu.Lock()
 		if number := int(binary.LittleEndian.Uint64(p.Nonce[:])); p.Kind == wire.Retry {
 			c.query.Cookie = p.Cookie
-		} else if time.Since(c.began[number]) <= 700*time.Millisecond {
+		} else if time.Since(c.began[number]) <= queryTimeout {
 			c.inTime[number] = true
 		}
 		c.mu.Unlock()
 	}
 }
 
-// shareInTime returns the share of the queries of the time to come that get their reply in time.
+// shareInTime returns the share of a span's worth of queries that get their reply in time. It takes the next that no stall touches.
 func (c *callers) shareInTime(span time.Duration) float64 {
-	asked := func() int {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		return len(c.began)
-	}
-	first := asked()
-	time.Sleep(span)
-	end := asked()
-	time.Sleep(time.Second)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	answered := 0
-	for number := first; number < end; number++ {
-		if c.inTime[number] {
-			answered++
+	wanted, counted, answered := int(queryRate*span.Seconds()), 0, 0
+	for number, deadline := len(c.began), time.Now().Add(longestMeasure); counted < wanted && time.Now().Before(deadline); {
+		if number == len(c.began) || time.Since(c.began[number]) <= queryTimeout {
+			c.mu.Unlock()
+			time.Sleep(queryTimeout / 10)
+			c.mu.Lock()
+			continue
 		}
+		if began := c.began[number]; !c.stalls.touch(began, began.Add(queryTimeout)) {
+			if counted++; c.inTime[number] {
+				answered++
+			}
+		}
+		number++
 	}
-	return float64(answered) / float64(end-first)
+	return float64(answered) / float64(wanted)
 }

@@ -3,39 +3,51 @@
 package system
 
 import (
-	"testing"
+	"context"
+	"slices"
+	"sync"
 	"time"
 )
 
-// stallsIn returns for how long the test's own process has stood still during a measurement. No daemon has a say in that.
-func stallsIn(measure func()) time.Duration {
-	const tick, leastStall = 10 * time.Millisecond, 100 * time.Millisecond
-	sum := make(chan time.Duration)
-	go func() {
-		for stood, last := time.Duration(0), time.Now(); ; {
-			time.Sleep(tick)
-			gap := time.Since(last)
-			if last = last.Add(gap); gap >= leastStall {
-				stood += gap
-			}
-			select {
-			case sum <- stood:
-				return
-			default:
-			}
-		}
-	}()
-	measure()
-	return <-sum
+// stalls knows when the test's own process has stood still. No daemon has a say in that, and what
+// is timed then shows nothing about one. So a test leaves it out, and measures for that much longer.
+type stalls struct {
+	mu sync.Mutex
+	// seen is when the process last ran, and past has the beginning and the end of each stall.
+	seen time.Time
+	past [][2]time.Time
 }
 
-// tooFewVotes ends a test that has missed its limit by a share of a span's votes. It fails, unless the machine's stalls
-// explain that: their queries time out on any link, and as many may be lost in the bursts after them. An earlier failure stands.
-func tooFewVotes(t *testing.T, short float64, span, stood time.Duration, complaint string) {
-	t.Helper()
-	const spare = 500 * time.Millisecond // the least that a limit leaves, which is 5% of 10 s
-	if stood > spare && short*span.Seconds() <= 2*stood.Seconds() {
-		t.Skipf("%s, but the machine stood still for %v; test/uplink has this case in virtual time", complaint, stood)
+const (
+	leastStall = 100 * time.Millisecond
+	// aftermath is how long the packets that a stall has held up take to pass.
+	aftermath = 300 * time.Millisecond
+)
+
+func watchStalls(ctx context.Context) *stalls {
+	s := &stalls{seen: time.Now()}
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(leastStall / 10) {
+			s.mu.Lock()
+			s.noteRunning()
+			s.mu.Unlock()
+		}
+	}()
+	return s
+}
+
+func (s *stalls) noteRunning() {
+	now := time.Now()
+	if now.Sub(s.seen) >= leastStall {
+		s.past = append(s.past, [2]time.Time{s.seen, now})
 	}
-	t.Fatal(complaint)
+	s.seen = now
+}
+
+// touch reports whether a stall or its aftermath lies in a time that has passed.
+func (s *stalls) touch(from, to time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.noteRunning()
+	return slices.ContainsFunc(s.past, func(stall [2]time.Time) bool { return stall[0].Before(to) && stall[1].Add(aftermath).After(from) })
 }

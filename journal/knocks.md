@@ -30,4 +30,4 @@ Six bugs had one cause. From 1,024 to 4,096 prefixes a node had neither stranger
 
 The testers' played peers knock as 0.7.1 does. A patch (`journal/finds/knocks.patch` at eae55c50) has them follow today's protocol.
 
-An advertised address is still announced under 4,096 prefixes though no knock comes, as a public one is. Small networks of firewalled servers run through the holes of their own calls, and an upgrade would halt them. `status` calls such an address reachable only [if a contact lies](bugs/closed/liar-confirms-advertised-port.md).
+Until 0.9.2 an advertised address was still announced under 4,096 prefixes though no knock came, as a public one was. [That locked newcomers out](bugs/closed/closed-addresses-lock-newcomers-out.md). The reason had been this: Small networks of firewalled servers run through the holes of their own calls, and an upgrade would halt them. `status` calls such an address reachable only [if a contact lies](bugs/closed/liar-confirms-advertised-port.md).

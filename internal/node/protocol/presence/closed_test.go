@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // Peers would reach such an address through the holes of the node's own calls, and count it for newcomers, who can't.
@@ -67,4 +69,14 @@ func TestTheLaunchOfALargeNetworkAwaitsNoKnock(t *testing.T) {
 	if l.Advance(l.peers, 9000, true); l.PullFlags(l.holders[0].Contact) == 0 {
 		t.Error("it is not announced")
 	}
+}
+
+func TestAnAddressThatIsClosedLaterIsStillVerifiedThroughItsHoles(t *testing.T) {
+	l := newLine(t, 30, none)
+	l.direct, l.forwarded = true, home
+	l.run(promised)
+	l.forwarded = none
+	l.run(10 * time.Minute)
+	l.wantOutcome(home, Unconfirmed)
+	knownbug.Shows(t, "closed-later-stays-counted", l.now-l.sampled[home] < time.Second, "it last answered %v ago", l.now-l.sampled[home])
 }

@@ -160,6 +160,12 @@ func (p *Peer) isDialledAs(other Peer) bool {
 	return p.Addr == other.Addr && p.ID == other.ID && p.ServicePort == other.ServicePort && p.ServiceKey == other.ServiceKey
 }
 
+// isSucceededBy is true of a peer that has only moved, which a stack would take for the same, and
+// of another in the same prefix, which must not have two connections.
+func (p *Peer) isSucceededBy(other Peer) bool {
+	return p.Prefix.Range == other.Prefix.Range || p.ID == other.ID || p.ServiceKey == other.ServiceKey && p.ServiceKey != ServiceKey{}
+}
+
 // askAgainAfter paces the calls to a daemon that is away.
 const askAgainAfter = 2 * time.Second
 
@@ -168,7 +174,7 @@ type Follower struct {
 	// Count is the number of neighbours, from 1 to MaxNeighbours.
 	Count int
 	// Dial is called for each new neighbour, in a goroutine of its own. Its context ends when the peer
-	// is a neighbour no more, and it must then return. Until then it, or the stack that it has told,
+	// is needed no more, and it must then return. Until then it, or the stack that it has told,
 	// should dial again whenever the connection fails. Don't dial another peer instead.
 	Dial func(context.Context, Peer)
 	// HangUp, if set, is called after that context has ended and Dial has returned.
@@ -179,7 +185,8 @@ type Follower struct {
 }
 
 // Follow keeps an application connected to the neighbours from source. While that refuses, is away or
-// has just restarted, the last neighbours stay. Once ctx ends or the source is closed, it hangs up on all, and returns that error.
+// has just restarted, the last neighbours stay. If a change leaves fewer than four, former ones make up that
+// number for 10 s, while the new ones connect. Once ctx ends or the source is closed, it hangs up on all, and returns that error.
 func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
 	request := NeighboursRequest{Count: f.Count}
 	if err := request.Validate(); err != nil {
@@ -188,8 +195,8 @@ func Follow(ctx context.Context, source NeighbourSource, f Follower) error {
 	if f.Dial == nil {
 		return fmt.Errorf("%w: the follower has no Dial", ErrInvalidRequest)
 	}
-	dialled := links.Outbound[Peer]{Dial: f.Dial, HangUp: f.HangUp, Same: (*Peer).isDialledAs}
-	defer dialled.Replace(ctx, nil)
+	dialled := links.Outbound[Peer]{Dial: f.Dial, HangUp: f.HangUp, Same: (*Peer).isDialledAs, Succeeds: (*Peer).isSucceededBy}
+	defer dialled.Close(ctx)
 	for warned := false; ; {
 		for hood, err := range source.Neighbours(ctx, request) {
 			if ctx.Err() != nil || errors.Is(err, ErrClosed) {

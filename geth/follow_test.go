@@ -88,7 +88,7 @@ func (k *tricks) hostile() (slots, connections int) {
 	return slots, connections
 }
 
-// It holds at every look, and so for the mean too. The slots' own share is for the node's tests.
+// It holds in the mean, and at every look outside a handover. The slots' own share is for the node's tests.
 func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testing.T) {
 	var places, hostileSlots, hostilePlaces int
 	for seed := range *seeds {
@@ -129,12 +129,15 @@ func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testin
 					}
 				}
 				tell(source, k.published()...)
-				time.Sleep(15 * time.Second)
-				slots, connections := k.hostile()
+				var slots, connections int
+				for range 5 {
+					time.Sleep(3 * time.Second)
+					slots, connections = k.hostile()
+					places, hostileSlots, hostilePlaces = places+len(k.slots), hostileSlots+slots, hostilePlaces+connections
+				}
 				if connections > slots {
 					w.t.Fatalf("seed %d, step %d: attackers have %d slots and %d connections", seed, step, slots, connections)
 				}
-				places, hostileSlots, hostilePlaces = places+len(k.slots), hostileSlots+slots, hostilePlaces+connections
 			}
 
 			time.Sleep(time.Minute)
@@ -151,8 +154,8 @@ func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testin
 		})
 	}
 	t.Logf("of %d places, attackers had the slots of %d and connections in %d", places, hostileSlots, hostilePlaces)
-	if hostilePlaces == 0 {
-		t.Error("no attacker ever connected")
+	if hostilePlaces == 0 || hostilePlaces > hostileSlots {
+		t.Error("attackers never connected, or had more than their share")
 	}
 }
 

@@ -3,6 +3,7 @@ package geth_test
 import (
 	"context"
 	"crypto/ecdsa"
+	"crypto/sha256"
 	"errors"
 	"net"
 	"net/netip"
@@ -87,7 +88,10 @@ func (h host) node() *enode.Node {
 // naming is what the host's node shows if it publishes this key.
 func (h host) naming(key *ecdsa.PrivateKey) peersample.Peer {
 	published, _ := peersample.NewServiceKey(geth.ServiceKey(&key.PublicKey))
-	return peersample.Peer{Addr: netip.AddrPortFrom(h.at.Addr(), 7946), ServicePort: h.at.Port(), ServiceKey: published}
+	return peersample.Peer{
+		ID: sha256.Sum256(h.at.Addr().AsSlice()), Addr: netip.AddrPortFrom(h.at.Addr(), 7946),
+		Prefix: peersample.Prefix{Range: netip.PrefixFrom(h.at.Addr(), 16).Masked()}, ServicePort: h.at.Port(), ServiceKey: published,
+	}
 }
 
 func (h host) peer() peersample.Peer { return h.naming(h.PrivateKey) }

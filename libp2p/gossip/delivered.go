@@ -3,6 +3,7 @@ package gossip
 import (
 	"hash/maphash"
 	"slices"
+	"sync"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
@@ -18,12 +19,11 @@ const (
 
 // delivered keeps late copies of a message from gossipsub, which forgets it after two minutes. A longer time for
 // gossipsub's own table would do that too, but that has no bound, and also keeps the junk that validators reject.
-//
-// Only gossipsub's own loop uses it.
 type delivered struct {
 	remember time.Duration
 	seed     maphash.Seed
 	epoch    time.Time
+	mu       sync.Mutex
 	// These have when each hash of an ID or of a message was noted. The newer half began at turned.
 	newer, older map[uint64]time.Duration
 	turned       time.Duration
@@ -35,7 +35,7 @@ func newDelivered(remember time.Duration) *delivered {
 
 func (d *delivered) ofID(id string) uint64 { return maphash.String(d.seed, id) }
 
-// ofMessage goes by the content, since only gossipsub knows how the application makes an ID of that.
+// ofMessage goes by the content, for where gossipsub has not yet made the application's ID of that.
 func (d *delivered) ofMessage(m *pb.Message) uint64 {
 	return maphash.Comparable(d.seed, [...]uint64{
 		maphash.String(d.seed, m.GetTopic()), maphash.Bytes(d.seed, m.GetFrom()), maphash.Bytes(d.seed, m.GetSeqno()), maphash.Bytes(d.seed, m.GetData()),
@@ -43,6 +43,8 @@ func (d *delivered) ofMessage(m *pb.Message) uint64 {
 }
 
 func (d *delivered) note(hash uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	now := time.Since(d.epoch)
 	if len(d.newer) >= maxNotes || now-d.turned >= d.remember {
 		d.newer, d.older, d.turned = map[uint64]time.Duration{}, d.newer, now
@@ -50,16 +52,24 @@ func (d *delivered) note(hash uint64) {
 	d.newer[hash] = now
 }
 
-func (d *delivered) isLate(hash uint64) bool {
+// age returns how long ago a hash was noted, if it is remembered.
+func (d *delivered) age(hash uint64) (_ time.Duration, remembered bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	at, ok := d.newer[hash]
 	if !ok {
 		at, ok = d.older[hash]
 	}
 	age := time.Since(d.epoch) - at
-	return ok && age >= lateTime && age < d.remember
+	return age, ok && age < d.remember
 }
 
-// sift takes the late copies and announcements out of an RPC. It also takes out messages whose
+func (d *delivered) isLate(hash uint64) bool {
+	age, remembered := d.age(hash)
+	return remembered && age >= lateTime
+}
+
+// sift takes late announcements out of an RPC, and late copies that are equal in every byte, which spares the validators. It also takes out messages whose
 // author and number are too long, since gossipsub would keep those for minutes as their ID.
 func (d *delivered) sift(rpc *pubsub.RPC) {
 	rpc.Publish = slices.DeleteFunc(rpc.GetPublish(), func(m *pb.Message) bool {

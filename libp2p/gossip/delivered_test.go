@@ -86,6 +86,46 @@ func TestABlockIsRememberedForAsLongAsAskedAndJunkIsNot(t *testing.T) {
 	}
 }
 
+func TestABlockIsKnownByTheApplicationsIDWhateverElseACopyHas(t *testing.T) {
+	byName := func(m *pb.Message) string { return string(m.GetData()[:1]) }
+	for name, c := range map[string]struct {
+		options []pubsub.Option
+		topic   []pubsub.TopicOpt
+	}{
+		"signed":      {options: []pubsub.Option{pubsub.WithMessageIdFn(byName)}},
+		"unsigned":    {options: []pubsub.Option{pubsub.WithMessageIdFn(byName), pubsub.WithNoAuthor()}},
+		"for a topic": {topic: []pubsub.TopicOpt{pubsub.WithTopicMessageIdFn(byName)}},
+	} {
+		inBubble(t, func(t *testing.T) {
+			internet := newInternet(t)
+			first, second, third := newHost(t, internet, 0, 0), newHost(t, internet, 1, 0), newHost(t, internet, 2, 0)
+			var topics []*pubsub.Topic
+			var got [3]atomic.Int64
+			for i, h := range [][]host.Host{{first, third}, {second, first, third}, {third}} {
+				valid := func(_ context.Context, _ peer.ID, m *pubsub.Message) bool { return string(m.Data) != "b, early" }
+				joined, err := joinOurs(t, h[0], h[1:], append(c.options, pubsub.WithDefaultValidator(valid))...).Join(topic, c.topic...)
+				must(t, err)
+				_, err = joined.Subscribe(pubsub.WithMessageFilter(func(*pubsub.Message) bool { return got[i].Add(1) < 0 }))
+				must(t, err)
+				topics = append(topics, joined)
+			}
+			settle()
+			must(t, topics[0].Publish(t.Context(), []byte("a")))
+			if topics[0].Publish(t.Context(), []byte("b, early")) == nil {
+				t.Fatal("the validator took it")
+			}
+			for minutes := 4; minutes < 20; minutes += 4 {
+				time.Sleep(4 * time.Minute)
+				must(t, topics[1].Publish(t.Context(), []byte{'a', byte(minutes)}))
+			}
+			must(t, topics[1].Publish(t.Context(), []byte("b")))
+			if settle(); got[0].Load() != 2 || got[2].Load() != 2 {
+				t.Errorf("%s: of two blocks their first author got %d, and another host %d", name, got[0].Load(), got[2].Load())
+			}
+		})
+	}
+}
+
 func TestJunkCannotHaveALongID(t *testing.T) {
 	withSieve(t, Options{}, []pubsub.Option{pubsub.WithMessageSignaturePolicy(pubsub.LaxNoSign)}, func(t *testing.T, s *sieve) {
 		if usual, long := s.takes("junk", make([]byte, 8)), s.takes("junk", make([]byte, maxID+1)); !usual || long {

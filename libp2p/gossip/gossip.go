@@ -57,10 +57,10 @@ type Options struct {
 	// so nobody earns a place in the mesh. Leave out those for mesh deliveries: a neighbour owes none.
 	Score      pubsub.PeerScoreParams
 	Thresholds pubsub.PeerScoreThresholds
-	// Remember is how long a copy of a message is not delivered again, unless 240,000 others come first.
+	// Remember is how long a message with the same ID is not delivered again, unless 240,000 others come first.
 	// The default is DefaultRemember. Whatever it is, gossipsub knows each ID for the time of pubsub.WithSeenMessagesTTL.
 	Remember time.Duration
-	// Logger is told when the neighbours may be unfair. The default is slog.Default.
+	// Logger is told when the neighbours may be unfair, or a daemon can't be asked. The default is slog.Default.
 	Logger *slog.Logger
 }
 
@@ -69,7 +69,7 @@ type Options struct {
 // A daemon is offered to others' samples each time that it starts, which undoes --not-serving, unless h has had a poller.
 // While the source refuses or is away, the last neighbours stay.
 //
-// It overrides WithGossipSubParams, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
+// It overrides WithGossipSubParams, WithDirectConnectTicks, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.
 func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, options Options, more ...pubsub.Option) (*pubsub.PubSub, error) {
 	request := peersample.NeighboursRequest{Count: cmp.Or(options.Count, DefaultCount)}
 	if err := request.Validate(); err != nil {
@@ -84,20 +84,36 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	l := &links{swarm: swarm, manager: h.ConnManager(), sessions: seen.sessions}
-	trace := newTracer(l.sessions, cmp.Or(options.Remember, DefaultRemember))
+	trace := newTracer(seen, cmp.Or(options.Remember, DefaultRemember))
 	overrides := []pubsub.Option{
 		pubsub.WithRawTracer(trace), pubsub.WithPeerFilter(trace.shows), pubsub.WithAppSpecificRpcInspector(trace.inspect),
+		pubsub.WithDefaultValidator(trace.validate, pubsub.WithValidatorInline(true)),
 		withMeshOf(request.Count), withScore(options.Score, options.Thresholds, l.sessions.inMesh),
 	}
-	ps, err := pubsub.NewGossipSub(ctx, seen, slices.Concat(more, overrides)...)
+	ps, err := pubsub.NewGossipSub(ctx, seen, overriding(more, overrides))
 	if err != nil {
 		return nil, err
 	}
 	go trace.fetches.run(ctx, l.sessions)
 	follower := peersample.Follower{Count: request.Count, Logger: options.Logger, Dial: func(term context.Context, p peersample.Peer) { l.dial(ctx, term, p) }}
 	own := ownNodeOf(source, h)
+	go own.watch(ctx, cmp.Or(options.Logger, slog.Default()))
 	go func() { _ = peersample.Follow(ctx, own, follower) }() // the count is valid, so it lasts as long as ctx
 	return ps, nil
+}
+
+// overriding applies the application's options and then the overrides. Those of the application that are refused
+// come last, since some need an override before them, as WithPeerScoreInspect needs the score.
+func overriding(own, overrides []pubsub.Option) pubsub.Option {
+	return func(ps *pubsub.PubSub) error {
+		refused := slices.DeleteFunc(slices.Clone(own), func(option pubsub.Option) bool { return option(ps) == nil })
+		for _, option := range slices.Concat(overrides, refused) {
+			if err := option(ps); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
 // withMeshOf sizes the mesh for so many neighbours, and announces each message once to every peer outside it.
@@ -129,6 +145,9 @@ func withScore(params pubsub.PeerScoreParams, thresholds pubsub.PeerScoreThresho
 			score -= handicap
 		}
 		return score
+	}
+	if params.Topics == nil { // Topic.SetScoreParams writes to it
+		params.Topics = map[string]*pubsub.TopicScoreParams{}
 	}
 	params.AppSpecificWeight, params.TopicScoreCap = 1, handicap/2
 	params.DecayInterval = cmp.Or(params.DecayInterval, pubsub.DefaultDecayInterval)

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"iter"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +24,9 @@ import (
 
 // nodeProtocol has a host send the 32 bytes of its own node's ID.
 const nodeProtocol protocol.ID = "/peersample/node/1"
+
+// meetEvery bounds how long a daemon that has restarted stays out of others' samples.
+const meetEvery = time.Second
 
 // daemon is the part of a client that ownNode needs.
 type daemon interface {
@@ -43,7 +48,7 @@ type ownNode struct {
 	id     atomic.Pointer[peersample.ID]
 	// daemon is nil for any other source.
 	daemon daemon
-	// seen is when the daemon was last met. Only one that has started since is offered anew, so that a Leave stands.
+	// seen is no later than the daemon was last met while it published the host. Only one that has started since is offered anew, so that a Leave stands.
 	seen time.Time
 }
 
@@ -68,18 +73,12 @@ func ownNodeOf(source peersample.NeighbourSource, h host.Host) *ownNode {
 	return n
 }
 
-// Neighbours is the source's. It meets the daemon at the start of each stream, since one that restarts ends its streams.
+// Neighbours is the source's, but does not end when that is closed: gossip goes on with its last neighbours.
 func (n *ownNode) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
 	return func(yield func(peersample.Neighbourhood, error) bool) {
-		met := false
 		for hood, err := range n.source.Neighbours(ctx, request) {
-			if err == nil && !met {
-				if met, err = true, n.meet(ctx); err != nil {
-					hood = peersample.Neighbourhood{}
-				}
-			}
 			if errors.Is(err, peersample.ErrClosed) {
-				<-ctx.Done() // gossip goes on with its last neighbours
+				<-ctx.Done()
 			}
 			if !yield(hood, err) || err != nil {
 				return
@@ -88,12 +87,25 @@ func (n *ownNode) Neighbours(ctx context.Context, request peersample.NeighboursR
 	}
 }
 
+// watch meets the daemon again and again, until ctx ends or its client is closed. A restart need not make any call fail.
+func (n *ownNode) watch(ctx context.Context, log *slog.Logger) {
+	for failing, ok := false, n.daemon != nil; ok; ok = wait(ctx, meetEvery) {
+		call, cancel := context.WithTimeout(ctx, openTime)
+		err := n.meet(call)
+		if cancel(); errors.Is(err, peersample.ErrClosed) {
+			return
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			log.Warn("the daemon may not be offering this host to others", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
 // meet learns a daemon's ID, and puts it into others' samples. With poller.DaemonFlags it
 // starts outside them, where it counts as lost, and enough of those halt a network.
 func (n *ownNode) meet(ctx context.Context) error {
-	if n.daemon == nil {
-		return nil
-	}
+	asked := time.Now()
 	status, err := n.daemon.Status(ctx)
 	if err != nil {
 		return err
@@ -104,12 +116,17 @@ func (n *ownNode) meet(ctx context.Context) error {
 		return err
 	}
 	n.id.Store(&id)
-	if !leased.Is(n.host) && status.GetServiceKey() == hex.EncodeToString([]byte(n.host.ID())) && status.GetUptime().AsDuration() < now.Sub(n.seen) {
+	switch key := hex.EncodeToString([]byte(n.host.ID())); {
+	case leased.Is(n.host):
+	case status.GetServiceKey() != key:
+		n.seen = time.Time{} // a reload can give it the key
+		return fmt.Errorf("the daemon does not publish this host: set its service-key to %s", key)
+	case status.GetUptime().AsDuration() < now.Sub(n.seen):
 		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
 			return err
 		}
 	}
-	n.seen = now
+	n.seen = asked
 	return nil
 }
 

@@ -21,6 +21,8 @@ const (
 	// other's sessions for ever. More would use up the four retries of plain gossipsub.
 	refuseEvery  = 8
 	shortSession = 4 * time.Second
+	// maxPromptGap is the longest that a neighbour stays out once a ban on it has run out.
+	maxPromptGap = 10 * time.Minute
 	// One neighbour in so many is left out of the mesh.
 	outsideMesh = 4
 )
@@ -59,6 +61,23 @@ type session struct {
 	// starts counts the peer's, while each session is shorter than shortSession.
 	starts int
 	began  time.Time
+	// asked says that gossipsub has tried to open a stream. Until then, prompts carry on from the last session.
+	asked   bool
+	prompts backoff
+}
+
+// backoff spaces prompts ever more widely. Gossipsub logs a warning at each if the peer is on its blacklist, which it shows nobody.
+type backoff struct {
+	next time.Time
+	gap  time.Duration
+}
+
+func (b *backoff) isDue() bool {
+	if time.Now().Before(b.next) {
+		return false
+	}
+	b.next, b.gap = time.Now().Add(b.gap), min(2*b.gap+heartbeat, maxPromptGap)
+	return true
 }
 
 func (s *sessions) isNeighbour(id peer.ID) bool {
@@ -145,7 +164,9 @@ func (s *sessions) begin(conn network.Conn) *session {
 	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
-		next.starts = last.starts
+		if next.starts = last.starts; !last.asked {
+			next.prompts = last.prompts
+		}
 	}
 	next.Context, next.end = context.WithCancel(s.ctx)
 	next.ready, next.setReady = context.WithCancel(next)
@@ -153,7 +174,11 @@ func (s *sessions) begin(conn network.Conn) *session {
 	go func() {
 		limit := time.AfterFunc(openTime, next.end)
 		for next.ready.Err() == nil { // gossipsub ignores a prompt until it has seen the last stream end
-			s.prompt(id)
+			s.mu.Lock()
+			due := next.prompts.isDue()
+			if s.mu.Unlock(); due {
+				s.prompt(id)
+			}
 			wait(next.ready, heartbeat)
 		}
 		limit.Stop()
@@ -203,8 +228,12 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 
 // newStream opens a session's outgoing stream.
 func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Stream, error) {
-	current := s.with(id)
-	if current == nil {
+	s.mu.Lock()
+	if last := s.open[id]; last != nil {
+		last.asked = true
+	}
+	current := s.live(id)
+	if s.mu.Unlock(); current == nil {
 		return nil, errors.New("the peer is neither a neighbour nor a caller")
 	}
 	out, err := current.negotiate(protocols)

@@ -127,7 +127,7 @@ func TestSessionsThatAreOutOfStepDoNotEndEachOtherForEver(t *testing.T) {
 			var err error
 			hosts[i], err = newSessionHost(t.Context(), newHost(t, internet, i, 0))
 			must(t, err)
-			_, err = pubsub.NewGossipSub(t.Context(), hosts[i], pubsub.WithRawTracer(newTracer(hosts[i].sessions, DefaultRemember)), pubsub.WithLogger(quiet))
+			_, err = pubsub.NewGossipSub(t.Context(), hosts[i], pubsub.WithRawTracer(newTracer(hosts[i], DefaultRemember)), pubsub.WithLogger(quiet))
 			must(t, err)
 		}
 		a, b := hosts[0], hosts[1]
@@ -170,12 +170,19 @@ func TestACallerThatSpeaksFloodsubIsNoPeer(t *testing.T) {
 type scriptedDaemon struct {
 	script
 	host    peer.ID
+	id      atomic.Uint32
 	started atomic.Int64
+	// foreign has it publish another host.
+	foreign atomic.Bool
 	offered atomic.Bool
 }
 
 func (d *scriptedDaemon) Status(context.Context) (*pb.StatusResponse, error) {
-	return &pb.StatusResponse{Id: peersample.ID{}.String(), ServiceKey: hex.EncodeToString([]byte(d.host)), Uptime: durationpb.New(time.Since(time.Unix(0, d.started.Load())))}, nil
+	key := hex.EncodeToString([]byte(d.host))
+	if d.foreign.Load() {
+		key = "00"
+	}
+	return &pb.StatusResponse{Id: peersample.ID{byte(d.id.Load())}.String(), ServiceKey: key, Uptime: durationpb.New(time.Since(time.Unix(0, d.started.Load())))}, nil
 }
 
 func (d *scriptedDaemon) SetServing(_ context.Context, serving bool, _ time.Duration) error {
@@ -206,6 +213,45 @@ func TestADaemonIsOfferedOnceAfterEachStart(t *testing.T) {
 			d.script <- hoodOf(t)
 			if settle(); d.offered.Load() != restarts {
 				t.Errorf("stream %d: restarted is %t, and offered is not", i, restarts)
+			}
+		}
+	})
+}
+
+func TestADaemonThatRestartsWithoutAnyErrorIsOfferedAndNamed(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		internet := newInternet(t)
+		h, caller := newHost(t, internet, 0, 0), newHost(t, internet, 1, 0)
+		d := &scriptedDaemon{script: make(script), host: h.ID()}
+		_, err := New(t.Context(), h, d, Options{Logger: quiet})
+		must(t, err)
+		d.script <- hoodOf(t)
+		must(t, caller.Connect(t.Context(), peer.AddrInfo{ID: h.ID(), Addrs: h.Addrs()}))
+		for life := range uint32(3) {
+			settle()
+			d.id.Store(life)
+			d.offered.Store(false)
+			d.started.Store(time.Now().UnixNano())
+			settle()
+			if named, _ := belongsTo(t.Context(), caller.Network().Conns()[0], peersample.ID{byte(life)}); !named || !d.offered.Load() {
+				t.Errorf("life %d: named %t, offered %t", life, named, d.offered.Load())
+			}
+		}
+	})
+}
+
+func TestADaemonIsOfferedOnceAReloadHasItPublishTheHost(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		h := newHost(t, newInternet(t), 0, 0)
+		d := &scriptedDaemon{script: make(script), host: h.ID()}
+		d.foreign.Store(true)
+		_, err := New(t.Context(), h, d, Options{Logger: quiet})
+		must(t, err)
+		d.script <- hoodOf(t)
+		for _, publishes := range []bool{false, true} {
+			d.foreign.Store(!publishes)
+			if settle(); d.offered.Load() != publishes {
+				t.Errorf("publishes is %t, and offered is not", publishes)
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -15,12 +16,25 @@ type tracer struct {
 	sessions  *sessions
 	fetches   *fetches
 	delivered *delivered
+	authored  *authored
+	self      peer.ID
 	// hasMesh has the topics that the host has subscribed to. Only gossipsub's own loop uses it.
 	hasMesh map[string]bool
 }
 
-func newTracer(s *sessions, remember time.Duration) tracer {
-	return tracer{s, newFetches(), newDelivered(remember), map[string]bool{}}
+func newTracer(h *sessionHost, remember time.Duration) tracer {
+	return tracer{h.sessions, newFetches(), newDelivered(remember), new(authored), h.ID(), map[string]bool{}}
+}
+
+// validate is the only place where gossipsub shows the application's ID of a message, and can still be told to drop it.
+// Nobody is blamed for a late copy. The host's own may be one, or Publish would fail where plain gossipsub's does not.
+func (t tracer) validate(_ context.Context, from peer.ID, m *pubsub.Message) pubsub.ValidationResult {
+	if from == t.self {
+		t.authored.add(t.delivered.ofMessage(m.Message), t.delivered.ofID(m.ID))
+	} else if _, again := t.delivered.age(t.delivered.ofID(m.ID)); again {
+		return pubsub.ValidationIgnore
+	}
+	return pubsub.ValidationAccept
 }
 
 // shows hides callers in the other topics. Those have no mesh, and gossipsub would publish to
@@ -47,7 +61,11 @@ func (t tracer) DropRPC(rpc *pubsub.RPC, to peer.ID) { t.SendRPC(rpc, to) }
 
 func (t tracer) SendRPC(rpc *pubsub.RPC, to peer.ID) {
 	for _, m := range rpc.GetPublish() { // a tracer is not told of the host's own in any other way
-		t.delivered.note(t.delivered.ofMessage(m))
+		content := t.delivered.ofMessage(m)
+		t.delivered.note(content)
+		if id, own := t.authored.idOf(content); own {
+			t.delivered.note(id)
+		}
 	}
 	if requests := rpc.GetControl().GetIwant(); len(requests) > 0 && t.sessions.isNeighbour(to) {
 		t.fetches.begin(to, requests)

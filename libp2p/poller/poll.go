@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multistream"
+
+	"github.com/tessellate/peersample"
 )
 
 // A poll is one stream. The caller writes its query and closes its side. The reply
@@ -21,6 +24,9 @@ const (
 
 // queryTime is how long a caller may take over its query, and over reading the vote.
 const queryTime = 5 * time.Second
+
+// staleAfter is how long after its wait a poll may still be handed over, as the node's own polls may.
+const staleAfter = time.Second
 
 // Vote is what one peer of a round replied.
 type Vote struct {
@@ -34,8 +40,11 @@ type Vote struct {
 // Poll sends query to each connected peer of a round, and returns a vote for each
 // of round.Peers once all have replied or Options.Wait has passed. It never dials.
 // Each reply comes from the holder of the key that the peer published, at its verified address.
+//
+// A peer that has expired is not asked, and its Err is peersample.ErrExpired. So is that of all
+// if the process stands still until a second after the wait, since the votes would be old, and only the quickest.
 func (p *Poller) Poll(ctx context.Context, round Round, query []byte) []Vote {
-	began := time.Now()
+	began := p.now()
 	ctx, cancel := context.WithTimeout(ctx, p.options.Wait)
 	defer cancel()
 	votes := make([]Vote, len(round.Peers))
@@ -47,17 +56,24 @@ func (p *Poller) Poll(ctx context.Context, round Round, query []byte) []Vote {
 			vote.Err = errors.Join(ErrNotConnected, peer.Err)
 			continue
 		}
+		if vote.Err == nil && peer.Sample.Expired(began) {
+			vote.Err = peersample.ErrExpired
+		}
 		conn := p.pool.borrow(peer.link, round.DueAt)
 		all.Go(func() {
 			var flags byte
 			if vote.Err == nil {
 				flags, vote.Reply, vote.Err = p.ask(ctx, conn, query)
-				vote.Took = time.Since(began)
+				vote.Took = p.now().Sub(began)
 			}
 			p.pool.giveBack(peer.link, flags&hangUp != 0)
 		})
 	}
 	all.Wait()
+	// Only the date counts a machine's sleep.
+	if now := p.now(); max(now.Sub(began), now.Round(0).Sub(began.Round(0))) > p.options.Wait+staleAfter {
+		return slices.Repeat([]Vote{{Err: peersample.ErrExpired}}, len(votes))
+	}
 	return votes
 }
 

@@ -109,6 +109,8 @@ type Poller struct {
 	room    *room
 	pool    *pool
 	lease   *lease
+	// now is time.Now, by which polls are timed.
+	now func() time.Time
 
 	// open ends with Close, which then waits for workers.
 	open    context.Context
@@ -124,7 +126,7 @@ func newPoller(h host.Host, s sampler, options Options) (*Poller, error) {
 	if err := checkAddressLimits(h); err != nil {
 		return nil, err
 	}
-	p := &Poller{host: h, options: options, sampler: s}
+	p := &Poller{host: h, options: options, sampler: s, now: time.Now}
 	p.room, err = measureRoom(h, options.Stream.Count, options.Logger)
 	if err != nil {
 		return nil, err

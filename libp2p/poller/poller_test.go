@@ -73,8 +73,25 @@ func TestASilentOrEndlessReplyIsAMissingVote(t *testing.T) {
 	}
 	silent.host.SetStreamHandler("/test/1", func(network.Stream) {})
 	a.options.Wait = 50 * time.Millisecond
+	a.now = func() time.Time { return time.Time{} } // or a stall of the test would expire the poll
 	if vote := a.poll(a.announce(silent.sample()))[0]; !errors.Is(vote.Err, context.DeadlineExceeded) {
 		t.Errorf("got %v", vote.Err)
+	}
+}
+
+func TestAPollThatHasStoodStillGivesNoVotes(t *testing.T) {
+	a, b := newVoter(t, 1), newVoter(t, 2)
+	a.expectVotes(a.announce(b.sample()), b)
+	expired := b.sample()
+	expired.ExpiresAt = time.Now()
+	if vote := a.poll(a.announce(expired))[0]; !errors.Is(vote.Err, peersample.ErrExpired) || b.polled.Load() != 1 {
+		t.Errorf("an expired peer gave %+v", vote)
+	}
+	a.now = func() time.Time { // it stands still once b has voted
+		return time.Now().Add(time.Duration(b.polled.Load()-1) * (a.options.Wait + staleAfter))
+	}
+	if vote := a.poll(a.announce(b.sample()))[0]; !errors.Is(vote.Err, peersample.ErrExpired) || vote.Reply != nil {
+		t.Errorf("got %+v", vote)
 	}
 }
 

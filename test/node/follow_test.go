@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -81,6 +84,96 @@ func TestFollowDialsAndHangsUpInOrderAndKeepsTheLastNeighboursInTrouble(t *testi
 			t.Errorf("it ended after %q, and logged %s", calls, logs.String())
 		}
 	})
+}
+
+// Reports come at random, of peers that move, change keys and share prefixes.
+func TestFollowKeepsFourPeersThroughAnyChangeAndFewMoreForLong(t *testing.T) {
+	const count, enough, handover = 8, 4, 10 * time.Second
+	for seed := range uint64(50) {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			open, random := map[peersample.Peer]time.Time{}, rand.New(rand.NewPCG(seed, 0))
+			clash := func(a, b peersample.Peer) bool {
+				return a.Prefix == b.Prefix || a.ID == b.ID || a.ServiceKey == b.ServiceKey
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			source, ended := make(scripted.Source), make(chan error)
+			go func() {
+				ended <- peersample.Follow(ctx, source, peersample.Follower{
+					Count: count,
+					Dial: func(_ context.Context, p peersample.Peer) {
+						mu.Lock()
+						defer mu.Unlock()
+						for other := range open {
+							if clash(p, other) {
+								t.Errorf("seed %d: %v is dialled beside %v", seed, p, other)
+							}
+						}
+						open[p] = time.Now()
+					},
+					HangUp: func(p peersample.Peer) {
+						mu.Lock()
+						defer mu.Unlock()
+						delete(open, p)
+					},
+				})
+			}()
+			look := func() map[peersample.Peer]time.Time {
+				synctest.Wait()
+				mu.Lock()
+				defer mu.Unlock()
+				return maps.Clone(open)
+			}
+			named := map[peersample.Peer]time.Time{}
+			var peers []peersample.Peer
+			for range 40 {
+				for _, p := range peers {
+					named[p] = time.Now()
+				}
+				before, last := look(), peers
+				peers = slices.DeleteFunc(slices.Clone(peers), func(peersample.Peer) bool { return random.IntN(4) > 0 })
+				for size := 1 + random.IntN(count); len(peers) < size; {
+					n := byte(random.IntN(24))
+					key, _ := peersample.NewServiceKey([]byte{n + byte(random.IntN(8)/7)})
+					at := netip.AddrFrom4([4]byte{20, n + byte(random.IntN(8)/7), 0, 1})
+					p := peersample.Peer{ID: peersample.ID{n}, Addr: netip.AddrPortFrom(at, 1), Prefix: peersample.Prefix{Range: netip.PrefixFrom(at, 16)}, ServiceKey: key}
+					if !slices.ContainsFunc(peers, func(other peersample.Peer) bool { return clash(p, other) }) {
+						peers = append(peers, p)
+					}
+				}
+				source <- peersample.Neighbourhood{Peers: peers}
+				after, could, stayed := look(), 0, 0
+				for p, since := range before {
+					if after[p] == since {
+						stayed++
+					}
+					if slices.Contains(last, p) && !slices.ContainsFunc(peers, func(other peersample.Peer) bool { return other != p && clash(p, other) }) {
+						could++
+					}
+				}
+				if stayed < min(could, enough) || len(after) > len(peers)+enough {
+					t.Fatalf("seed %d: %d of %d stayed, and %d are open for %d neighbours", seed, stayed, could, len(after), len(peers))
+				}
+				time.Sleep(time.Duration(random.IntN(15)) * time.Second)
+				after = look()
+				for _, p := range peers {
+					if _, dialled := after[p]; !dialled {
+						t.Fatalf("seed %d: the neighbour %v is not dialled", seed, p)
+					}
+					delete(after, p)
+				}
+				for p := range after {
+					if gone := time.Since(named[p]); gone >= handover {
+						t.Fatalf("seed %d: %v is kept after %v", seed, p, gone)
+					}
+				}
+			}
+			cancel()
+			if <-ended; len(look()) > 0 {
+				t.Errorf("seed %d: in the end it has %v", seed, look())
+			}
+		})
+	}
 }
 
 func TestFollowEndsWithItsNode(t *testing.T) {

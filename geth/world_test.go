@@ -163,6 +163,8 @@ type pipeDialer struct {
 }
 
 func (d pipeDialer) Dial(_ context.Context, n *enode.Node) (net.Conn, error) {
+	// A server's own pauses between dials go by real time, so here its first must not overtake the end of the last connection.
+	time.Sleep(10 * time.Millisecond)
 	to, _ := n.TCPEndpoint()
 	d.mu.Lock()
 	l := d.listening[to]

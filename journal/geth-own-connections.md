@@ -15,7 +15,7 @@ Only the last was built. The others were ruled out by reading go-ethereum v1.17.
 | Dial, and call `SetupConn` with the flag of a static or a dynamic dial | The server then counts its dials as used up, and no longer dials a peer of `AddPeer`. The flags have no exported names |
 | **Dial, and call `SetupConn` with no flag** | The peer is outbound, and counts toward `MaxPeers` only. Closing the socket ends it at any stage |
 
-So each slot has one goroutine and at most one socket, and attackers can't have more places than slots. The property test has real servers in virtual time, with `MaxPeers` of 6 to 50, an outage of the honest ones, and Sybils, trusted, static and added peers beside them. Over 100 seeds attackers had the slots of 3,136 of 15,600 places, and connections in 1,085. At no look did they have more connections than slots. The slots there are drawn by the test: that a node's are fair is for [its own tests](neighbours.md).
+So each slot has one goroutine and at most one socket, and attackers can't have more places than slots. The property test has real servers in virtual time, with `MaxPeers` of 6 to 50, an outage of the honest ones, and Sybils, trusted, static and added peers beside them. Over 100 seeds attackers had the slots of 3,136 of 15,600 places, and connections in 1,085. At no look did they have more connections than slots. [The handover](bugs/closed/gossip-restart-drops-blocks.md) came later, and can add 10 s to a term. The slots there are drawn by the test: that a node's are fair is for [its own tests](neighbours.md).
 
 ## What it costs
 

@@ -121,7 +121,7 @@ func (n *ownNode) meet(ctx context.Context) error {
 	case status.GetServiceKey() != key:
 		n.seen = time.Time{} // a reload can give it the key
 		return fmt.Errorf("the daemon does not publish this host: set its service-key to %s", key)
-	case status.GetUptime().AsDuration() < now.Sub(n.seen):
+	case status.GetUptime().AsDuration() <= now.Sub(n.seen):
 		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
 			return err
 		}

@@ -55,7 +55,7 @@ type NetworkFileStatus struct {
 	Text string `json:"text"`
 	// Rotation is the number of the file's list of keys, which each change raises. It is zero if the file gives none.
 	Rotation uint32 `json:"rotation"`
-	// Each of the Timers can publish settings by itself, and can't change keys.
+	// Each of the Timers can confirm the floor by itself, and move it by 2% a day.
 	Timers []string `json:"timers,omitzero"`
 }
 

@@ -72,7 +72,7 @@ func noteKept(cmd *cobra.Command, node *peersample.Config) {
 	f, _ := netfile.Parse(node.NetworkFile) // as checkSignatures has done
 	local := policy.Local{File: f, IgnorePublishers: node.IgnorePublishers}
 	local.Rules.Private = node.Private
-	if kept := local.Chain(store.KeptFiles(node.StateDir)).InForce(); kept.Version() != f.Version() {
+	if kept := local.Chain(store.KeptFiles(node.StateDir), time.Now).InForce(); kept.Version() != f.Version() {
 		cmd.PrintErrf("peersample: the state directory has serial %d, with min-prefixes %d, and the node would go by that file\n", kept.Serial, kept.At(time.Now()).Floor())
 	}
 }

@@ -33,7 +33,7 @@ func newNetworkInit() *cobra.Command {
 		Use:   "init NAME min-prefixes=N asmap=FILE|none [KEY=VALUE]...",
 		Short: "Write a new network's first file, and its keys",
 		Long: "Write NAME.signed, its keys and its AS map into this folder. It needs no daemon, and replaces no file.\n" +
-			"Over half of the publishers must sign each later file. The timer's key can sign alone, but can't change keys.\n" +
+			"Over half of the publishers must sign each later file. The timer's key signs alone, and can only confirm the floor and move it by 2% a day.\n" +
 			"Only IPv4 counts unless you give family=, and a network that uses polls needs votes=true.\n" + keyHelp + "\n" + valuesHelp,
 		Example: "  peersample network init tessellate min-prefixes=600 asmap=ip_asn.map seeds=seed1.example.org:7946",
 		Args:    cobra.MinimumNArgs(1),

@@ -14,7 +14,7 @@ func newNetworkShow() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "show [FILE]",
 		Short:   "Print the file in force, or a draft, and say who has signed it",
-		Long:    "Print the network's file that is in force at a node, ready to ship, or else FILE.\nWhich of its keys have signed goes to standard error.",
+		Long:    "Print the network's file that is in force at a node, or else FILE.\nWhich of its keys have signed goes to standard error.",
 		Example: "  peersample network show > newest.signed",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -31,6 +31,9 @@ func newNetworkShow() *cobra.Command {
 		_, err = fmt.Fprint(cmd.OutOrStdout(), f.Text)
 		for _, key := range f.SignedBy() {
 			cmd.PrintErrln("peersample: signed by", key)
+		}
+		if f.ByTimer() {
+			cmd.PrintErrln("peersample: only the timer's key vouches for this file, so don't install or ship it: network set with the publishers' keys makes one for that")
 		}
 		if f.IsMerger() {
 			cmd.PrintErrln("peersample: these settings come from several files that were published at once, so nobody has signed them together; network set does that, as does the timer")

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/spf13/cobra"
 
+	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/node/policy/floor"
@@ -57,7 +58,7 @@ func newNetworkUpdate() *cobra.Command {
 			return r.finish(ctx, cmd, c, inForce, draft)
 		}
 		if len(paths) == 0 {
-			return stepFloor(ctx, cmd, c, status, publish)
+			return laterIfOvertaken(cmd, status, stepFloor(ctx, cmd, c, status, publish))
 		}
 		agreed, counted, err := agreedFloor(paths, inForce.Network, int(status.GetLivePrefixes()))
 		if err != nil {
@@ -77,6 +78,15 @@ func laterIfAway(cmd *cobra.Command, err error) error {
 		return err
 	}
 	cmd.PrintErrln("peersample: nothing is published, since the daemon does not answer:", err)
+	return errNotServing
+}
+
+// laterIfOvertaken does the same for a step that the node refuses: a person has published at that moment, or the day's step is taken.
+func laterIfOvertaken(cmd *cobra.Command, status *pb.StatusResponse, err error) error {
+	if !errors.Is(err, peersample.ErrFileRefused) || !status.GetNetworkFile().GetFollows() {
+		return err
+	}
+	cmd.PrintErrln("peersample: nothing is published, since", err)
 	return errNotServing
 }
 

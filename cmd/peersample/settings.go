@@ -92,7 +92,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	f.StringSliceVar(&s.Publishers, "publishers", nil, "public `KEYS` that may sign the network's next file, which peers then pass on")
 	f.IntVar(&s.MinSignatures, "min-signatures", 0, "`N` of the publishers must sign (default 1)")
 	f.IntVar(&s.Rotation, "rotation", 0, "the `NUMBER` of the list of keys, which rises with each change")
-	f.StringSliceVar(&s.Timers, "timers", nil, "public `KEYS` that may each sign the next file alone, but can't change keys")
+	f.StringSliceVar(&s.Timers, "timers", nil, "public `KEYS` that may each confirm the floor alone, and move it by 2% a day")
 	f.StringVar(&s.Proposal, "proposal", "", "in a change of keys: the public `KEY` that signs it last")
 	f.BoolVar(&s.IgnorePublishers, "ignore-publishers", false, "keep the local network file in force, whatever its publishers sign")
 	f.StringVar(&s.ASMap, "asmap", "", "Bitcoin Core asmap `FILE`: cap the prefixes that one autonomous system counts for")

@@ -34,7 +34,7 @@ func (w *worker) openFiles(config *core.Config, at time.Duration) (*netfile.Chai
 	if w.files.local == nil {
 		return nil, w.plan.Word(at)
 	}
-	chain := w.files.local.Chain(w.station.disk.files)
+	chain := w.files.local.Chain(w.station.disk.files, func() time.Time { return plan.Epoch.Add(w.now) })
 	floors := policy.Decide(w.files.local, chain.InForce(), plan.Epoch).Floors
 	config.Files.Chain, config.MinPrefixes = chain, floors.All
 	return chain, floors

@@ -89,7 +89,7 @@ func TestARunningNetworkGetsItsFirstMapAndThenANewerOne(t *testing.T) {
 			announced := alice.Sign(t, fmt.Appendf(alice.File(serial, floor, 0), "%s%snext-date = %q\nnext-min-prefixes = %d\n", unit, next, netfile.DateOf(date), mappedFloor))
 			harness.WantNoError(t, nodes[0].Publish(announced, peersample.PublishOptions{}))
 			harness.AwaitSerial(t, nodes, uint32(serial))
-			harness.WantText(t, nodes[1].Status().Advice, "will then refuse: install")
+			harness.WantText(t, nodes[1].Status().Advice, "will then refuse: get the newest")
 
 			// Two volunteers install nothing, and the clock of the second is behind. Two others have wrong clocks, and three restart.
 			const late, lateAndBehind, ahead, behind, justBefore, across, justAfter = 1, 2, 3, 4, 5, 6, 7

@@ -17,11 +17,7 @@ func firstOf(p harness.Publisher) []byte { return append(p.File(1, 8, 0), "rotat
 // set publishes one value at a node, as `network set` does.
 func set(t *testing.T, n *harness.Node, p harness.Publisher, key string, value any) {
 	t.Helper()
-	inForce, err := netfile.Parse([]byte(n.Status().NetworkFile.Text))
-	harness.WantNoError(t, err)
-	next, err := inForce.Next(map[string]any{key: value})
-	harness.WantNoError(t, err)
-	harness.WantNoError(t, n.Publish(p.Sign(t, next), harness.Forced))
+	harness.WantNoError(t, n.Publish(next(t, n, p, map[string]any{key: value}, false), harness.Forced))
 }
 
 func cutAll(m *harness.Network) {

@@ -114,9 +114,9 @@ func (f *InForce) toInstall(local *Local, file *netfile.File) (text string) {
 	default:
 		return ""
 	}
-	text += ": install the newest network file, which peersample network show prints"
+	text += ": get the newest network file from the network's publishers, and not from a node, and install it"
 	if file.Unit().Mapped() {
-		text += fmt.Sprintf(", with the publishers' AS map %s beside it", cmp.Or(file.ASMap, "file"))
+		text += fmt.Sprintf(" with their AS map %s beside it", cmp.Or(file.ASMap, "file"))
 	}
 	return text + ", and reload."
 }

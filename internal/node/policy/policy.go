@@ -46,11 +46,13 @@ type Override struct {
 func (l *Local) Follows() bool { return !l.IgnorePublishers && len(l.File.Publishers) > 0 }
 
 // Chain returns the chain that leads on from the local file, through the signed files that the node has kept.
-func (l *Local) Chain(kept [][]byte) *netfile.Chain {
-	if !l.Follows() {
-		return netfile.Shelved(l.File, kept)
+func (l *Local) Chain(kept [][]byte, wallClock func() time.Time) *netfile.Chain {
+	chain := netfile.Shelved(l.File, kept)
+	if l.Follows() {
+		chain = netfile.NewChain(l.File, l.Rules.Private, kept)
 	}
-	return netfile.NewChain(l.File, l.Rules.Private, kept)
+	chain.Clock = wallClock
+	return chain
 }
 
 // InForce is what a node goes by.

@@ -64,7 +64,7 @@ type Host struct {
 
 // New decides what a node starts with.
 func New(local policy.Local, kept [][]byte, wallClock func() time.Time) *Enforcer {
-	e := &Enforcer{local: local, wallClock: wallClock, Chain: local.Chain(kept), follows: local.Follows(), behind: clock.NewSignal()}
+	e := &Enforcer{local: local, wallClock: wallClock, Chain: local.Chain(kept, wallClock), follows: local.Follows(), behind: clock.NewSignal()}
 	e.InForce = policy.Decide(&local, e.Chain.InForce(), wallClock())
 	e.Source = e.sourceOf(e.File, Disk)
 	return e
@@ -119,7 +119,7 @@ func (e *Enforcer) Install(edit func(local *policy.Local) error) error {
 			if !e.follows {
 				kept = e.Chain.Shelf()
 			}
-			e.Chain, e.follows = local.Chain(kept), local.Follows()
+			e.Chain, e.follows = local.Chain(kept, e.wallClock), local.Follows()
 			c.SetChain(now, e.Chain)
 		})
 		return err

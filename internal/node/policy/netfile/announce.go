@@ -86,7 +86,9 @@ func (f *File) Turned() *File {
 const leastFloor = 8
 
 // NextFloorBeside returns the announced floor, grown or shrunk as the file's would be if it became another.
-func (f *File) NextFloorBeside(floor int) int {
+func (f *File) NextFloorBeside(floor int) int { return f.scaledNextFloor(floor) }
+
+func (f *File) scaledNextFloor(floor int) int {
 	return max(leastFloor, int(math.Round(float64(f.NextMinPrefixes)*float64(floor)/float64(max(f.Floor(), 1)))))
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
@@ -18,11 +19,15 @@ const MaxChain = wire.MaxChain
 // or through their successors, and the changes of keys that lead to it. It is not
 // safe for concurrent use.
 type Chain struct {
+	// Clock gives the date by which a timer's files are judged. It starts out as the system's.
+	Clock func() time.Time
+	steps allowance
 	// files is in order of rank. It has the first file of each list of keys, and the newest.
 	files []*File
 	// beside has files of a lower rank that have the last word on some setting. Merged has those whose word the newest lacks.
-	beside, merged []*File
-	inForce        *File
+	// Backing has those of the publishers on which a timer's file rests.
+	beside, merged, backing []*File
+	inForce                 *File
 	// past has the changes of keys that files leaves out.
 	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
@@ -38,7 +43,7 @@ const besideMark = "beside\n"
 
 // Shelved returns the chain of a node that follows no publishers. It has only the local file, and loses none that was kept.
 func Shelved(local *File, kept [][]byte) *Chain {
-	return &Chain{files: []*File{local}, inForce: local, shelf: kept}
+	return &Chain{Clock: time.Now, files: []*File{local}, inForce: local, shelf: kept}
 }
 
 // NewChain starts from a local file, which is trusted, and goes on through the signed files
@@ -46,7 +51,7 @@ func Shelved(local *File, kept [][]byte) *Chain {
 // their ranks. So installing a file with other publishers undoes all that a thief has signed.
 // A change of keys that is not signed is only being tried, so it drops none.
 func NewChain(local *File, private bool, kept [][]byte) *Chain {
-	c := &Chain{private: private || local.Private}
+	c := &Chain{Clock: time.Now, private: private || local.Private}
 	var earlier, later, beside, past, last []*File
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
@@ -226,7 +231,12 @@ func (c *Chain) Take(text []byte) error {
 	if err != nil {
 		return err
 	}
-	if err = cmp.Or(f.ambiguous, c.admit(f, false)); err == nil {
+	return c.change(f, func(c *Chain) error { return c.take(f) })
+}
+
+func (c *Chain) take(f *File) error {
+	err := cmp.Or(f.ambiguous, c.admit(f, false))
+	if err == nil {
 		c.push(f)
 		return nil
 	}
@@ -257,7 +267,9 @@ func (c *Chain) Holds(f *File) bool {
 }
 
 // CheckPublish returns what Publish would, and changes nothing.
-func (c *Chain) CheckPublish(f *File) error {
+func (c *Chain) CheckPublish(f *File) error { return c.Clone().Publish(f) }
+
+func (c *Chain) checkPublish(f *File) error {
 	last := len(c.files) - 1
 	if c.Newest().Rank().After(f.Rank()) && c.Newest().vouchesFor(f) {
 		// She may be repeating a publication, to learn what has become of it.
@@ -287,7 +299,11 @@ func (c *Chain) approveCopy(f *File) error {
 // Publish adds a publisher's file, or says why not. A copy of the newest takes its place,
 // since that may have been installed without the signatures that peers demand.
 func (c *Chain) Publish(f *File) error {
-	err := c.CheckPublish(f)
+	return c.change(f, func(c *Chain) error { return c.publish(f) })
+}
+
+func (c *Chain) publish(f *File) error {
+	err := c.checkPublish(f)
 	switch {
 	case err != nil:
 	case f.Edition == c.Newest().Edition:

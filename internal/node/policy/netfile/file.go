@@ -48,7 +48,7 @@ type Settings struct {
 	ShrunkAt int64 `toml:"shrunk-at" reload:"yes"`
 	// Rotation numbers the list of keys. It is zero in a network that has yet to make its first numbered change.
 	Rotation int `toml:"rotation" reload:"yes"`
-	// Each of the Timers can sign a file by itself, but not a change of keys.
+	// Each of the Timers can sign a file by itself, if that only confirms the floor and moves it by a step a day.
 	Timers []string `toml:"timers" reload:"yes"`
 	// Proposal is the key that signs a change of keys last. Other files lack it.
 	Proposal string `toml:"proposal" reload:"yes"`

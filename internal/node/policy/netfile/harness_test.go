@@ -1,11 +1,14 @@
 package netfile
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 type key struct{ secret, public string }
@@ -78,7 +81,17 @@ func chainOf(t testing.TB, local string, later ...string) *Chain {
 func catchUp(behind, ahead *Chain) (files int) {
 	for {
 		next := ahead.Next(behind.Rank())
-		if next == nil || behind.Take(next) != nil {
+		if next == nil {
+			return files
+		}
+		err := behind.Take(next)
+		if errors.Is(err, wire.ErrNeedsPublishers) {
+			for n := 1; ahead.Merged(n) != nil; n++ {
+				_ = behind.Take(ahead.Merged(n))
+			}
+			err = behind.Take(next)
+		}
+		if err != nil {
 			return files
 		}
 		files++

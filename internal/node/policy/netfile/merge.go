@@ -28,17 +28,21 @@ func (f *File) vouchesFor(side *File) bool {
 // settle works out what is in force, from the newest file, those beside it, and some more that may belong there.
 func (c *Chain) settle(more ...*File) {
 	newest := c.Newest()
+	byTimer := newest.ByTimer()
 	files := slices.DeleteFunc(slices.Concat(c.beside, more), func(f *File) bool {
-		return !newest.Rank().After(f.Rank()) || f.Private && !c.private || f.outdatedBy(newest) || !newest.vouchesFor(f)
+		return !newest.Rank().After(f.Rank()) || f.Private && !c.private || !byTimer && f.outdatedBy(newest) || !newest.vouchesFor(f)
 	})
 	files = append(files, newest)
 	slices.SortStableFunc(files, newerFirst)
 
 	var best [len(topics)]*File
 	for t := range best {
-		best[t] = slices.MaxFunc(files, func(a, b *File) int { return a.compareOn(topic(t), b) })
+		best[t] = lastWord(files, topic(t))
 	}
-	c.beside, c.merged = nil, nil
+	c.beside, c.merged, c.backing = nil, nil, nil
+	if byTimer || len(files) > 1 {
+		c.backing = slices.DeleteFunc(newest.backing(files), func(f *File) bool { return f == newest })
+	}
 	for _, f := range slices.CompactFunc(files[1:], func(a, b *File) bool { return a.Edition == b.Edition }) {
 		counts, isOrigin := slices.Contains(best[:], f), false
 		for t := range best {
@@ -48,13 +52,21 @@ func (c *Chain) settle(more ...*File) {
 			c.merged = append(c.merged, f)
 		}
 		// A file that repeats a setting may lose its signer to a change of keys, and the origin then counts again.
-		if counts || isOrigin {
+		if counts || isOrigin || slices.Contains(c.backing, f) {
 			c.beside = append(c.beside, f)
 		}
+	}
+	if first := c.files[0]; byTimer && c.backing == nil && first.isFirst() && newest.byPublishers(first) {
+		c.backing = []*File{first}
 	}
 	if next := newest.merge(best, c.merged); c.inForce == nil || next == newest || next.Version() != c.inForce.Version() {
 		c.inForce = next
 	}
+}
+
+// lastWord returns the first of the files with the latest word on a topic.
+func lastWord(files []*File, t topic) *File {
+	return slices.MaxFunc(files, func(a, b *File) int { return a.compareOn(t, b) })
 }
 
 func newerFirst(a, b *File) int {
@@ -129,11 +141,13 @@ func (c *Chain) Version() wire.Edition {
 }
 
 // Merged returns the nth of the signed files that count beside the newest, from 1, or nil.
+// The publishers' files on which a timer's rests come first.
 func (c *Chain) Merged(n int) []byte {
-	if n < 1 || n > len(c.merged) {
+	files := slices.Concat(c.backing, slices.DeleteFunc(slices.Clone(c.merged), func(f *File) bool { return slices.Contains(c.backing, f) }))
+	if n < 1 || n > len(files) {
 		return nil
 	}
-	return c.merged[n-1].Signed
+	return files[n-1].Signed
 }
 
 // Overrules names the settings that a person has given in a file, and that f has from another person.

@@ -92,7 +92,18 @@ func (p *polity) publish(at *Chain, d waiting) {
 // meet reports whether a node has got anything from a peer. One of 0.7.1 takes and gives only files of a higher rank.
 func (p *polity) meet(node, peer *Chain) bool {
 	before := node.Version()
-	catchUp(node, peer)
+	switch {
+	case slices.Contains(p.old, node): // which believes a timer
+		for next := peer.Next(node.Rank()); next != nil && node.take(parsed(p.t, string(next))) == nil; {
+			next = peer.Next(node.Rank())
+		}
+	case slices.Contains(p.old, peer):
+		mute := peer.Clone()
+		mute.merged, mute.backing = nil, nil
+		catchUp(node, mute)
+	default:
+		catchUp(node, peer)
+	}
 	if node.Rank() == peer.Rank() && !slices.Contains(p.old, node) && !slices.Contains(p.old, peer) {
 		for n := 1; peer.Merged(n) != nil; n++ {
 			if node.Take(peer.Merged(n)) == nil {
@@ -167,7 +178,7 @@ func (p *polity) run() {
 	p.heal(all)
 	for _, node := range all {
 		for _, s := range modelSettings {
-			if s.read(node.Newest()) != s.read(agreed) || node.Merged(1) != nil {
+			if s.read(node.Newest()) != s.read(agreed) || node.merged != nil {
 				p.t.Fatalf("the file after\n%s\nis\n%s", agreed.Text, node.InForce().Text)
 			}
 		}

@@ -184,7 +184,7 @@ func TestAnAcceptedLossOutlastsAChangeOfKeysWithALowerSerial(t *testing.T) {
 func TestNoValueInAMergerPreventsAChangeOfKeys(t *testing.T) {
 	first := parsed(t, trio.file(t, 1, 100))
 	for _, name := range []string{`PRIVATE\u002BKEY+`, `a\u0050RIVATE+KEY+b`, `\n\u2014 publisher ` + strings.Repeat("A", 91) + `=\n`, `\u0000'`} {
-		named := signRaw(t, Heading+string(first.keeping([]byte(trio.text(2, 100)+`asmap = "`+name+"\"\n"), []topic{floorTopic, mapTopic})), trio.timer)
+		named := unsealed(t, string(first.keeping([]byte(trio.text(2, 100)+`asmap = "`+name+"\"\n"), []topic{floorTopic, mapTopic})), alice, bob)
 		node := chainOf(t, first.Text, named, made(t, first.Step, map[string]any{"serial": 3}, trio.timer).Text)
 		if node.InForce().ASMap == "" {
 			t.Fatal("the files are not merged")
@@ -238,7 +238,11 @@ func race(t *testing.T, first string, a, b func(serial int64) *File) (outcomes [
 	for _, serial := range []int64{10, 12} {
 		one, other := a(11), b(serial)
 		for _, order := range [][]*File{{one, other}, {other, one}} {
-			node := chainOf(t, first, order[0].Text)
+			node := chainOf(t, first)
+			node.Clock = date.Time
+			if err := node.Take(order[0].Signed); err != nil {
+				t.Fatal(err)
+			}
 			_ = node.Take(order[1].Signed)
 			outcomes = append(outcomes, node.InForce(), restarted(t, first, node).InForce())
 			if err := node.Publish(made(t, parsed(t, node.InForce().Text).Next, nil, alice, bob)); err != nil || node.Merged(1) != nil {

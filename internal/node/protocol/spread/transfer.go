@@ -21,6 +21,8 @@ type transfer struct {
 	try   func(text []byte) (wire.Rank, error)
 	keep  func()
 	tries exchange.Tries
+	// waiting is a timer's file that is tried again after the publishers' files beside it.
+	waiting []byte
 }
 
 func (s *Spreader) newTransfer(peer exchange.Contact) *transfer {
@@ -148,10 +150,12 @@ func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
 		}
 		return
 	}
-	if err != nil {
-		t.x.Counters.RefusedFiles++
-		t.refused = true
+	if errors.Is(err, wire.ErrNeedsPublishers) {
+		t.waiting, t.tries = text, exchange.Insist
+		t.askFor(wanted{rank: theirs, nth: 1})
+		return
 	}
+	t.note(err)
 	if err != nil || !theirs.After(reached) {
 		t.finish()
 		return
@@ -161,7 +165,18 @@ func (t *transfer) onFile(file wanted, text []byte, theirs wire.Rank) {
 	t.askAfter(reached)
 }
 
+func (t *transfer) note(refusal error) {
+	if refusal != nil {
+		t.x.Counters.RefusedFiles++
+		t.refused = true
+	}
+}
+
 func (t *transfer) finish() {
+	if t.waiting != nil {
+		_, err := t.try(t.waiting)
+		t.note(err)
+	}
 	t.keep()
 	t.hold(t.peer.Host)
 }

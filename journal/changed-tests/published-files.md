@@ -1,0 +1,8 @@
+# Tests of published files
+
+| Test | Change | Why |
+|---|---|---|
+| `TestNoPublicationIsTakenBackInAnyHistory`, and `catchUp` | A node that refuses a timer's file asks for those beside it, as real ones do. Nodes of 0.7.1 believe a timer, and give no such files. The last check asks that nothing is merged, where it asked that nothing is given. | [The timer's key](../timers-key.md) is bounded, and the publishers' files are now given beside its own. |
+| `TestNoValueInAMergerPreventsAChangeOfKeys` | The publishers sign the odd name, where the timer did. | A timer can't name a map any more. The values and the checks are the same. |
+| `race` | The node's clock stands at the announced date. | A timer's file that turns an announcement counts only from then on. |
+| `TestARunningNetworkGetsItsFirstMapAndThenANewerOne` | The words of the advice. | It now sends volunteers to the publishers. |

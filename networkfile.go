@@ -88,7 +88,7 @@ type PublishOptions struct {
 // Publish gives the node a signed network file. The node saves it, applies its floor, seeds and
 // publishers, and passes it on. It is no error if that very file is in force already, provided that this
 // copy has the signatures that peers demand. A disk that fails, or takes over 4 seconds, is
-// an error. After an error nothing has changed, though after one of the disk's a restart may yet bring the file.
+// an error. After an error nothing has changed, now or after a restart, unless it says that the disk could not be put back.
 func (n *Node) Publish(signed []byte, options PublishOptions) error {
 	return n.PublishContext(context.Background(), signed, options)
 }

@@ -201,7 +201,7 @@ func (n *Node) Leave(ctx context.Context) error {
 // has truly shrunk: inside a split it hands attackers a larger share.
 //
 // It returns once that is saved. A disk that fails, or takes over 4 seconds, is an
-// error. After an error nothing has changed, though a restart may yet bring the reset.
+// error. After an error nothing has changed, as with Publish.
 func (n *Node) ResetReach() error { return n.ResetReachContext(context.Background()) }
 
 // ResetReachContext is ResetReach for a caller that may give up. It changes nothing if ctx ends before the reset is saved.

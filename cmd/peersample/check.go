@@ -77,13 +77,13 @@ func noteKept(cmd *cobra.Command, node *peersample.Config) {
 	}
 }
 
-// checkSignatures refuses a signed file from which the node would not start, and warns of one that peers may not take.
+// checkSignatures refuses a file from which the node would not start, and warns of one that peers may not take.
 func checkSignatures(cmd *cobra.Command, node *peersample.Config) error {
 	f, err := netfile.Parse(node.NetworkFile)
-	if err != nil || f.Signed == nil {
+	if err != nil {
 		return err
 	}
-	if f.Signatures() < f.Needed() {
+	if f.Signed != nil && f.Signatures() < f.Needed() {
 		cmd.PrintErrf("peersample: %d of the file's publishers have signed it, and it asks for %d: unless it is signed by earlier ones, "+
 			"it is cut short or not fully signed, and peers will not take it from this node\n", f.Signatures(), f.Needed())
 	}

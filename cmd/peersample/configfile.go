@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/tessellate/peersample/internal/node/host/store"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
@@ -21,7 +21,7 @@ import (
 const maxConfigBytes = 1 << 20
 
 func readText(path string) ([]byte, error) {
-	file, err := os.Open(path)
+	file, err := store.OpenFile(path)
 	if err != nil {
 		return nil, errors.Unwrap(err)
 	}

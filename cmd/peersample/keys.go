@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -67,9 +68,24 @@ func printPublic(cmd *cobra.Command, args []string) error {
 	return err
 }
 
+// piped has the keys that have come through a pipe, as from gpg, by their paths. A pipe can be read only once.
+var piped sync.Map
+
+// readKey returns the text of a key's file, however often a command asks.
+func readKey(path string) ([]byte, error) {
+	if text, ok := piped.Load(path); ok {
+		return text.([]byte), nil
+	}
+	text, err := readText(path)
+	if info, _ := os.Stat(path); err == nil && info != nil && !info.Mode().IsRegular() {
+		piped.Store(path, text)
+	}
+	return text, err
+}
+
 // publicKeyIn returns the public half of the secret key in a file.
 func publicKeyIn(keyFile string) (public string, err error) {
-	secret, err := readText(keyFile)
+	secret, err := readKey(keyFile)
 	if err == nil {
 		public, err = netfile.PublicHalf(string(secret))
 	}
@@ -81,7 +97,7 @@ func publicKeyIn(keyFile string) (public string, err error) {
 
 // findKey returns the public key that a name stands for: itself, or a file with either half.
 func findKey(name string) (string, error) {
-	text, _ := readText(name) // publicKeyIn reports the error
+	text, _ := readKey(name) // publicKeyIn reports the error
 	if public := cmp.Or(netfile.PublicKey(name), netfile.PublicKey(string(text))); public != "" {
 		return public, nil
 	}
@@ -93,7 +109,7 @@ func findOrMakeKeys(names ...string) (keys []string, _ error) {
 	for _, name := range names {
 		public, err := findKey(name)
 		info, statErr := os.Stat(name)
-		missing := errors.Is(err, os.ErrNotExist) || err != nil && statErr == nil && info.Size() == 0
+		missing := errors.Is(err, os.ErrNotExist) || err != nil && statErr == nil && info.Mode().IsRegular() && info.Size() == 0
 		if stem, isKeyFile := strings.CutSuffix(name, ".key"); isKeyFile && missing {
 			public, err = makeKeyPair(name, stem+".pub")
 		} else if isKeyFile && err == nil {

@@ -111,3 +111,20 @@ func TestAValueThatKeepsItsQuotesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAVariableWithACommentOrAnUnseenSpaceIsRefused(t *testing.T) {
+	for _, key := range []string{"network", "state", "advertise", "seeds", "api"} {
+		for _, value := range []string{"a  # the main one", "a\t#b", "# none", "a\u00a0b", "a\u200b", "\ufeffa"} {
+			t.Run(key, func(t *testing.T) {
+				if _, err := loadFrom(t, "variable", key, value, ""); err == nil || !strings.Contains(err.Error(), variable(key)) {
+					t.Errorf("%+q: %v", value, err)
+				}
+			})
+		}
+	}
+	for _, value := range []string{"/srv/node#2", "/srv/my node", "/srv/\u0646\u0648\u062f\u200c\u0647\u0627"} {
+		if got, err := loadFrom(t, "variable", "state", value, ""); err != nil || got.settings.State != value {
+			t.Errorf("%+q: %v", value, err)
+		}
+	}
+}

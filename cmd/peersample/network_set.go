@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -84,6 +85,9 @@ func nameMap(values map[string]any, key string) error {
 	case netfile.NoMap:
 		values[key], values[key+"-sha256"] = nil, netfile.NoMap
 	default:
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("%s=%s: the map must be a plain file, since nodes look for it by that name", key, path)
+		}
 		m, err := asmap.Load(path)
 		if err != nil {
 			return err

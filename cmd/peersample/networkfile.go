@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"path/filepath"
 	"slices"
 
@@ -55,6 +56,9 @@ func (s *settings) networkFile(shipped layer) ([]byte, error) {
 		return nil, nil
 	}
 	f, err := netfile.Parse(shipped.text)
+	if err == nil && (f.Signed != nil || f.IsMerger()) && f.Network != s.Network {
+		return nil, fmt.Errorf("network is %+q, and the signed file is for %+q: leave the setting out, or give that network's own file", s.Network, f.Network)
+	}
 	if err == nil && s.agreesWith(f) {
 		if (f.Signed != nil || f.IsMerger()) && !s.IgnorePublishers {
 			s.MinPrefixes = f.Floor() // the node goes by this, so it is what "check" must print

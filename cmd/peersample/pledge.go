@@ -45,7 +45,7 @@ func signAll(text []byte, keyFiles ...string) (_ []byte, err error) {
 }
 
 func signWith(text []byte, keyFile string) ([]byte, error) {
-	secret, err := readText(keyFile)
+	secret, err := readKey(keyFile)
 	if err != nil {
 		return nil, fmt.Errorf("key %s: %w", keyFile, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -126,6 +127,9 @@ func (s *settings) readEnvironment(parser *pflag.FlagSet) error {
 	}
 	for _, k := range allSettings {
 		name := variable(k.key)
+		if err := checkVariable(name); err != nil {
+			return err
+		}
 		value := strings.TrimSpace(os.Getenv(name))
 		if value == "" {
 			continue
@@ -133,6 +137,18 @@ func (s *settings) readEnvironment(parser *pflag.FlagSet) error {
 		if err := parser.Set(k.flag(), value); err != nil {
 			return fmt.Errorf("%s=%q: must be %s", name, value, kinds[k.kind])
 		}
+	}
+	return nil
+}
+
+// strayText finds a comment, which an environment file leaves in the value before it, or a space that is not a plain one.
+var strayText = regexp.MustCompile(`(^|\s)#|[\x{a0}\x{2000}-\x{200b}\x{202f}\x{2060}\x{feff}]`)
+
+// checkVariable refuses a value with which the node would join another network, or make a new key in another folder.
+func checkVariable(name string) error {
+	value := strings.TrimSpace(os.Getenv(name))
+	if strayText.MatchString(value) {
+		return fmt.Errorf("%s=%+q: a comment or an unusual space has become part of the value; put a comment on a line of its own, or give the setting as a flag if it is meant", name, value)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -49,7 +50,7 @@ func saverOn(t *testing.T, d disk, inForce *atomic.Value) *Saver {
 	return sv
 }
 
-func TestAChangeIsInForceAndStaysOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
+func TestAChangeIsInForceAndOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T) {
 	for name, c := range map[string]struct {
 		disk     sluggishDisk
 		patience time.Duration
@@ -83,9 +84,6 @@ func TestAChangeIsInForceAndStaysOnTheDiskIfAndOnlyIfItIsConfirmed(t *testing.T)
 					t.Errorf("after %v: %v", time.Since(began), err)
 				}
 				for _, when := range []string{"at once", "once the disk is done"} {
-					if when == "at once" && errors.Is(err, ErrNotSaved) { // which says that the disk may have either
-						time.Sleep(time.Hour)
-					}
 					if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); saved != c.want || inForce.Load() != c.want {
 						t.Errorf("%s the disk has the %s file, and the node the %s", when, saved, inForce.Load())
 					}
@@ -119,11 +117,11 @@ func TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed(t *testing.T) {
 		sv := saverOn(t, sluggishDisk{syncs: 2 * ConfirmTime}, &inForce)
 		sv.worthy.Store(false)
 		err := sv.ConfirmMemory(t.Context(), func(m *Memory) { m.Usual.Reset() }, func() error { return nil })
-		time.Sleep(time.Minute)
-		sv.Save(t.Context())
-		time.Sleep(time.Minute)
-		if saved := must(sv.store.LoadMemory("")); !errors.Is(err, ErrNotSaved) || saved.Usual.Accepted {
-			t.Errorf("the disk has %+v, after the verdict %v", saved.Usual, err)
+		for range 10 {
+			if saved := must(sv.store.LoadMemory("")); !errors.Is(err, ErrNotSaved) || saved.Usual.Accepted {
+				t.Errorf("the disk has %+v, after the verdict %v", saved.Usual, err)
+			}
+			time.Sleep(ConfirmTime)
 		}
 		check(t, sv.Close())
 	})
@@ -148,5 +146,30 @@ func TestAHungDiskIsReportedAndHoldsUpNobody(t *testing.T) {
 			t.Errorf("with a write under way, another node got %v", err)
 		}
 		time.Sleep(2 * time.Hour)
+	})
+}
+
+// stallingDisk is quick until it is to replace a file of the state.
+type stallingDisk struct{ systemDisk }
+
+func (d stallingDisk) rename(from, to string) error {
+	if filepath.Ext(to) == "" {
+		time.Sleep(time.Minute)
+	}
+	return d.systemDisk.rename(from, to)
+}
+
+func TestTheVerdictWaitsForARenameThatCannotBeCalledOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var inForce atomic.Value
+		sv := saverOn(t, stallingDisk{}, &inForce)
+		err := sv.ConfirmFiles(t.Context(), func() (NetworkFiles, error) { return filesOf("new"), nil }, func() error { return nil })
+		for range 10 {
+			if saved := string(must(sv.store.LoadNetworkFiles()).Signed[0]); !errors.Is(err, ErrNotSaved) || saved != "old" {
+				t.Errorf("the disk has the %s file, after the verdict %v", saved, err)
+			}
+			time.Sleep(20 * time.Second)
+		}
+		check(t, sv.Close())
 	})
 }

@@ -46,29 +46,38 @@ func (s *Store) readKey(name string) ([32]byte, error) {
 // loadKey makes a new key only if neither file exists. A damaged file is moved
 // only while the other is good, so no failure can turn into that case.
 func (s *Store) loadKey() error {
+	mend, err := s.findKey()
+	if err != nil || mend == nil {
+		return err
+	}
+	return mend()
+}
+
+// findKey reads the key, and changes no file. Mend, unless it is nil, writes the copies that are lacking.
+func (s *Store) findKey() (mend func() error, _ error) {
 	first, firstErr := s.readKey(keyFile)
 	second, secondErr := s.readKey(keyCopyFile)
 	switch {
 	case errors.Is(firstErr, errFormat) || errors.Is(secondErr, errFormat):
-		return fmt.Errorf("the key was %w; run that version, or use another directory", errFormat)
+		return nil, fmt.Errorf("the key was %w; run that version, or use another directory", errFormat)
 	case errors.Is(firstErr, fs.ErrNotExist) && errors.Is(secondErr, fs.ErrNotExist):
-		return s.makeKey()
+		return s.makeKey, nil
 	case firstErr != nil && secondErr != nil && (!gone(firstErr) || !gone(secondErr)):
-		return fmt.Errorf("the key may be intact, but cannot be opened: %w; %w", firstErr, secondErr)
+		return nil, fmt.Errorf("the key may be intact, but cannot be opened: %w; %w", firstErr, secondErr)
 	case firstErr != nil && secondErr != nil:
-		return fmt.Errorf("%w (%s: %w; %s: %w); restore either file, or delete both to start with a new identity",
+		return nil, fmt.Errorf("%w (%s: %w; %s: %w); restore either file, or delete both to start with a new identity",
 			ErrKeyLost, keyFile, firstErr, keyCopyFile, secondErr)
 	case firstErr != nil:
 		s.key = second
-		return s.repairKey(keyFile, firstErr)
+		return func() error { return s.repairKey(keyFile, firstErr) }, nil
 	case secondErr != nil:
 		s.key = first
-		return s.repairKey(keyCopyFile, secondErr)
+		return func() error { return s.repairKey(keyCopyFile, secondErr) }, nil
 	case first != second:
-		return fmt.Errorf("%s and %s hold different keys; delete the one that is not this node's", keyFile, keyCopyFile)
+		return nil, fmt.Errorf("%s and %s hold different keys; delete the one that is not this node's", keyFile, keyCopyFile)
 	}
 	s.key = first
-	return nil
+	return nil, nil
 }
 
 // gone reports whether an error shows that a file holds no key. One that could not
@@ -88,6 +97,10 @@ func (s *Store) makeKey() error {
 // repairKey rewrites a copy that is bad or missing. If the disk is full the node
 // runs on the good one.
 func (s *Store) repairKey(name string, cause error) error {
+	if errors.Is(cause, errDangling) {
+		s.log.Warn("one copy of the key is out of reach; using the other", "cause", cause)
+		return nil
+	}
 	// The good copy may be one that a killed first start renamed but never synced.
 	if err := s.disk.syncDir(s.dir); err != nil {
 		return err

@@ -44,7 +44,7 @@ var errOtherNetwork = errors.New("it was saved for another network")
 // Memory is what a node knew of its network. It holds no secret.
 type Memory struct {
 	Network string
-	// SavedAt is by the wall clock, to the second.
+	// SavedAt is by the wall clock, to the second. A Saver writes when the node last served.
 	SavedAt time.Time
 	// Usual holds the sizes that the node has seen.
 	Usual reach.Usual

@@ -41,13 +41,16 @@ type Saver struct {
 	collect func(withMemory bool) State
 	// worthy is set once the node holds a memory of the whole network: it has served, or was given one.
 	worthy atomic.Bool
-	// edited is set once an operator's edit may be on the disk.
-	edited    atomic.Bool
+	// served is set once it has served in this run, and idle is for how long it has not since. Recalled is the date of the memory that it was given.
+	served    atomic.Bool
+	idle      atomic.Int64
+	recalled  time.Time
 	due       clock.Signal
 	lastError atomic.Pointer[string]
 
-	// timetable belongs to Watch, as does savedUsual, the usual size when a save was last due.
+	// timetable belongs to Watch, as do lastServed and savedUsual, the usual size when a save was last due.
 	timetable  Schedule
+	lastServed time.Duration
 	savedUsual float64
 
 	// store is nil without a state directory.
@@ -90,6 +93,7 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 	sv.twice = sv.store.holds(networkName, files) && sv.store.holds(networkCopyName, files)
 	memory, err := sv.store.LoadMemory(network)
 	sv.worthy.Store(len(memory.Hosts) > 0)
+	sv.recalled = memory.SavedAt
 	return memory, files, err
 }
 
@@ -97,7 +101,10 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 func (sv *Saver) Watch(now time.Duration, serving bool, usual float64) {
 	if serving {
 		sv.worthy.Store(true)
+		sv.served.Store(true)
+		sv.lastServed = now
 	}
+	sv.idle.Store(int64(now - sv.lastServed))
 	due := sv.timetable.Due(now, serving)
 	if due || usual > savedGrowth*sv.savedUsual {
 		sv.savedUsual = usual
@@ -148,11 +155,19 @@ func (sv *Saver) writeMemory() error {
 func (sv *Saver) memoryToSave() (m Memory, worth bool) {
 	// This waits for the node's step to end. The caller may have seen it serve before Watch has.
 	m = sv.collect(true).Memory
+	// A start trusts a fresh memory, and one that is only saved again is not. An operator's word lapses by the same date, so it renews that.
+	switch {
+	case m.Usual.Accepted:
+	case sv.served.Load():
+		m.SavedAt = m.SavedAt.Add(-time.Duration(sv.idle.Load()))
+	default:
+		m.SavedAt = sv.recalled
+	}
 	if sv.worthy.Load() {
 		return m, len(m.Hosts) > 0
 	}
 	m.Hosts = nil
-	return m, m.Usual.Accepted || sv.edited.Load()
+	return m, m.Usual.Accepted
 }
 
 func (sv *Saver) writeFiles() error {

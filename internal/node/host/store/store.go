@@ -53,11 +53,14 @@ func explain(dir string, err error) error {
 }
 
 // CheckReadable returns the error with which a start would refuse the files in dir. It changes nothing
-// there. It finds no fault if it can't read the key either, since whoever checks need not own the directory.
+// there. Another user's directory may be closed to whoever checks, and that is no fault.
 func CheckReadable(dir string) error {
 	s := &Store{dir: dir, disk: systemDisk{}}
-	if _, err := s.read(keyFile, maxKeyFile); errors.Is(err, os.ErrPermission) {
+	switch _, err := s.findKey(); {
+	case errors.Is(err, os.ErrPermission) && !isOwn(dir):
 		return nil
+	case err != nil:
+		return explain(dir, err)
 	}
 	_, _, err := s.readNetworkFiles()
 	_, memoryErr := s.read(memoryFile, maxMemoryFile)
@@ -146,7 +149,7 @@ func (systemDisk) remove(path string) error     { return os.Remove(path) }
 func (systemDisk) syncDir(path string) error    { return syncDir(path) }
 
 func (systemDisk) read(path string, limit int64) ([]byte, error) {
-	f, err := os.Open(path)
+	f, err := OpenFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -20,3 +20,9 @@ func syncDir(path string) error {
 	}
 	return errors.Join(err, dir.Close())
 }
+
+// isOwn reports whether this process's user owns a file.
+func isOwn(path string) bool {
+	var info syscall.Stat_t
+	return syscall.Stat(path, &info) == nil && int(info.Uid) == os.Geteuid()
+}

@@ -44,3 +44,41 @@ func TestTheCopyStandsInForAFileThatWasMovedAway(t *testing.T) {
 	}
 	check(t, sv.Close())
 }
+
+func TestALinkToAVolumeThatIsLateIsNeverTakenForAbsentNorReplaced(t *testing.T) {
+	names := []string{keyFile, keyCopyFile, networkName, memoryFile}
+	for linked := 1; linked < 1<<len(names); linked++ {
+		sv := saverOn(t, systemDisk{}, new(atomic.Value))
+		check(t, sv.Close())
+		dir, volume, late := sv.store.dir, filepath.Join(t.TempDir(), "volume"), t.TempDir()
+		for i, name := range names {
+			if linked>>i&1 == 1 {
+				check(t, os.Rename(filepath.Join(dir, name), filepath.Join(late, name)))
+				check(t, os.Symlink(filepath.Join(volume, name), filepath.Join(dir, name)))
+			}
+		}
+		start := func() error {
+			again, err := NewSaver(dir, sv.log, sv.collect)
+			if err != nil {
+				return err
+			}
+			defer again.Close()
+			memory, files, err := again.Recall("")
+			if again.Key != sv.Key || err == nil && (len(memory.Hosts) == 0 || len(files.Signed) == 0) {
+				t.Errorf("with the links %04b it has another key, or has lost a file", linked)
+			}
+			return err
+		}
+		checked := CheckReadable(dir)
+		if err, oneKey := start(), linked == 1 || linked == 2; (err == nil) != oneKey || (checked == nil) != oneKey {
+			t.Errorf("with the links %04b a start gives %v, and a check %v", linked, err, checked)
+		}
+		check(t, os.Rename(late, volume))
+		check(t, start())
+		for i, name := range names {
+			if _, err := os.Readlink(filepath.Join(dir, name)); linked>>i&1 == 1 && err != nil {
+				t.Errorf("with the links %04b: %v", linked, err)
+			}
+		}
+	}
+}

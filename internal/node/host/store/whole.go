@@ -79,3 +79,16 @@ func writeWhole(path string, data []byte, mode fs.FileMode) error {
 	}
 	return err
 }
+
+var errDangling = errors.New("it is a link to a file that is not there, as when a volume is not mounted yet")
+
+// OpenFile is os.Open, except that a link whose target is missing does not pass for a file that is absent.
+func OpenFile(path string) (*os.File, error) {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if info, _ := os.Lstat(path); info != nil && info.Mode()&fs.ModeSymlink != 0 {
+			err = &fs.PathError{Op: "open", Path: path, Err: errDangling}
+		}
+	}
+	return f, err
+}

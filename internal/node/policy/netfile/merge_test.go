@@ -271,3 +271,18 @@ func TestChoosingNoMapTakesBackNoFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestTheTextOfAMergerIsRefusedAtEveryCut(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	text := chainOf(t, first.Text, made(t, first.Next, map[string]any{"family": "ipv4"}, alice, bob).Text,
+		made(t, first.Next, map[string]any{"serial": 3, "votes": true}, alice, bob).Text).InForce().Text
+	for end := strings.Index(text, "\n"); end <= len(text); end++ {
+		f, err := Parse([]byte(text[:end]))
+		if err == nil {
+			err = f.CheckInstall(nil)
+		}
+		if (err == nil) != (end >= len(text)-1) {
+			t.Errorf("cut at %d of %d bytes: %v", end, len(text), err)
+		}
+	}
+}

@@ -62,6 +62,8 @@ func (f *File) IsMerger() bool { return f.merger }
 // mergerMark ends the kept line of such a text, with the serial of the newest of those files.
 const mergerMark = "merged"
 
+var mergerLine = regexp.MustCompile(`(?m)^# kept .* ` + mergerMark + `:`)
+
 // sets reports whether the file is itself the origin of a topic.
 func (f *File) sets(t topic) bool { return f.origins[t] == f.ownOrigin() }
 

@@ -117,12 +117,16 @@ func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
 
 // CheckInstall refuses a signed local file unless something shows that it is as it was signed: its checksum,
 // or the signature of a key which it names, or which one of the signed files that the node has kept names.
+// The text of a merger is not signed, but has a checksum too.
 func (f *File) CheckInstall(kept [][]byte) error {
 	if f.Signed != nil && f.IsDraft() {
 		return errDraft
 	}
 	if f.ambiguous != nil {
 		return f.ambiguous
+	}
+	if f.Signed == nil && !f.merger && mergerLine.MatchString(f.Text) {
+		return fmt.Errorf("%w, or has been edited: it does not fit the checksum in its line \"# kept\"; if it is whole, delete that line", ErrCutShort)
 	}
 	if f.Signed == nil || f.sealed || f.Signatures() > 0 {
 		return nil

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -113,5 +114,27 @@ func (u *Usual) adopt(w Word) {
 		case seen.Confirmed == 0:
 			seen.Confirmed = max(w.Confirmed-secondsPerDay, 0)
 		}
+	}
+}
+
+// carryOver settles the sizes at what they last counted for, if the word w begins another series of serials, as a new first file does.
+// Serials compare only within one series. An older file of the same one has an earlier date too, and settles nothing.
+func (u *Usual) carryOver(inForce, w Word, now int64) {
+	var last Word
+	for _, s := range append([]Seen{{Word: inForce}}, u.Sizes...) {
+		// A date that is yet to come is a thief's.
+		if s.Confirmed <= now+2*secondsPerDay && cmp.Or(cmp.Compare(s.Confirmed, last.Confirmed), cmp.Compare(s.Serial, last.Serial)) > 0 {
+			last = s.Word
+		}
+	}
+	if w.Confirmed < max(last.Confirmed, 1) || w == last || w.Serial >= last.Serial && w.Serial > 1 {
+		return
+	}
+	settled := Seen{u.under(last), Word{Serial: min(w.Serial, 1), Confirmed: w.Confirmed}}
+	if w.ShrunkAt == last.ShrunkAt {
+		settled.ShrunkAt = w.ShrunkAt
+	}
+	if u.Sizes = nil; settled.Prefixes > 0 {
+		u.Sizes = []Seen{settled}
 	}
 }

@@ -50,6 +50,7 @@ func NewSize(floors Floors, share float64, saved Usual, ago time.Duration) Size 
 // SetFloors replaces the floors. The next file undoes all that this one does.
 func (s *Size) SetFloors(f Floors) {
 	s.kept.adopt(f.word())
+	s.kept.carryOver(s.floors.word(), f.word(), s.wall.Unix())
 	if f.ShrunkAt != s.floors.ShrunkAt {
 		s.countAfresh()
 	}

@@ -128,7 +128,7 @@ func TestTheTimerConfirmsNothingThatPeersRefuse(t *testing.T) {
 func TestCheckTellsOfANewerFileInTheState(t *testing.T) {
 	t.Parallel()
 	d := found(t, 1)
-	d.shell("peersample network set --force --key timer.key min-prefixes=30; peersample check --network-file tessellate.signed --state "+d.nodes[0].ip).
+	d.shell("peersample network set --force --key alice.key --key bob.key min-prefixes=30; peersample check --network-file tessellate.signed --state "+d.nodes[0].ip).
 		expect(t, 0, "serial 2, with min-prefixes 30")
 }
 

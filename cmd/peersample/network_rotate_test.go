@@ -161,17 +161,17 @@ func TestAThiefsMoveIsTakenBackWithoutForce(t *testing.T) {
 	t.Parallel()
 	d := found(t, 11)
 	d.awaitServing()
-	key := "timer.key"
 	for i, c := range []struct{ thief, right string }{
 		{"family=ipv6 min-prefixes=5000", "family=ipv4"},
 		{"family=both", "family=ipv4"},
 		{"next-date=2020-01-01T00:00:00Z next-family=ipv6 next-min-prefixes=8", "family=ipv4"},
 		{"ipv4-prefix=32 min-prefixes=8", "ipv4-prefix=16"},
 	} {
-		d.shell("peersample network set --force --key "+key+" "+c.thief).expect(t, 0)
+		// Nodes of earlier releases take such a file from the timer's key, and still have it when they are upgraded.
+		d.shell("peersample network set --force --key alice.key --key bob.key "+c.thief).expect(t, 0)
 		rotate := "peersample network rotate --key alice.key --key bob.key --from tessellate.signed "
 		d.shell(rotate+c.right).expect(t, exitFailed, "at once") // no key is replaced, so none was stolen
-		key = fmt.Sprintf("timer%d.key", i)
+		key := fmt.Sprintf("timer%d.key", i)
 		d.shell(rotate+"--timer "+key).expect(t, exitFailed, "give the right one")
 		d.shell(rotate+"--timer "+key+" "+c.right).expect(t, 0, "is in force")
 	}

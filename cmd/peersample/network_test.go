@@ -62,7 +62,8 @@ func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	d := found(t, 12)
 	d.awaitServing()
 	d.shell("floor=8\n"+runbook(t, "network show draft")).expect(t, 0, "not published", "Serial 2 is in force")
-	d.shell("peersample network set --key timer.key min-prefixes=160").expect(t, exitFailed, "would halt")
+	d.shell("peersample network set --key alice.key --key bob.key min-prefixes=160").expect(t, exitFailed, "would halt")
+	d.shell("peersample network set --force --key timer.key min-prefixes=160").expect(t, exitFailed, "faster than a step a day")
 	d.shell("peersample network set --key alice.key serial=100 > old").expect(t, 0)
 
 	d.shell(runbook(t, "--remove carol.pub")).expect(t, 0, "Serial 3 is in force")
@@ -70,8 +71,9 @@ func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	d.shell("peersample network set --key carol.key").expect(t, exitFailed, "signed by 0")
 	d.shell("peersample network set --key dave.key --key bob.key").expect(t, 0, "Serial 4 is in force")
 
-	// A thief of the timer's key uses up the serials, and adds a setting that the publishers must not go on to ship.
-	d.shell("peersample network set --force --key timer.key serial=4294967295 shrunk-at=4294967295 votes=true").expect(t, 0)
+	// A thief of the timer's key uses up the serials, and the cure also takes back what earlier releases let him set.
+	d.shell("peersample network set --force --key dave.key --key bob.key serial=4294967294 shrunk-at=4294967294 votes=true").expect(t, 0)
+	d.shell("peersample network set --force --key timer.key").expect(t, 0)
 	d.awaitSerial(1<<32-1, d.nodes...)
 	d.shell("peersample network rotate --key timer.key --add thief.key > theft; peersample publish --force theft").expect(t, exitFailed, "signed by 0")
 	d.shell("peersample network set --key alice.key --key bob.key").expect(t, exitFailed, "network rotate")

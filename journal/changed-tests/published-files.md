@@ -6,3 +6,5 @@
 | `TestNoValueInAMergerPreventsAChangeOfKeys` | The publishers sign the odd name, where the timer did. | A timer can't name a map any more. The values and the checks are the same. |
 | `race` | The node's clock stands at the announced date. | A timer's file that turns an announcement counts only from then on. |
 | `TestARunningNetworkGetsItsFirstMapAndThenANewerOne` | The words of the advice. | It now sends volunteers to the publishers. |
+| `TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood`, `TestAThiefsMoveIsTakenBackWithoutForce` and `TestCheckTellsOfANewerFileInTheState` | The publishers' keys sign the bad or newer file, where the timer's did. The first also checks that the timer's is refused. | The node no longer takes those from a timer. The cures and their checks are the same. |
+| `TestAChangeIsInForceAndOnTheDiskIfAndOnlyIfItIsConfirmed` and `TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed` | Stricter: the disk must be as it was at once. | [The undoing is back](../bugs/closed/failed-publish-returns.md). |

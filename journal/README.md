@@ -156,6 +156,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [growth-at-once.md](growth-at-once.md) | The advice is always four fifths of the count; lists of hosts and of new holders |
 | [gossip-fetches.md](gossip-fetches.md) | Gossip without a backlog, beside plain gossipsub |
 | [other-stacks.md](other-stacks.md) | A helper that follows neighbours, a gate for callers, and go-ethereum under attack |
+| [geth-own-connections.md](geth-own-connections.md) | Why the go-ethereum adapter dials by itself |
 | [typescript-client.md](typescript-client.md) | A TypeScript client, and what the API still leaves to a client |
 
 ## The lab and the checks

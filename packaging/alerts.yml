@@ -23,7 +23,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} reaches {{ $value | humanizePercentage }} of its usual prefixes, so attackers hold a larger share."
       - alert: PeersampleUnseen
-        expr: peersample_unseen_seconds > 120 and peersample_offered == 1
+        expr: peersample_unseen_seconds > 120 and peersample_offered == 1 unless peersample_standby == 1
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -13,6 +13,9 @@ tests:
       - {series: 'peersample_reach_ratio{instance="short"}', values: 0.95x29 0.85 0.95x28 0.85x30}
       - {series: 'peersample_unseen_seconds{instance="unseen"}', values: 5x29 130 5x28 130+60x30}
       - {series: 'peersample_offered{instance="unseen"}', values: 1x90}
+      - {series: 'peersample_unseen_seconds{instance="standby"}', values: 0+60x90}
+      - {series: 'peersample_offered{instance="standby"}', values: 1x90}
+      - {series: 'peersample_standby{instance="standby"}', values: 1x90}
       - {series: 'peersample_unseen_seconds{instance="seed"}', values: 0+60x90}
       - {series: 'peersample_offered{instance="seed"}', values: 0x90}
       - {series: 'peersample_duplicate_key_total{instance="copy"}', values: 0x59 1x30}

@@ -18,8 +18,6 @@ type Socket struct {
 	local   netip.AddrPort
 	inet6   bool
 	maxSize int
-	// fragments is set once an IPv4 path has been too narrow for a packet.
-	fragments bool
 
 	in, out batch
 	payload []byte // maxSize bytes for each message of in
@@ -56,9 +54,7 @@ func (s *Socket) open() (err error) {
 	if err != nil {
 		return err
 	}
-	// The kernel picks no ID for a packet that it may not fragment, which is a tenth of the cost of sending one.
-	whole := option{unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO}
-	if err := s.bind(s.fd, whole, option{unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes}, option{unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes}); err != nil {
+	if err := s.bind(s.fd, option{unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes}, option{unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes}); err != nil {
 		return err
 	}
 	s.gauges = []gauge{{fd: s.fd}}
@@ -173,14 +169,9 @@ func (s *Socket) WriteBatch(packets []Packet) (sent int, err error) {
 			}
 		}
 		for rest := s.out.headers[:n]; len(rest) > 0; {
-			took, errno := call(unix.SYS_SENDMMSG, s.fd, rest)
-			switch {
-			case errno == 0:
+			if took, errno := call(unix.SYS_SENDMMSG, s.fd, rest); errno == 0 {
 				sent, rest = sent+took, rest[took:]
-			case errno == unix.EMSGSIZE && !s.fragments:
-				s.fragments = true
-				_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_WANT) // or the next try fails
-			default:
+			} else {
 				err, rest = errno, rest[1:]
 			}
 		}

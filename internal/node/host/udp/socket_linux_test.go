@@ -73,3 +73,29 @@ func TestANarrowPathGetsFragments(t *testing.T) {
 		read(t, s, len(packets))
 	}
 }
+
+// Linux locks a route whose path is narrower than it will believe, and leaves it to the routers to cut packets.
+func TestRoutersMayCutPacketsOnALockedRoute(t *testing.T) {
+	runtime.LockOSThread()
+	if err := unix.Unshare(unix.CLONE_NEWNET); err != nil {
+		t.Skip("needs a network namespace:", err)
+	}
+	if out, err := exec.Command("sh", "-c", "ip link set lo up && ip route add local 127.9.0.0/16 dev lo table local mtu lock 1280").CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	tap, err := unix.Socket(unix.AF_INET, unix.SOCK_RAW, unix.IPPROTO_UDP)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(tap)
+	for _, addr := range []string{"127.0.0.1:0", "0.0.0.0:0"} {
+		if _, err := listen(t, addr).WriteBatch([]Packet{{Remote: netip.MustParseAddrPort("127.9.0.1:9"), Data: make([]byte, 1200)}}); err != nil {
+			t.Fatal(err)
+		}
+		const flagsAt, dontFragment = 6, 0x40
+		header := make([]byte, 20)
+		if _, _, err := unix.Recvfrom(tap, header, unix.MSG_DONTWAIT); err != nil || header[flagsAt]&dontFragment != 0 {
+			t.Errorf("from %s came the header %x, %v", addr, header, err)
+		}
+	}
+}

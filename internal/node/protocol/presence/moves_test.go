@@ -47,3 +47,50 @@ func TestAKnockGoesOnlyToTheCallersOwnAddress(t *testing.T) {
 		t.Errorf("it knocks at %v", l.knocks)
 	}
 }
+
+// Every peer still has a flow through the router, so only the knocks stay away.
+func TestAForwardThatIsLostBecomesUnconfirmed(t *testing.T) {
+	for name, propose := range forwardings {
+		for _, peers := range []int{14, 300} {
+			for _, scattering := range []bool{false, true} {
+				l := newLine(t, peers, none)
+				l.outside, l.forwarded, l.scattering = withPort(home, 41_000), home, scattering
+				propose(l)
+				l.run(promised)
+				l.wantSampled(l.forwarded)
+				l.forwarded, l.lingering = none, l.forwarded
+				l.run(promised)
+				for range 30 {
+					l.run(10 * time.Second)
+					if at, outcome := l.Outcome(); outcome != Unconfirmed {
+						t.Fatalf("%s, among %d, scattering %v: %v is %v", name, peers, scattering, at, outcome)
+					}
+				}
+			}
+		}
+	}
+}
+
+// Peers leave a node on standby out of a full prefix, and so never challenge it.
+func TestAnOpenPortIsNotBlamedForTheSilenceOfStandby(t *testing.T) {
+	for name, propose := range forwardings {
+		for _, peers := range sizes {
+			l := newLine(t, peers, none)
+			l.outside, l.forwarded, l.drawnFrom = withPort(home, 41_000), home, never
+			propose(l)
+			l.SetStandby(true, 0)
+			for range 30 {
+				l.run(10 * time.Second)
+				if at, outcome := l.Outcome(); outcome == Unconfirmed {
+					t.Fatalf("%s, among %d: %v is %v", name, peers, at, outcome)
+				}
+			}
+			l.forwarded = none
+			l.SetStandby(false, 0)
+			l.run(promised)
+			if at, outcome := l.Outcome(); outcome != Unconfirmed {
+				t.Errorf("%s, among %d, once it is closed: %v is %v", name, peers, at, outcome)
+			}
+		}
+	}
+}

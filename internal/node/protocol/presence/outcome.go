@@ -56,14 +56,21 @@ func (p *Presence) Unreached() bool {
 // outcomeIn is for a family's candidate.
 func (p *Presence) outcomeIn(family int) (prefix.Host, Outcome) {
 	candidate := p.candidateIn(family)
+	now := p.x.Now()
 	switch {
 	case !p.leavesElsewhere(family):
 		return candidate, p.outcomeAt(candidate)
-	case !p.stands(p.visited[family].of(candidate)), candidate == p.tested() && !p.visits.passed:
+	case candidate == p.tested() && !p.visits.passed:
 	case p.isInDoubt(candidate):
-		return p.advertised[family], Pending
-	default:
+		// Knocks are asked for once the visits have passed.
+		if now < p.visits.turned+probationTime {
+			return p.advertised[family], Pending
+		}
+	case p.stands(p.visited[family].of(candidate)):
 		return candidate, Confirmed
+	case !candidate.IsZero() && now < p.stoodBy+probationTime:
+		// It has asked for the lack of challenges.
+		return p.advertised[family], Pending
 	}
 	// Neither a router's word nor a guessed port is shown as the node's address.
 	return p.advertised[family], p.outcomeOfSilence()

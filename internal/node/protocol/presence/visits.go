@@ -24,6 +24,8 @@ const (
 type visits struct {
 	lead   int
 	passed bool
+	// turned is when passed last changed.
+	turned time.Duration
 	// awaited is the peer that was asked at askedAt, until it has come or is given up.
 	awaited exchange.Contact
 	askedAt time.Duration
@@ -144,6 +146,9 @@ func (p *Presence) scoreVisit(points int) {
 	v.awaited, v.lead = exchange.Contact{}, min(max(v.lead+points, 0), sureLead)
 	was := v.passed
 	v.passed = v.lead == sureLead || was && v.lead > 0
+	if v.passed != was {
+		v.turned = p.x.Now()
+	}
 	if v.passed != was && !p.guess().IsZero() {
 		// The pings that it has asked for so far may go to the other port.
 		p.expectUntil = p.x.Now()

@@ -159,7 +159,7 @@ func (n *Node) deal(user *driver.User, buffer []Peer, request Request, ahead tim
 	// The wall clock is read first, so that a pause can only shorten an expiry.
 	wall := n.config.WallClock()
 	var round Round
-	err := n.driver.Deal(request.by(user), ahead, func(dealt core.Round, now core.Instant) {
+	err := n.driver.Deal(request.by(user), func(dealt core.Round, now core.Instant) {
 		for i, p := range dealt.Peers[:dealt.Distinct] {
 			peers[i] = n.describe(p, wall, now, ahead)
 		}

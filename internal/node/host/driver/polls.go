@@ -91,7 +91,7 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 			return err
 		}
 		d.core.Reseed(d.Entropy)
-		d.core.EndDoubtfulSeats(now, request.Timeout)
+		round.Needed = request.Timeout + fresh.Grace + fresh.Margin
 		dealt, err := d.deal(now, round)
 		if err != nil {
 			return err

@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
-// Deal passes a round to use, which must be quick and keep no pointer into it. The round is due in so long at most.
-func (d *Driver) Deal(request Request, ahead time.Duration, use func(round core.Round, now core.Instant)) error {
+// Deal passes a round to use, which must be quick and keep no pointer into it.
+func (d *Driver) Deal(request Request, use func(round core.Round, now core.Instant)) error {
 	now := d.lock()
 	defer d.mu.Unlock()
 	if d.closed {
@@ -18,7 +17,6 @@ func (d *Driver) Deal(request Request, ahead time.Duration, use func(round core.
 	}
 	d.aligner.noteRound(now)
 	d.miss(request.User, request.Missed)
-	d.core.EndDoubtfulSeats(now, ahead)
 	round, err := d.deal(now, request)
 	if err != nil {
 		return err

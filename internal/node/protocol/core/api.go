@@ -37,6 +37,8 @@ const (
 	Validity = 30 * time.Second
 	// MaxAhead is how long before its use a round may be dealt.
 	MaxAhead = 3 * time.Second
+	// Lasts is how long the peers of a round stay valid, unless its Request needs less. It is MaxAhead and time for a late reader.
+	Lasts = Validity - MaxAge
 
 	// DefaultDraws and the bounds of Config.DrawsPerSecond.
 	DefaultDraws = 20
@@ -121,6 +123,8 @@ type Request struct {
 	MinDistinct int
 	// Pace is the samples a second that the caller says it takes. Zero stands for four rounds of 20, which always do.
 	Pace int
+	// Needed is how long the peers must stay valid. Zero stands for Lasts, which is the most.
+	Needed time.Duration
 	// Client is the stated user, whose rounds are independent of each other whatever others ask.
 	// A caller without one gets only seats that nobody has been dealt, which takes more draws.
 	Client *Client

@@ -182,6 +182,7 @@ func (c *Core) appeared(host prefix.Host) {
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
+	c.expire(now, req.Needed)
 	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
 	partial := req.AllowPartial && !c.Doubting() && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {

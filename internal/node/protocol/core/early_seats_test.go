@@ -40,7 +40,6 @@ func TestNoSeatOfARealViewComesAgainEarlyUnsaid(t *testing.T) {
 					if random.IntN(20) == 0 {
 						count = []int{1, 5, 40, 100}[random.IntN(4)]
 					}
-					s.victim.EndDoubtfulSeats(s.now, 0)
 					round, err := s.victim.Sample(s.now, Request{Count: count, Client: client}, nil)
 					if err != nil {
 						continue

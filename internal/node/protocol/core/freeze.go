@@ -1,9 +1,8 @@
 package core
 
 import (
+	"cmp"
 	"time"
-
-	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 )
 
 // checkStep is the step while witnesses are asked, since clients may be waiting for them.
@@ -16,15 +15,12 @@ func (c *Core) DateStepped(now Instant, gain time.Duration) { c.freeze.Stepped(n
 // Doubting reports whether the node still waits for that.
 func (c *Core) Doubting() bool { return c.freeze.Doubting() }
 
-// Uncounted returns how much older than it seems a proof from an instant may be, by the shorter steps.
+// Uncounted returns how much older than it seems a proof from an instant may be.
 func (c *Core) Uncounted(since Instant) time.Duration { return c.freeze.Uncounted(since) }
 
-// EndDoubtfulSeats comes before a round that is due in so long. It ends the seats that those steps may have made too old for it.
-// Up to freeze.Unseen comes off what a seat leaves for looking ahead.
-func (c *Core) EndDoubtfulSeats(now Instant, ahead time.Duration) {
-	if lack := c.Uncounted(now-MaxAge) - min(MaxAhead-ahead, freeze.Unseen); lack > 0 {
-		c.view.EndSeats(now + lack)
-	}
+// expire comes before every round, whose peers are needed for so long. It alone decides which are too old for that.
+func (c *Core) expire(now Instant, needed time.Duration) {
+	c.view.Expire(now, c.freeze.Oldest(now, Validity-min(cmp.Or(needed, Lasts), Lasts)))
 }
 
 // voidProofs has the node prove the network and each peer again.

@@ -290,7 +290,7 @@ func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
 		if s.advanced == s.now {
 			s.advanced -= Step * time.Duration(s.random.IntN(2))
 		}
-		if _, err := s.victim.Sample(s.now, Request{Count: 20, Client: &s.victim.client}, nil); err != nil {
+		if _, err := s.victim.Sample(s.now, Request{Count: 20, Client: &s.victim.client, Needed: time.Second}, nil); err != nil {
 			t.Fatal(err)
 		}
 		for peer := range s.victim.view.Holders() {

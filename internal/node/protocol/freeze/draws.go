@@ -17,6 +17,8 @@ const (
 	latestPeriods = int64(1750 * time.Millisecond / period)
 	// Attackers in 14% of the draws are half of mostWitnesses once in 33,000 checks, and in 10% once in a million.
 	mostWitnesses = 24
+	// The margin moves by tripSteps, so that on most links it stays put.
+	tripStep = 500 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -103,6 +105,30 @@ func (d *draws) latest(now time.Duration, lead int32) (all, ahead int) {
 		}
 	}
 	return all, ahead
+}
+
+// trip returns how long most answers took, to the nearest tripStep: the oldest or the latest, whichever is longer.
+// It goes by whole seconds' draws, so that neither attackers nor a stall can move it.
+func (d *draws) trip(now time.Duration) time.Duration {
+	const span = int64(slowestAnswer / period)
+	present := int64(now / period)
+	return max(d.medianTrip(present-keptPeriods+1, span), d.medianTrip(present-span+1, span))
+}
+
+func (d *draws) medianTrip(first, periods int64) (trip time.Duration) {
+	var counts [slowestAnswer/tripStep + 1]int
+	all := 0
+	for number := first; number < first+periods; number++ {
+		for _, kept := range d.at(number).kept {
+			took := time.Duration(kept.lead-kept.least) * tick
+			counts[min(int((took+tripStep/2-1)/tripStep), len(counts)-1)]++
+			all++
+		}
+	}
+	for i, below := 0, counts[0]; all >= mostWitnesses && 2*below < all; below += counts[i] {
+		i, trip = i+1, trip+tripStep
+	}
+	return trip
 }
 
 // witnesses appends the oldest to an empty list.

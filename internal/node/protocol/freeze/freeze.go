@@ -4,9 +4,10 @@
 // the node would return peers that are long gone. Peers' clocks have run on, and each Answer states one.
 //
 //	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
-//	clock with what that same peer stated then. Unless most are in step with the node, all its proofs are void.
+//	clock with what that same peer stated then. What most of them have gained on the node is added
+//	to the ages of its proofs (ages.go). If that is over 2.75 s, they are all void.
 //
-// So no date has to be right. A check begins when the date has been set forward (steps.go), or when
+// So no date has to be right. A check begins when the date has been set forward, or when
 // over a third of the latest draws state clocks that are ahead of the witnesses' median.
 //
 // An attacker wants to stop a node by stating a clock that leaps. That begins a check at most, and the node serves
@@ -14,6 +15,7 @@
 package freeze
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,13 +24,18 @@ import (
 )
 
 const (
-	// slack is how far a clock may gain on the node's and be in step. A peer may read a challenge 750 ms late.
-	slack = int32(1500 * time.Millisecond * wire.ClockTicks / time.Second)
+	tick = time.Second / wire.ClockTicks
+	// slack is how far a clock may seem to gain on the node's and be in step. A peer may read a challenge 750 ms late.
+	slack = int32(1500 * time.Millisecond / tick)
+	// A sure gain of up to drift is left to the margin. One of over mostBehind is more than chrony slews a clock by in a proof's life.
+	drift, mostBehind = int32(500 * time.Millisecond / tick), int32(2750 * time.Millisecond / tick)
 
 	// The median of under leastWitnesses is too often an attacker's to go by, and under leastAhead draws may be a few wrong dates.
 	leastWitnesses, leastAhead = 12, 6
 	// Where dates are scattered, many draws are always ahead. They begin a check only restTime after the last.
 	restTime = 2 * time.Second
+	// While lost time is added to ages, it is measured again after recheckTime.
+	recheckTime = 10 * time.Second
 	// No draw waits for its answer for longer than slowestAnswer.
 	slowestAnswer = 7 * time.Second
 )
@@ -42,6 +49,9 @@ type Watch struct {
 	median   int32
 	known    bool
 	medianAt time.Duration
+	// trip is how long most answers take, and behind how many ticks the node has surely lost since its witnesses were drawn.
+	trip   time.Duration
+	behind int32
 	// check is the one in progress, if any. Draws can begin none before rested.
 	check  *check
 	rested time.Duration
@@ -55,8 +65,10 @@ type Watch struct {
 type check struct {
 	// doubted is set if the node waits for it.
 	doubted bool
-	// Of all the witnesses, so many have yet to answer, are surely in step, are not surely ahead, and have stayed silent.
-	all, open, inStep, notAhead, silent int
+	// Of all the witnesses, so many have yet to answer, are surely in step, and have stayed silent.
+	all, open, inStep, silent int
+	// gains has the ticks that each of the others has surely gained on the node, in rising order.
+	gains []int32
 }
 
 // New returns a watch that calls frozen when the node's proofs are void.
@@ -83,10 +95,10 @@ func (w *Watch) Advance(filled bool) {
 		w.filled, w.draws, w.known = true, newDraws(now), false
 	}
 	if now >= w.medianAt+time.Second || !w.known {
-		w.medianAt = now
+		w.medianAt, w.trip = now, w.draws.trip(now)
 		w.findMedian()
 	}
-	if w.check == nil && (w.suspect || w.known && now >= w.rested && w.manyAhead(now)) {
+	if w.check == nil && (w.suspect || w.known && now >= w.rested && w.manyAhead(now) || w.behind > 0 && now >= w.rested+recheckTime) {
 		w.begin()
 	}
 }
@@ -94,7 +106,7 @@ func (w *Watch) Advance(filled bool) {
 // manyAhead looks at the latest draws, and at those before them too: on a slow link the latest have no answers yet.
 func (w *Watch) manyAhead(now time.Duration) bool {
 	for ago := time.Duration(0); ago < slowestAnswer; ago += time.Duration(latestPeriods) * period {
-		if all, ahead := w.draws.latest(now-ago, w.median+slack); ahead >= leastAhead && ahead > all/3 {
+		if all, ahead := w.draws.latest(now-ago, w.median+w.behind+drift); ahead >= leastAhead && ahead > all/3 {
 			return true
 		}
 	}
@@ -141,36 +153,60 @@ func (w *Watch) begin() {
 
 // count takes a witness's answer, or nil. One that is slow or states no clock is neither surely in step nor surely ahead.
 func (w *Watch) count(c *check, kept witness, r *exchange.Reply) {
-	c.open--
-	switch {
-	case r == nil:
+	if c.open--; r == nil {
 		c.silent++
-	case !kept.stated || r.Facts.Clock == 0:
-		c.notAhead++
-	case w.lead(r, r.Peer.Challenged)-kept.lead <= slack:
-		c.inStep, c.notAhead = c.inStep+1, c.notAhead+1
-	case w.lead(r, r.Peer.Challenged+r.Took)-kept.lead <= slack:
-		c.notAhead++
+		return
+	}
+	var gain int32
+	if kept.stated && r.Facts.Clock != 0 {
+		gain = w.lead(r, r.Peer.Challenged+r.Took) - kept.lead
+		if w.lead(r, r.Peer.Challenged)-kept.lead <= w.behind+slack {
+			c.inStep++
+		}
+	}
+	place, _ := slices.BinarySearch(c.gains, gain)
+	c.gains = slices.Insert(c.gains, place, gain)
+}
+
+// gain returns the voters' median, if so many of those who have yet to answer turn out to be the lowest. Up to half
+// of the witnesses may abstain by silence, and any more count as the furthest ahead.
+func (c *check) gain(low int) int32 {
+	switch middle := (c.all-min(c.silent, c.all/2))/2 - low; {
+	case middle < 0:
+		return math.MinInt32
+	case middle >= len(c.gains):
+		return math.MaxInt32
+	default:
+		return c.gains[middle]
 	}
 }
 
 // judge ends the check once its outcome is sure. After a long step most witnesses must show that no time was lost. Otherwise
-// they need only not show the opposite, and up to half may abstain by silence. So no slow link, old release or sudden loss stops the node.
+// they need only not show the opposite. So no slow link, old release or sudden loss stops the node.
 func (w *Watch) judge() {
 	c := w.check
-	voters, clearing := c.all, c.inStep
-	if !c.doubted {
-		voters, clearing = c.all-min(c.silent, c.all/2), c.notAhead
-	}
-	if cleared := clearing > voters/2; cleared || clearing+c.open <= voters/2 {
-		w.end(!cleared)
+	switch least, most := c.gain(c.open), c.gain(0); {
+	case c.doubted:
+		if cleared := c.inStep > c.all/2; cleared || c.inStep+c.open <= c.all/2 {
+			w.end(!cleared)
+		}
+	case least > mostBehind:
+		w.end(true)
+	case most <= drift:
+		w.behind = 0
+		w.end(false)
+	case most-drift <= least:
+		w.behind = most
+		w.end(false)
+	case least > drift:
+		w.behind = max(w.behind, least) // the last answers may take seconds
 	}
 }
 
 func (w *Watch) end(frozen bool) {
 	w.check, w.rested = nil, w.x.Now()+restTime
 	if frozen {
-		w.draws, w.known, w.steps = newDraws(w.x.Now()), false, nil
+		w.draws, w.known, w.steps, w.behind = newDraws(w.x.Now()), false, nil, 0
 		w.frozen()
 	}
 }

@@ -163,9 +163,9 @@ func (v *View) awaitContest(i int) {
 	s := v.slots[i]
 	v.alarms[i] = s.ends - notice
 	// A short seat keeps its first part whole, or the first contest would have no time to find entrants.
-	part := (v.tenureOf(i) - tenure/(contests+1)) / contests
+	part := (v.tenureOf(i) - v.cut.length - tenure/(contests+1)) / contests
 	for ; int(s.held) < contests; s.held++ {
-		at := s.ends - part*time.Duration(contests-s.held) - guestNotice + partLag
+		at := s.ends - v.cut.length - part*time.Duration(contests-s.held) - guestNotice + partLag
 		if v.isScarce() {
 			at -= partLag + contestLead + partLeads[s.held]
 		}

@@ -129,6 +129,7 @@ func (v *View) isFree(i int) bool { return v.until[i] == vacant && v.slots[i].se
 
 func (v *View) addSlot(s *slot) {
 	v.slots, v.alarms, v.until, v.numbers = append(v.slots, s), append(v.alarms, never), append(v.until, vacant), append(v.numbers, 0)
+	v.since = append(v.since, never)
 }
 
 // dropFreeSlots shrinks the view after its demand. Draws take the first free slot, so the last ones fall free.
@@ -139,6 +140,7 @@ func (v *View) dropFreeSlots() {
 	}
 	clear(v.slots[n:])
 	v.slots, v.alarms, v.until, v.numbers = shorten(v.slots, n), shorten(v.alarms, n), shorten(v.until, n), shorten(v.numbers, n)
+	v.since = shorten(v.since, n)
 }
 
 // shorten returns the first n of a list, and gives back its memory if much of that is unused.

@@ -24,6 +24,11 @@ func (v *View) reserve(r *exchange.Reply, from, until time.Duration) {
 	}
 }
 
+// dropSpares drops those of a span, in which attackers may have been all that answered.
+func (v *View) dropSpares(from, to time.Duration) {
+	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return from <= s.Peer.Challenged && s.Peer.Challenged < to })
+}
+
 func (s *spare) sits(now time.Duration) bool { return s.from <= now && now < s.Peer.Until }
 
 // addSpares adds random spares, as far as a round is short of need. They have no rests.

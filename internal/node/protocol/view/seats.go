@@ -99,18 +99,12 @@ func (v *View) put(i int, r *exchange.Reply) {
 		v.numbers[i] = v.lastNumber
 		v.held.add(uint16(i))
 		v.link(uint16(i))
+		v.since[i] = v.agedFrom(i)
 	}
+	v.since[i] = min(v.since[i], r.Peer.Challenged)
+	v.oldest = min(v.oldest, v.since[i])
 	v.until[i] = s.holder.Until
 	v.noteChange(i, s.holder.Until)
-}
-
-// EndSeats ends now those that would end by a time.
-func (v *View) EndSeats(by time.Duration) {
-	for i, until := range v.until {
-		if until <= by {
-			v.endSeat(i)
-		}
-	}
 }
 
 // endSeat ends a slot's seat, if it has one.
@@ -123,7 +117,7 @@ func (v *View) endSeat(i int) {
 	for _, u := range v.users {
 		u.forget(uint16(i))
 	}
-	v.until[i] = vacant
+	v.until[i], v.since[i] = vacant, never
 }
 
 // link enters a slot in the list of its prefix's seats.

@@ -197,6 +197,7 @@ func (v *View) Begin(proofFrom time.Duration) {
 		v.vacate(i, now)
 	}
 	v.extra.rate, v.extra.owed = 0, 0
+	v.dropSpares(v.gate.KeptBefore(), proofFrom)
 	spare := v.sparePart(proofFrom)
 	var kept, empty []int
 	for k := range n {

@@ -62,6 +62,10 @@ type View struct {
 	alarms, until []time.Duration
 	numbers       []uint32
 	lastNumber    uint32
+	// since has when each seat's age began, and oldest is no later than any of those.
+	since  []time.Duration
+	oldest time.Duration
+	cut    cut
 	// changes has a time for each row of slots, before which none of its seats begins or ends.
 	changes []time.Duration
 	// held are the slots that have a seat, and pile is scratch space for some of them.

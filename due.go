@@ -26,7 +26,7 @@ const leastLate = DefaultInterval
 // goroutine, and must neither wait for the network nor change the round.
 //
 // A refusal or an error is yielded at once, and drops every round still held. A
-// round is also dropped if one of its peers has expired, or if the reader comes so late that the next is due, and 250 ms
+// round is also dropped if one of its peers has under 250 ms left, or if the reader comes so late that the next is due, and 250 ms
 // at least. Those that a step of the date expires are drawn again, and shown to early again.
 // The source is told how many rounds can be held, and of each that is dropped,
 // also as the loop ends. So the rounds that a slow reader does get are independent too.
@@ -119,12 +119,15 @@ streams:
 func (h *held) dropExpired(may bool) (first Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if may && len(h.rounds) > 0 && h.rounds[0].Expired(time.Now()) {
+	if may && len(h.rounds) > 0 && h.expiring(time.Now()) {
 		first = h.rounds[0]
 		h.dropWhile(func() bool { return true })
 	}
 	return first
 }
+
+// expiring reports whether the oldest round has too little left to be handed over.
+func (h *held) expiring(now time.Time) bool { return h.rounds[0].Expired(now.Add(fresh.Margin)) }
 
 func (h *held) add(event Event) {
 	h.change(func() {
@@ -157,7 +160,8 @@ func (h *held) missed(now time.Time) bool {
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(then) || !then.Before(oldest.DueAt.Add(h.interval))
-	return overtaken || len(oldest.Peers) == 0
+	// A round that expires while its reader is late says nothing of the others.
+	return overtaken || len(oldest.Peers) == 0 || !h.busySince.IsZero() && h.expiring(now)
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -181,6 +185,7 @@ func (h *held) restWhileHung(ctx context.Context) {
 func (h *held) comeBack() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.dropMissed(time.Now())
 	if h.busySince = (time.Time{}); h.back != nil {
 		h.dropWhile(func() bool { return time.Since(h.restingSince) >= h.interval })
 		close(h.back)
@@ -234,7 +239,7 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	if h.rounds[0].Expired(now) {
+	if h.expiring(now) {
 		return Event{}, MinInterval, nil // until it is drawn again, or overtaken
 	}
 	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now

@@ -117,7 +117,7 @@ func (n *Node) followNeighbours(ctx context.Context, request NeighboursRequest, 
 	return err
 }
 
-// neighbourhood reads as many slots as the buffer is long, and when the oldest proof among them was asked for.
+// neighbourhood reads as many slots as the buffer is long, and from when the oldest of them counts its age.
 func (n *Node) neighbourhood(buffer []core.Peer) (hood Neighbourhood, oldest core.Instant, err error) {
 	wall := n.config.WallClock()
 	n.driver.Do(func(c *core.Core, now core.Instant) {
@@ -133,8 +133,8 @@ func (n *Node) neighbourhood(buffer []core.Peer) (hood Neighbourhood, oldest cor
 		for i := range holders {
 			hood.Peers[i] = n.describe(&holders[i], wall, now, 0)
 			hood.Peers[i].KeepUntil = time.Time{}
-			if i == 0 || holders[i].Challenged < oldest {
-				oldest = holders[i].Challenged
+			if since := now - hood.Peers[i].Age; i == 0 || since < oldest {
+				oldest = since
 			}
 		}
 	})

@@ -17,9 +17,10 @@ type Peer struct {
 	Addr netip.AddrPort
 	// Prefix is the group of addresses that the peer was drawn for.
 	Prefix Prefix
-	// Age is how long before the round the challenge was sent.
+	// Age is how long before the round the challenge was sent, at most. It includes a margin, usually
+	// of 2.25 s, for a freeze of the machine that no clock shows.
 	Age time.Duration
-	// ExpiresAt is 30 s after the challenge. Do not use the peer later.
+	// ExpiresAt is when its age will be 30 s. Do not use the peer later.
 	ExpiresAt time.Time
 	// KeepUntil is when the caller can close its connection to the peer, unless a
 	// later round gives a later time.

@@ -191,11 +191,7 @@ func (s *scheduler) next(ctx context.Context) (PollEvent, error) {
 				return PollEvent{}, err
 			}
 		}
-		event, ok := s.takeEvent()
-		if event.Arrived != nil && event.Expired(s.node.config.WallClock()) {
-			event.Arrived, event.Refusal = nil, ErrExpired
-		}
-		if ok {
+		if event, ok := s.takeEvent(); ok {
 			return event, nil
 		}
 		if held && !s.behind() {
@@ -311,6 +307,10 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 			break
 		}
 		s.collect(p)
+		// An expired vote is left out. The poll's one outcome will say so.
+		for len(p.arrived) > 0 && p.arrived[0].Peer.Expired(s.node.config.WallClock()) {
+			p.arrived = p.arrived[1:]
+		}
 		event = PollEvent{Number: p.number, Elapsed: p.began - s.began - s.schedule.Behind}
 		switch {
 		case len(p.arrived) > 0:

@@ -25,7 +25,7 @@ func (c *Client) now() moment { return moment{gains: c.gains(), at: clock.Now()}
 func (c *Client) frozenSince(m moment) bool { return c.gains() != m.gains }
 
 // admit is the one check that every peer passes on its way to the application. It is given a moment
-// from before they were drawn, and the date of that, by which it sets their expiries.
+// from before they were drawn, and the date of that. It replaces the daemon's expiries whatever it finds.
 func (c *Client) admit(peers iter.Seq[*peersample.Peer], drawn moment, date time.Time) bool {
 	for p := range peers {
 		p.ExpiresAt = date.Add(core.Validity - p.Age)

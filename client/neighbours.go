@@ -59,15 +59,17 @@ func (c *Client) refusingExpired(latest <-chan report) iter.Seq[peersample.Neigh
 	return func(yield func(peersample.Neighbourhood) bool) {
 		for r, open := <-latest; open; {
 			var expiry <-chan time.Time
-			expired := report{Neighbourhood: peersample.Neighbourhood{Peers: slices.Clone(r.Peers), Refusal: silenceError{}, Elapsed: r.Elapsed}}
-			if r.Refusal == nil && len(r.Peers) > 0 {
-				peers := peersOf(peersample.Round{Peers: r.Peers})
-				if c.admit(peers, r.made, c.dateOf(r.made.at)) {
+			peers := peersOf(peersample.Round{Peers: r.Peers})
+			// A refusal's peers are dated too.
+			if valid := c.admit(peers, r.made, c.dateOf(r.made.at)); r.Refusal == nil && len(r.Peers) > 0 {
+				if valid {
 					expiry = time.After(timeLeft(peers, r.made))
 				} else {
-					r = expired
+					r.Refusal = silenceError{}
 				}
 			}
+			expired := r
+			expired.Peers, expired.Refusal = slices.Clone(r.Peers), silenceError{}
 			if !yield(r.Neighbourhood) {
 				return
 			}

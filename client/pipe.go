@@ -184,11 +184,9 @@ func (e *pipeEnd) interrupt() {
 	_ = e.SetWriteDeadline(time.Now().Add(lastWrite))
 }
 
-// leave ends a paced stream with word of the rounds that were dropped, if there are any.
+// leave ends a paced stream with word of the rounds that were dropped. Without that the daemon assumes the worst.
 func (e *pipeEnd) leave(dropped int) {
-	if dropped > 0 {
-		_, _ = e.Write(pipe.AppendAsk(nil, pipe.Ask{Missed: dropped})) // if it fails, the daemon has gone
-	}
+	_, _ = e.Write(pipe.AppendAsk(nil, pipe.Ask{Missed: dropped})) // it fails only if the pipe has
 	e.hangUp()
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -31,8 +32,8 @@ type stock struct {
 	asked, held []stocked
 	// origin is no later than the moment from which the daemon counts Elapsed.
 	origin moment
-	// trip is how long the latest took to come.
-	trip time.Duration
+	// trip is how long the latest took to come, and shortest the least that any did.
+	trip, shortest time.Duration
 	// drops counts the rounds that were drawn and not used. The daemon has been told of so many, and the last event came after so many.
 	drops, told, shown int
 	// The lead may grow from calmSince on.
@@ -46,6 +47,8 @@ type stocked struct {
 	drawn moment
 	// trip is how much later that can have been, and within is how long afterwards the round may be due or be handed over.
 	trip, within time.Duration
+	// due is when it was asked for to be due.
+	due time.Duration
 	// drops is the stock's count when the round was asked for.
 	drops int
 }
@@ -53,17 +56,17 @@ type stocked struct {
 // open sends the request, which asks for the first round.
 func (s *stock) open() {
 	s.origin = s.client.now()
-	s.opened, s.calmSince = s.origin.at, s.origin.at
-	s.asked = []stocked{{drawn: s.origin, within: s.request.Ahead + fresh.Grace}}
+	s.opened, s.calmSince, s.shortest = s.origin.at, s.origin.at, peersample.MaxAhead
+	s.asked = []stocked{{drawn: s.origin, within: s.request.Ahead + fresh.Grace, due: math.MaxInt64}}
 	_ = s.end.send(apiconv.EncodePacedRequest(s.request)) // the first read finds any failure
 }
 
-// ask orders so many rounds. The first will be due in so long.
-func (s *stock) ask(count uint64, dueIn time.Duration) {
+// ask orders so many rounds. The first will be due at a time.
+func (s *stock) ask(count uint64, due time.Duration) {
 	now := s.client.now()
 	for range count {
-		s.asked = append(s.asked, stocked{drawn: now, within: min(dueIn, peersample.MaxAhead) + fresh.Grace, drops: s.drops})
-		dueIn += s.request.Interval
+		s.asked = append(s.asked, stocked{drawn: now, within: min(due-now.at, peersample.MaxAhead) + fresh.Grace, due: due, drops: s.drops})
+		due += s.request.Interval
 	}
 	s.end.ask(int(count), s.drops-s.told)
 	s.told = s.drops
@@ -101,6 +104,7 @@ func (s *stock) add(event Event, now time.Duration) {
 		s.origin = moment{gains: a.drawn.gains}
 	}
 	s.trip = now - a.drawn.at
+	s.shortest = min(s.shortest, s.trip)
 	s.origin.at = min(max(s.origin.at, a.drawn.at-event.Elapsed), now-event.Elapsed)
 	a.Event, a.drawn.at = event, s.origin.at+event.Elapsed
 	a.trip = now - a.drawn.at
@@ -149,6 +153,11 @@ func (s *stock) take(now, turn time.Duration) (_ Event, ok bool) {
 	return Event{}, false
 }
 
+// longestLead returns how long before its turn a round may be drawn. That is over longestHold only if the daemon is too far for less.
+func (s *stock) longestLead() time.Duration {
+	return min(max(longestHold, s.shortest+s.shortest/4), peersample.MaxAhead-s.request.Ahead)
+}
+
 // vet dates a round by this client's clock, and reports whether it may be used.
 func (s *stock) vet(a *stocked, due time.Duration, dueAt time.Time) bool {
 	a.DrawnAt = dueAt.Add(a.drawn.at - due)
@@ -157,6 +166,10 @@ func (s *stock) vet(a *stocked, due time.Duration, dueAt time.Time) bool {
 	}
 	// After a pause, the node may long have begun to refuse.
 	if !s.client.admit(peersOf(a.Round), a.drawn, a.DrawnAt) || a.Expired(dueAt) || max(due, clock.Now()) > a.drawn.at+a.within {
+		return false
+	}
+	// A round that takes a later turn than it was asked for must still leave time to dial.
+	if due > a.due && due-s.request.Ahead-a.drawn.at > s.longestLead() {
 		return false
 	}
 	if a.drops != s.drops {

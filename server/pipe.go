@@ -101,7 +101,9 @@ func (method pipedMethod) serve(w http.ResponseWriter, r *http.Request, idleTime
 	in := bufio.NewReader(io.MultiReader(bytes.NewReader(early), p.conn.Conn))
 	go func() {
 		defer close(requests)
-		hangUp(p.readRequests(ctx, in, requests))
+		err := p.readRequests(ctx, in, requests)
+		p.flow.end()
+		hangUp(err)
 	}()
 	idle := time.AfterFunc(idleTimeout, func() { _ = p.conn.Close() }) // its client calls again
 	defer idle.Stop()

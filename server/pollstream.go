@@ -37,7 +37,7 @@ type pollStream struct {
 
 // run returns why the stream has ended. After the reader has been away, it goes on with a new schedule.
 func (s *pollStream) run(ctx context.Context, u user) error {
-	s.began, s.stopListening = s.service.now(), s.call.listen(&s.dropped)
+	s.began, s.stopListening = s.service.now(), s.call.listen(&s.dropped, false)
 	defer s.stopListening()
 	s.call.eachVote = s.schedule.EachVote
 	for skipped, first := uint64(0), s.began-s.schedule.Behind; ; {

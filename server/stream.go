@@ -58,7 +58,7 @@ func (s *service) streamRounds(ctx context.Context, m *pb.StreamRoundsRequest, s
 	defer c.grace.Store(0)
 
 	dropped := new(missed.Rounds)
-	stopListening := c.listen(dropped)
+	stopListening := c.listen(dropped, request.Ahead > 0)
 	defer stopListening()
 	var sent uint64
 	began, interval := s.now()-request.Behind, cmp.Or(request.Interval, peersample.DefaultInterval)

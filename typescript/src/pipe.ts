@@ -6,16 +6,17 @@ import { decodeFailure } from "./messages.js";
 const HEADER_BYTES = 5;
 /** Twice the largest reply, which has a thousand of the longest votes. */
 const MAX_REPLY_BYTES = 4 << 20;
-/** The message with which a paced reader reports one dropped round, and asks for no other. */
+/** The last messages of a paced reader, which report one dropped round or none, and ask for no other. */
 const ONE_MISSED = Buffer.alloc(34);
+const NONE_MISSED = Buffer.alloc(1);
 
 /** The connection has closed before a reply. */
 export class HungUp extends Unreachable {}
 
 /** A connection for the calls of one method: see "Pipes" in the manual. */
 export class Pipe {
-  /** A round of its stream has been asked for and not handed over. The daemon is told so if the pipe closes now. */
-  owesRound = false;
+  /** A round of its stream has been asked for and not handed over. The daemon is told whether that is so as the pipe closes. */
+  owesRound?: boolean;
   #unread: Buffer;
   #wake?: () => void;
   #error?: Error;
@@ -63,7 +64,7 @@ export class Pipe {
   }
 
   close(): void {
-    if (this.owesRound) this.#write(ONE_MISSED);
+    if (this.owesRound !== undefined) this.#write(this.owesRound ? ONE_MISSED : NONE_MISSED);
     this.socket.destroy();
   }
 

@@ -133,7 +133,7 @@ func TestTheMarginCostsAFewDrawsAndNoIndependence(t *testing.T) {
 	for _, c := range []struct {
 		needed, lag time.Duration
 		draws       int
-	}{{time.Second, 0, 20}, {1950 * time.Millisecond, 0, 20}, {0, 0, 22}, {0, 2500 * time.Millisecond, 26}} {
+	}{{time.Second, 0, 20}, {1950 * time.Millisecond, 0, 20}, {0, 0, 22}, {0, time.Second, 23}, {0, 2500 * time.Millisecond, 26}} {
 		a := newAges(t, 5000, 1, dates["right dates"])
 		a.request.Needed, a.lag = c.needed, c.lag
 		a.run(3 * time.Minute)

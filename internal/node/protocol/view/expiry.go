@@ -33,7 +33,7 @@ func (v *View) agedFrom(i int) time.Duration {
 func (v *View) Expire(now, oldest time.Duration) {
 	v.catchUp(now)
 	v.cut.note(now, min(max(oldest-(now-MaxAge), 0), longestCut))
-	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return min(s.Peer.Challenged, s.Peer.Until-MaxAge) < oldest })
+	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return s.Peer.Challenged < oldest })
 	if oldest <= v.oldest {
 		return
 	}

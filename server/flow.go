@@ -99,6 +99,9 @@ func (f *flow) feed(ready chan struct{}, dropped *missed.Rounds, holds bool) {
 }
 
 func (f *flow) noteWait(interval time.Duration) {
+	if f == nil {
+		return
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.usage.waits, f.usage.interval = f.usage.waits+1, interval

@@ -1,6 +1,7 @@
 package clocks
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -37,4 +38,34 @@ func TestAStepThatIsAddedToAgesExpiresNoPoll(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A step that is too short to count as one can still expire a vote that comes at the end of the longest timeout.
+func TestAPollWhoseSingleVoteExpiresHasOneOutcomeInItsTurn(t *testing.T) {
+	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+		p.Locked(func() { p.VoteLag = func(prefix.Host, wire.Nonce) time.Duration { return 2600 * time.Millisecond } })
+		began := time.Now()
+		p.Date.Store(new(func() time.Time {
+			return time.Now().Add(490 * time.Millisecond * (time.Since(began)/(3*time.Second)%2*2 - 1))
+		}))
+		request := harness.AskTwenty
+		request.Timeout = peersample.MaxPollTimeout
+		next := harness.PullPolls(t, p.Polls(t.Context(), peersample.PollSchedule{PollRequest: request, EachVote: true}))
+		expired := 0
+		for ended := uint64(0); ended < 200; {
+			event, err := next()
+			if harness.WantNoError(t, err); event.Number <= ended {
+				t.Fatalf("after the outcome of poll %d came %+v", ended, event)
+			}
+			if event.Arrived == nil {
+				ended = event.Number
+			}
+			if errors.Is(event.Refusal, peersample.ErrExpired) {
+				expired++
+			}
+		}
+		if expired == 0 {
+			t.Error("no poll has expired")
+		}
+	})
 }

@@ -128,20 +128,38 @@ func TestASlewedClockCostsNoRound(t *testing.T) {
 	}
 }
 
-func TestTheMarginCostsAFewDrawsAndNoIndependence(t *testing.T) {
+func TestTheMarginCostsAFewDrawsAndNoRefusal(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct {
-		needed, lag time.Duration
-		draws       int
-	}{{time.Second, 0, 20}, {1950 * time.Millisecond, 0, 20}, {0, 0, 22}, {0, time.Second, 23}, {0, 2500 * time.Millisecond, 26}} {
+		needed, lag    time.Duration
+		draws, tooSoon int
+	}{{briefly, 0, 20, 0}, {1950 * time.Millisecond, 0, 20, 0}, {0, 0, 22, 0}, {0, time.Second, 24, 4}, {0, 2500 * time.Millisecond, 26, 240}} {
 		a := newAges(t, 5000, 1, dates["right dates"])
 		a.request.Needed, a.lag = c.needed, c.lag
-		a.run(3 * time.Minute)
+		a.run(7 * time.Minute)
 		a.refused, a.tooSoon = 0, 0
 		a.run(2 * time.Minute)
 		draws := a.victim.view.DrawsPerSecond()
-		if t.Logf("%+v: %d draws a second, for a margin of %v", c, draws, a.victim.Uncounted(a.now)); draws > c.draws || a.refused+a.tooSoon > 0 {
+		if t.Logf("%+v: %d draws a second, for a margin of %v", c, draws, a.victim.Uncounted(a.now)); draws > c.draws || a.refused > 0 || a.tooSoon > c.tooSoon {
 			t.Errorf("%d rounds were refused, and %d too soon", a.refused, a.tooSoon)
+		}
+	}
+}
+
+// An idle node has drawn nothing to make up for the seats that the margin ends.
+func TestASamplerThatWakesANodeGetsIndependentRoundsButForTheEndOfABurst(t *testing.T) {
+	t.Parallel()
+	s := idleSiege(t, 3000)
+	for range 10 {
+		for i, h := range []habit{{gap: usualGap}, {idle: time.Hour}} {
+			s.serve(7 * time.Minute)
+			if rate := s.victim.status().DrawsPerSecond; rate != DefaultDraws {
+				t.Fatalf("the idle node draws %d a second", rate)
+			}
+			c := &caller{habit: h}
+			if s.serve(30*time.Second, c); c.tooSoon > 30*i {
+				t.Errorf("%+v: %d seats come too soon", h, c.tooSoon)
+			}
 		}
 	}
 }
@@ -182,5 +200,32 @@ func TestAStepOfTheDateEndsOldSparesToo(t *testing.T) {
 	for range 4 {
 		a.freeze(7*time.Second, true, false)
 		a.run(Validity + 5*time.Second)
+	}
+}
+
+// In the seconds before a cut is noticed, attackers on standby may be all that answer.
+func TestNoSpareOutlastsACut(t *testing.T) {
+	t.Parallel()
+	a := newAmongSpares(t, dates["right dates"])
+	cutAt := a.now
+	a.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer {
+			reply.Flags |= wire.Standby
+		}
+		return 0
+	}
+	a.blocked = 16
+	a.passUntil(false, notice)
+	healedAt := a.now
+	a.blocked = 0
+	a.passUntil(true, time.Minute)
+	for range Validity / Step {
+		round, _ := a.victim.Sample(a.now, a.request, nil)
+		for _, p := range round.Peers {
+			if p.Challenged > cutAt+2*time.Second && p.Challenged < healedAt-2*time.Second {
+				t.Fatalf("%v after the heal it deals a peer from %v into the cut", a.now-healedAt, p.Challenged-cutAt)
+			}
+		}
+		a.step()
 	}
 }

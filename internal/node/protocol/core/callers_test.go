@@ -19,6 +19,8 @@ type habit struct {
 	fickle bool
 	// It misses one round in missOneIn, and says so lateBy rounds later.
 	missOneIn, lateBy int
+	// needed is as in Request.
+	needed time.Duration
 }
 
 // caller asks by a habit, and keeps what it has seen.
@@ -32,7 +34,7 @@ type caller struct {
 }
 
 func (c *caller) ask(s *siege) {
-	request := Request{Count: 20, Client: &c.client}
+	request := Request{Count: 20, Client: &c.client, Needed: c.needed}
 	if c.sizes != nil {
 		request.Count = c.sizes[c.calls%len(c.sizes)]
 	}

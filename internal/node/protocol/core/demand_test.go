@@ -17,6 +17,8 @@ const (
 	usualGap, fastGap, fastestGap = 250 * time.Millisecond, 50 * time.Millisecond, 20 * time.Millisecond
 	// jumpTime is how long the draws may take to follow a jump in demand.
 	jumpTime = 20 * time.Second
+	// The margin for unseen freezes takes 2.25 s of a sampler's seats, so that it needs shortened times as many.
+	shortened = 21 / 18.75
 )
 
 func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
@@ -110,7 +112,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				}
 				challenges := s.serve(max(span, c.meanOver), callers...)
 				t.Logf("%s, %.1f challenges a second, %d seats too soon", seen.wantIndependent(t, prefixes), challenges, tooSoon)
-				if prefixes == 3000 && (challenges > 1.01*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
+				if prefixes == 3000 && (challenges > 1.01*shortened*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
 					t.Errorf("want at most %v challenges, and seats too soon only past the cap", c.mostChallenges)
 				}
 			})
@@ -121,7 +123,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 func TestUsualUserNeedsNoExtraDraw(t *testing.T) {
 	t.Parallel()
 	for _, prefixes := range []int{1000, 12_000} {
-		s, c := idleSiege(t, prefixes), &caller{habit: habit{gap: usualGap}}
+		s, c := idleSiege(t, prefixes), &caller{habit: habit{gap: usualGap, needed: briefly}}
 		s.loss = 0.02
 		s.haunt(0.05)
 		for range 20 * time.Minute / Step {
@@ -138,7 +140,7 @@ func TestUsualUserNeedsNoExtraDraw(t *testing.T) {
 func TestEachOpenRoundCostsAUsualUserOneDrawASecond(t *testing.T) {
 	t.Parallel()
 	for _, open := range []int{1, 2, 3, 6, 12} {
-		s, c := idleSiege(t, 12_000), &caller{habit: habit{gap: usualGap}, client: Client{Open: open}}
+		s, c := idleSiege(t, 12_000), &caller{habit: habit{gap: usualGap, needed: briefly}, client: Client{Open: open}}
 		s.loss = 0.02
 		s.haunt(0.05)
 		s.serve(jumpTime, c)
@@ -267,7 +269,7 @@ func TestTheUsualMinuteOfAMemoryThatIsAThirdDeadTakesFewChallenges(t *testing.T)
 			minutes[i] = s.serve(time.Minute, c)
 		}
 		t.Logf("a round each %v takes %.0f challenges a second", gap, minutes)
-		if slices.Sort(minutes); minutes[len(minutes)/2] > 1.01*most {
+		if slices.Sort(minutes); minutes[len(minutes)/2] > 1.01*shortened*most {
 			t.Errorf("want at most %v in the median minute", most)
 		}
 	}

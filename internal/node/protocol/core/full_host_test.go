@@ -67,7 +67,7 @@ func TestMissedSampleCostsFewDrawsWheneverItComes(t *testing.T) {
 	t.Parallel()
 	for _, missed := range []int{1, 3, 8} {
 		for _, used := range []int{0, 2, 5, 12, 200} {
-			s, c := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap}}
+			s, c := idleSiege(t, 3000), &caller{habit: habit{gap: usualGap, needed: briefly}}
 			s.serve(time.Duration(used+missed)*usualGap, c)
 			s.victim.Discount(&c.client, 20*missed)
 			before := s.victim.x.Counters.Seatings

@@ -75,9 +75,13 @@ type node struct {
 	host  prefix.Host
 	cfg   Config
 	down  bool
-	// client is the user of sample.
+	// client is the user of sample, which needs its peers for so long.
 	client Client
+	needed time.Duration
 }
+
+// briefly is so short a need that the margin for unseen freezes ends no seat early.
+const briefly = time.Second
 
 func newWorld(t testing.TB) *world {
 	if testing.Short() {
@@ -153,7 +157,7 @@ func (n *node) Send(from, to prefix.Host, packet []byte) {
 
 // sample returns a round of 20, or nil if the node refuses.
 func (n *node) sample() []*Peer {
-	round, _ := n.Sample(n.world.now, Request{Count: 20, Client: &n.client}, nil)
+	round, _ := n.Sample(n.world.now, Request{Count: 20, Client: &n.client, Needed: n.needed}, nil)
 	return round.Peers
 }
 

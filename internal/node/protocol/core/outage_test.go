@@ -48,7 +48,7 @@ func TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
 		}
 		o.lose(0)
 		o.during(3*time.Minute).wantServed(t, 100, 100)
-		if status := o.victim.status(); status.Pressed || status.DrawsPerSecond > 22 {
+		if status := o.victim.status(); status.Pressed || status.DrawsPerSecond > 24 {
 			t.Errorf("among %d prefixes it still draws %d a second: %s", prefixes, status.DrawsPerSecond, o.describe())
 		}
 	}

@@ -210,7 +210,10 @@ func TestHandshakesComeAtAnEvenPace(t *testing.T) {
 	t.Parallel()
 	for set, draws := range map[int]int{0: 20, MinDraws: 20, 19: 20, 30: 30, 41: 40, MaxDraws: 40} {
 		s := newSiege(t, 5000, 1)
-		s.settle(Config{DrawsPerSecond: set})
+		s.join(Config{DrawsPerSecond: set})
+		s.victim.needed = briefly
+		s.passUntil(true, time.Minute)
+		s.passWhile(true, 2*time.Minute)
 		start := s.victim.status().Counters.Challenges
 		for range 30 {
 			before := s.victim.status().Counters.Challenges
@@ -290,7 +293,7 @@ func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
 		if s.advanced == s.now {
 			s.advanced -= Step * time.Duration(s.random.IntN(2))
 		}
-		if _, err := s.victim.Sample(s.now, Request{Count: 20, Client: &s.victim.client, Needed: time.Second}, nil); err != nil {
+		if _, err := s.victim.Sample(s.now, Request{Count: 20, Client: &s.victim.client, Needed: briefly}, nil); err != nil {
 			t.Fatal(err)
 		}
 		for peer := range s.victim.view.Holders() {

@@ -47,13 +47,18 @@ func (s *siege) police(packets int) {
 
 func TestThinLinkTellsABearableLossFromACut(t *testing.T) {
 	t.Parallel()
-	for _, c := range []struct{ packets, ghosts int }{{37, 0}, {45, 0}, {60, 0}, {150, 1000}} {
+	for _, c := range []struct{ packets, ghosts int }{{37, 0}, {40, 0}, {45, 0}, {60, 0}, {150, 1000}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(8) {
 				s := newSiege(t, 1000, seed)
 				s.askEvery(time.Second)
-				s.settle(Config{})
+				s.join(Config{})
+				if c.packets < 40 {
+					s.victim.needed = briefly // the margin takes a sampler three more
+				}
+				s.passUntil(true, time.Minute)
+				s.passWhile(true, 2*time.Minute)
 				for _, ghost := range strangers(2 * c.ghosts)[c.ghosts:] {
 					s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
 				}

@@ -53,7 +53,7 @@ func (v *View) withSurplus(wants int) int {
 }
 
 // renewWants returns the most seats that any caller wants, and the most for misses. It forgets the users that have stopped asking.
-func (d *demand) renewWants(now, cut time.Duration) (largest, forMisses int) {
+func (d *demand) renewWants(now time.Duration, c cut) (largest, forMisses int) {
 	for _, u := range d.users {
 		u.kin.wants, u.kin.forMisses = 0, 0
 	}
@@ -61,7 +61,7 @@ func (d *demand) renewWants(now, cut time.Duration) (largest, forMisses int) {
 	d.users = slices.DeleteFunc(d.users, func(u *user) bool {
 		k, missing := u.kin, 0
 		u.usage.moveTo(now)
-		if u.wants, missing = u.usage.wants(cut); u.retired {
+		if u.wants, missing = u.usage.wants(c); u.retired {
 			u.wants, missing = min(u.wants, u.usage.picks()), 0
 		}
 		k.wants, k.forMisses = k.wants+u.wants-missing, k.forMisses+missing
@@ -80,12 +80,16 @@ func (d *demand) renewWants(now, cut time.Duration) (largest, forMisses int) {
 // weighDemand renews the peaks.
 func (v *View) weighDemand() {
 	now := v.x.Now()
-	wants, missing := v.renewWants(now, v.cut.length)
+	v.cut.note(now, 0)
+	wants, missing := v.renewWants(now, v.cut)
+	if v.cut.length > 0 {
+		wants = max(wants, int(v.cut.stretch(standingSlots)))
+	}
 	// A standing slot is empty while it replaces a silent prefix. A hand can spare a round's worth.
 	// But on a link that soundings have filled, more draws would only empty more slots.
 	filled := v.x.Repeating() && now < v.calledOff+peakTime
 	if empty := standingSlots - v.standingSeats(); empty > usualRound && now > v.firstDrawn+notice && v.gate.Open() && !filled {
-		wants += max(empty-int(standingSlots*v.cut.length/tenure), 0)
+		wants += int(v.cut.stretch(max(int64(empty)-int64(standingSlots*v.cut.length/tenure), 0)))
 	}
 	if now-v.peakBegan >= peakTime {
 		v.peaks, v.missPeaks, v.peakBegan = [2]int{0, v.peaks[0]}, [2]int{0, v.missPeaks[0]}, now

@@ -9,10 +9,10 @@ import (
 // much shorter for every prefix. The demand makes up for that, and a seat's contests share what is left of it.
 
 const (
-	// No more than longestCut is planned for. It would leave no time between contests, and comes only with a step of the date or a very slow link.
-	longestCut = 5 * time.Second
-	// A cut counts for cutTime, in which the caller that needs it will have asked again.
-	cutTime = 5 * time.Second
+	// Only longestCut, that of the usual margin, is planned for. More comes with a step of the date, a slow link or a full host.
+	longestCut = 2250 * time.Millisecond
+	// A cut counts for cutTime, so that a caller which asks in bursts finds a whole hand.
+	cutTime = 5 * time.Minute
 )
 
 // cut is by how much the latest rounds have shortened the seats.
@@ -22,6 +22,11 @@ func (c *cut) note(now, length time.Duration) {
 	if length >= c.length || now > c.at+cutTime {
 		*c = cut{length, now}
 	}
+}
+
+// stretch returns how many seats must be drawn in a tenure, for so many to be held.
+func (c *cut) stretch(seats int64) int64 {
+	return seats * tenure.Milliseconds() / (tenure - c.length).Milliseconds()
 }
 
 // agedFrom returns from when a new seat's age counts. That goes by its draw, or a prefix would gain by having later hosts to ask.

@@ -72,7 +72,7 @@ func (v *View) allowance(u *user, fresh int) (first, most int) {
 		}
 	}
 	if !v.need.pressed {
-		wants, _ := u.usage.wants(v.cut.length)
+		wants, _ := u.usage.wants(v.cut)
 		return min(v.withSurplus(wants)-u.owned, fresh-lacked), fresh - lacked
 	}
 	// Here a user takes all that it can, but for a start for the successors of those that have retired.

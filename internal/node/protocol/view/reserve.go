@@ -14,10 +14,15 @@ type spare struct {
 	from time.Duration
 }
 
-// reserve keeps a winner as a spare. There are no more of those than of standing slots.
+// reserve keeps a winner as a spare. There are no more of those than of standing slots. Only
+// a part of them may be waiting, or under a high demand all would begin together, and end before the next begin.
 func (v *View) reserve(r *exchange.Reply, from, until time.Duration) {
 	v.spares = slices.DeleteFunc(v.spares, func(s spare) bool { return s.Peer.Until <= v.x.Now() })
-	if len(v.spares) < standingSlots {
+	waiting := 0
+	for i := len(v.spares) - 1; i >= 0 && v.spares[i].from > v.x.Now(); i-- {
+		waiting++
+	}
+	if len(v.spares) < standingSlots && waiting < standingSlots/5 {
 		s := spare{*r, from}
 		s.Peer.Until, s.Peer.Cookie = until, r.Cookie
 		v.spares = append(v.spares, s)

@@ -70,8 +70,7 @@ func (u *usage) picks() (sum int) {
 
 // wants returns how many seats the user needs, and how many of those make up for its missed rounds. Usually it needs
 // a hand. If it picks fewer seats than that in a tenure, or never lets them rest, it needs a new one for each pick.
-// Seats end sooner by cut, and a hand takes as many more.
-func (u *usage) wants(cut time.Duration) (seats, forMisses int) {
+func (u *usage) wants(c cut) (seats, forMisses int) {
 	var picks, samples, missed, windowPicks, windowSamples, latestPicks, mostSamples int64
 	full, open := usualRound, int64(0)
 	for i, t := range &u.tallies {
@@ -101,7 +100,7 @@ func (u *usage) wants(cut time.Duration) (seats, forMisses int) {
 	with := func(missed int64) int {
 		spent := max(picks-chancePicks-dealt, 0)*(span+missed)/dealt + missed
 		margin := spent/spentPerMargin + missed/missedPerMargin
-		return int(min(needed, max(hand*(span+spent), least*(span+spent+margin))*int64(tenure/time.Millisecond)/int64((tenure-cut)/time.Millisecond)/span))
+		return int(min(needed, c.stretch(max(hand*(span+spent), least*(span+spent+margin)))/span))
 	}
 	seats = with(missed)
 	return seats, seats - with(0)

@@ -1,0 +1,160 @@
+package server
+
+import (
+	"fmt"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/test/bubble"
+)
+
+// The node leaves every peer 3.5 s. So a round that is yielded within 2 s of its draw lasts 1.5 s, and one that is due within 3 s lasts 500 ms more.
+func TestNoStallShortensARoundThatComesOnTime(t *testing.T) {
+	for seed := range uint64(12) {
+		bubble.Run(t, fmt.Sprint(seed), func(t *testing.T) {
+			random, halted := rand.New(rand.NewPCG(seed, 86)), make(chan struct{}, 1)
+			upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+			r := newRig(t, wrapping(func(u user) user { return halting{u, halted} }))
+			request := peersample.StreamRequest{
+				Request:  twenty,
+				Interval: []time.Duration{100 * time.Millisecond, peersample.DefaultInterval, time.Second}[seed%3],
+				Ahead:    []time.Duration{0, upTo(peersample.MaxAhead)}[seed/3%2],
+			}
+			stalls, onTime, stallAt := 0, 0, time.Now().Add(20*time.Second)
+			for event, err := range r.client.Stream(t.Context(), request) {
+				check(t, err)
+				if held := time.Since(event.DrawnAt); event.Refusal == nil && time.Until(event.DueAt) >= request.Ahead {
+					if onTime++; held > 2*time.Second || event.DueAt.Sub(event.DrawnAt) > peersample.MaxAhead {
+						t.Fatalf("after %d stalls, round %d came %v after its draw, and %v ahead", stalls, event.Number, held, request.Ahead)
+					}
+				}
+				if time.Now().Before(stallAt) {
+					continue
+				}
+				if stalls++; stalls > 8 {
+					break
+				}
+				if stallAt = time.Now().Add(55 * time.Second); stalls%2 == 0 {
+					time.Sleep(request.Ahead + upTo(1500*time.Millisecond))
+				} else {
+					halted <- struct{}{}
+					time.AfterFunc(upTo(5*time.Second), func() { <-halted })
+				}
+			}
+			if due := int(8 * 55 * time.Second / request.Interval); onTime < due*9/10 {
+				t.Errorf("only %d of %d rounds came on time", onTime, due)
+			}
+		})
+	}
+}
+
+func TestAtAnyIntervalNoRoundComesLongAfterTheNodeHasBegunToRefuse(t *testing.T) {
+	for _, ms := range []time.Duration{250, 700, 900, 1100, 1900, 2500, 30_000} {
+		for _, before := range []time.Duration{800, 1200, 1900} {
+			bubble.Run(t, fmt.Sprintf("%d ms, from %d before a turn", ms, before), func(t *testing.T) {
+				r, interval := newRig(t), ms*time.Millisecond
+				refusesIn := (time.Minute + interval).Truncate(interval) - before*time.Millisecond
+				time.AfterFunc(refusesIn, func() { r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff}) })
+				refusesAt := time.Now().Add(refusesIn)
+				for event, err := range r.client.Rounds(t.Context(), twenty, interval) {
+					if check(t, err); event.Refusal != nil {
+						return
+					}
+					if late := time.Since(refusesAt); late > 750*time.Millisecond {
+						t.Fatalf("round %d came %v after it", event.Number, late)
+					}
+				}
+			})
+		}
+	}
+}
+
+// tunnel carries connections to the rig until hangUp is called. What is sent in its last moments is lost.
+func (r *rig) tunnel(t *testing.T, trip time.Duration) (address string, hangUp func()) {
+	far, _ := r.farAway(t, "unix", trip)
+	listener, err := bubble.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	var open sync.Map
+	hangUp = func() {
+		for conn := range open.Range {
+			conn.(net.Conn).Close()
+		}
+	}
+	t.Cleanup(func() { listener.Close(); hangUp() })
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := bubble.Dial("unix", far[len("unix:"):]); err == nil {
+				open.Store(in, nil)
+				open.Store(out, nil)
+				go func() { _, _ = io.Copy(in, out) }()
+				go func() { _, _ = io.Copy(out, in); out.Close() }()
+			}
+		}
+	}()
+	return "tcp:" + listener.Addr().String(), hangUp
+}
+
+func countUntilError[Event any](events iter.Seq2[Event, error], used func(Event) bool) (count int) {
+	for event, err := range events {
+		if err == nil && used(event) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNoRoundThatABrokenConnectionLosesCountsAsRest(t *testing.T) {
+	isRound := func(e peersample.Event) bool { return e.Refusal == nil }
+	for seed := range uint64(24) {
+		bubble.Run(t, fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 87))
+			r, told := newHeedingRig(t)
+			address, hangUp := r.tunnel(t, []time.Duration{0, 600 * time.Millisecond}[seed/3%2])
+			c, interval := newClient(t, address), []time.Duration{50 * time.Millisecond, peersample.DefaultInterval, time.Second}[random.IntN(3)]
+			request := peersample.StreamRequest{Request: twenty, Interval: interval, Ahead: time.Duration(random.IntN(4)) * time.Second}
+			time.AfterFunc(20*time.Second+time.Duration(random.Int64N(int64(time.Second))), hangUp)
+			var used int
+			switch seed % 3 {
+			case 0:
+				used = countUntilError(c.Stream(t.Context(), request), isRound)
+			case 1:
+				used = countUntilError(peersample.WhenDue(t.Context(), c, request, nil), isRound)
+			default:
+				schedule := peersample.PollSchedule{PollRequest: asking(20, ""), Interval: interval}
+				used = countUntilError(c.Polls(t.Context(), schedule), func(e peersample.PollEvent) bool { return e.Votes != nil })
+			}
+			if got := told.counted(t); got > used || got < used-int(4*time.Second/interval)-2 {
+				t.Errorf("at intervals of %v, %d rounds count, and %d were used", interval, got, used)
+			}
+		})
+	}
+}
+
+func TestTheNeighboursOfARefusalAreDatedByTheClientsClock(t *testing.T) {
+	for name, refusal := range map[string]error{"the node's": &peersample.Refusal{Reason: peersample.ErrCutOff}, "the client's": nil} {
+		for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+			bubble.Run(t, fmt.Sprint(name, skew), func(t *testing.T) {
+				r := newRig(t)
+				r.client.WallClock = func() time.Time { return time.Now().Add(skew) }
+				round, err := r.fake.draw(twenty)
+				check(t, err)
+				r.fake.hoods <- peersample.Neighbourhood{Peers: round.Peers, Refusal: refusal}
+				want := r.client.WallClock().Add(30 * time.Second)
+				for hood, err := range r.client.Neighbours(t.Context(), peersample.NeighboursRequest{Count: 4}) {
+					if check(t, err); !hood.Peers[0].ExpiresAt.Equal(want) {
+						t.Errorf("with the refusal %v, an expiry is off by %v", hood.Refusal, hood.Peers[0].ExpiresAt.Sub(want))
+					}
+					if hood.Refusal != nil {
+						return
+					}
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package clocks
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/node/host/fresh"
+	"github.com/tessellate/peersample/test/harness"
+)
+
+// The reader comes 0.4 to 0.9 s late for every other round, which is before the next is due.
+func TestWhenDueLeavesALateReaderTheMarginAndDropsOnlyWhatLacksIt(t *testing.T) {
+	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: time.Second, Ahead: peersample.MaxAhead}
+		var last uint64
+		for event, err := range peersample.WhenDue(t.Context(), p, request, nil) {
+			harness.WantNoError(t, err)
+			if event.Expired(time.Now().Add(fresh.Margin)) || event.Number > last+2 || event.DueAt.Sub(event.DrawnAt) != request.Ahead {
+				t.Fatalf("after round %d came %d, which was drawn %v ahead, or has too little left", last, event.Number, event.DueAt.Sub(event.DrawnAt))
+			}
+			if last = event.Number; last > 300 {
+				return
+			}
+			if last%2 == 0 {
+				time.Sleep(1400*time.Millisecond + time.Duration(last%50)*10*time.Millisecond)
+			}
+		}
+	})
+}

@@ -119,7 +119,7 @@ var callFaults = []fault{
 	{"an old peer", "ages and expiry", "31.0 s old", onePeer(func(p *record.Peer) { p.AgeMs = 31000 })},
 	{"a late expiry", "ages and expiry", "yet good", onePeer(func(p *record.Peer) { p.AgeMs = 10000 })},
 	{"an expired peer", "ages and expiry", "expired", onePeer(func(p *record.Peer) { p.ExpiresAt = time.Unix(149, 0) })},
-	{"an inherited age", "ages and expiry", "older than the process", edit(record.Round, 1, restartAt, restartAt+1, func(e *record.Event) { e.Call.Answer.Peers[0].AgeMs = 3000 })},
+	{"an inherited age", "ages and expiry", "older than the process", edit(record.Round, 1, restartAt, restartAt+1, func(e *record.Event) { e.Call.Answer.Peers[0].AgeMs = 3000 + 1000*freezeMargin })},
 	{"an understated age", "ages and expiry", "but left", func(w *world) { w.add(270, record.Down, 7) }},
 	{"expired peers after a freeze", "ages and expiry", "expired", edit(record.Round, 2, pauseTo, pauseTo+0.5, func(e *record.Event) { e.Call.Answer.Peers[0].ExpiresAt = time.Unix(45, 0) })},
 	{"a wrong service key", "reply fields", "wrong details", onePeer(func(p *record.Peer) { p.ServiceKey = "00" })},

@@ -43,11 +43,12 @@ func (r *run) ages() *Verdict {
 				age := p.AgeMs / 1000
 				expires := e.T + secondsTo(p.ExpiresAt, e)
 				oldest = max(oldest, age)
+				counted := max(age-freezeMargin, 0)
 				spans, honest := offered[p.Address]
 				switch {
 				case age > maxAge:
 					v.fail(n, e.T, "%s is %.1f s old", p.Address, age)
-				case age > e.T-started+clockSlack:
+				case counted > e.T-started+clockSlack:
 					v.fail(n, e.T, "%s is %.1f s old, older than the process", p.Address, age)
 				case expires > e.T-age+maxAge+clockSlack:
 					v.fail(n, e.T, "%s is %.1f s old, yet good for %.1f s more", p.Address, age, expires-e.T)
@@ -55,7 +56,7 @@ func (r *run) ages() *Verdict {
 					caught++
 				case expires < e.T:
 					v.fail(n, e.T, "%s expired %.1f s before it arrived", p.Address, e.T-expires)
-				case honest && e.T-absence(spans, e.T)+signalSlack < drawnAfter-age:
+				case honest && e.T-absence(spans, e.T)+signalSlack < drawnAfter-counted:
 					v.fail(n, e.T, "%s is said to be %.1f s old, but left %.1f s ago", p.Address, age, absence(spans, e.T))
 				}
 			}

@@ -23,6 +23,8 @@ const (
 	minDistinct  = 8
 	recoveryTime = 60.0
 	maxUnseen    = 120.0
+	// A daemon adds freezeMargin to every age that it states.
+	freezeMargin = 2.25
 	// The right floor is floorShare of the network, and a node also requires minReach of its usual size.
 	floorShare = 4.0 / 5
 	minReach   = floorShare

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 	"github.com/tessellate/peersample/server"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -93,7 +94,7 @@ func (d daemon) identify(t *testing.T, p peersample.Peer, asked time.Time) int {
 	key, _ := peersample.NewServiceKey([]byte{byte(i)})
 	dealt := p.ExpiresAt.Add(p.Age - 30*time.Second)
 	if node := d.nodes[i]; i == 0 || p.ID != node.ID() || p.Addr != node.Status().Listen || p.ServiceKey != key ||
-		p.Prefix.Range.String() != fmt.Sprintf("127.%d.0.0/16", 1+i) || p.Age > 27*time.Second ||
+		p.Prefix.Range.String() != fmt.Sprintf("127.%d.0.0/16", 1+i) || p.Age > 27*time.Second+freeze.Unseen ||
 		dealt.Before(asked.Add(-5*time.Millisecond)) || time.Until(dealt) > 5*time.Millisecond {
 		t.Errorf("node %d is given as %+v, for a call of %v", i, p, asked)
 	}

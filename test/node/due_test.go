@@ -282,7 +282,7 @@ func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
 	})
 }
 
-// stepped is a node whose rounds all expire at a step of the date, if they were drawn before it.
+// stepped is a node whose rounds all become too old to hand over at a step of the date, if they were drawn before it.
 type stepped struct {
 	*peersample.Node
 	step time.Time
@@ -292,7 +292,7 @@ func (s stepped) Stream(ctx context.Context, request peersample.StreamRequest) i
 	return func(yield func(peersample.Event, error) bool) {
 		for event, err := range s.Node.Stream(ctx, request) {
 			if err == nil && event.DrawnAt.Before(s.step) {
-				event.Peers[0].ExpiresAt = s.step
+				event.Peers[0].ExpiresAt = s.step.Add(fresh.Margin)
 			}
 			if !yield(event, err) {
 				return

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -151,7 +152,7 @@ func TestNoPeerFromBeforeASuspendIsReturned(t *testing.T) {
 			peers, _ := n.Sample(20)
 			served = len(peers)
 			for _, p := range peers {
-				if p.Age > time.Since(resumed) || m.LastSent(n.Addr, p.Addr, wire.Challenge).Before(resumed) || m.LastSent(p.Addr, n.Addr, wire.Answer).Before(resumed) {
+				if p.Age-freeze.Unseen > time.Since(resumed) || m.LastSent(n.Addr, p.Addr, wire.Challenge).Before(resumed) || m.LastSent(p.Addr, n.Addr, wire.Answer).Before(resumed) {
 					t.Fatalf("%v, aged %v, was not verified since the suspend", p.Addr, p.Age)
 				}
 			}

@@ -1,6 +1,6 @@
 # Freezes that no clock shows: slow links, and slack
 
-It follows [peers' clocks](peers-clocks.md). One wrong answer was found and ended. [The older one](bugs/open/frozen-machine-serves-stale.md) stays, after a built attempt.
+It follows [peers' clocks](peers-clocks.md). One wrong answer was found and ended. [The older one](bugs/open/frozen-machine-serves-stale.md) stayed, after a built attempt. [A later one](ages.md) has ended its short freezes.
 
 ## Problem
 

@@ -82,9 +82,12 @@ func TestRoundsSayTooSoonUntilTheDrawsHaveFollowedAJumpInDemand(t *testing.T) {
 	})
 }
 
+// marginDraws a second make up for the seats that the margin for unseen freezes takes from one sampler.
+const marginDraws = 2
+
 func TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne(t *testing.T) {
 	harness.AmongPuppets(t, 1000, func(t *testing.T, p *harness.Puppets) {
-		usual, rounds := p.Status().DrawsPerSecond, map[*peersample.Client][][]netip.AddrPort{}
+		usual, rounds := p.Status().DrawsPerSecond+marginDraws, map[*peersample.Client][][]netip.AddrPort{}
 		clients := make([]*peersample.Client, 30)
 		for i := range clients {
 			clients[i] = p.NewClient()
@@ -118,7 +121,7 @@ func TestStreamsThatFollowEachOtherCostNoMoreDrawsThanOne(t *testing.T) {
 				break
 			}
 		})
-		if got := p.Status().DrawsPerSecond; idle == 0 || got > idle {
+		if got := p.Status().DrawsPerSecond; idle == 0 || got > idle+marginDraws {
 			t.Errorf("the node draws %d peers a second, and drew %d while idle", got, idle)
 		}
 	})

@@ -1,6 +1,6 @@
 # After its machine was frozen, a node returns peers that are long dead
 
-Open for the first 2 s or so, in which no packet has told the node, and for a freeze that is too short to be seen (`TestAShortFreezeThatNoStepFollowsMakesPeersOlderThanIsStated`). [Slack was tried](../../unseen-freezes.md) for both. The rest is mended by [peers' clocks](../../peers-clocks.md), which replace the fix below. `TestPeersTellANodeThatItWasFrozen` and `TestNoStalePeerFollowsAFreezeAfterWhichTheDateIsSet` replace its tests. Found by a tester who tried other projects' bugs.
+Open for the first 2 s and two round trips after a long freeze, in which no packet has told the node (`TestPeersAreStaleJustAfterALongFreeze`). [A margin](../../ages.md) covers short freezes. The rest is mended by [peers' clocks](../../peers-clocks.md), which replace the fix below. `TestPeersTellANodeThatItWasFrozen` and `TestNoStalePeerFollowsAFreezeAfterWhichTheDateIsSet` replace its tests. Found by a tester who tried other projects' bugs.
 
 ## How it showed
 

@@ -1,0 +1,17 @@
+# Tests that the margin for unseen freezes has changed
+
+[The margin](../ages.md) is in every stated age, and ends a sampler's seats 2.25 s early. A caller that needs its peers only `briefly` has whole seats, as every caller had.
+
+| Test | Change | Why it is as strict, or what it gives up |
+|---|---|---|
+| `thaw`, in `TestPeersTellANodeThatItWasFrozen` and others | A peer is stale unless the freeze is added to its age | The same for every freeze that is not added |
+| `TestASlowLinkHidesNoLongFreeze`, `TestShortFreezesDoNotAddUpUnseen` | A short freeze may be added to ages in place of voiding the proofs | They demand that all of it is added |
+| `TestAShortFreezeThatNoStepFollowsMakesPeersOlderThanIsStated` | Replaced | Its bug is gone. `TestPeersAreStaleJustAfterALongFreeze` shows the rest |
+| `TestViewIsWholeHoweverTheStepsFall`, `TestHandshakesComeAtAnEvenPace`, `TestUsualUserNeedsNoExtraDraw`, `TestEachOpenRoundCostsAUsualUserOneDrawASecond`, `TestMissedSampleCostsFewDrawsWheneverItComes`, `TestPauseInTheFirstSecondOfServiceLeavesTheDrawsUneven` | Their caller needs its peers briefly | The limits are the same. `TestTheMarginCostsAFewDrawsAndNoRefusal` has the sampler's |
+| `TestFirstRoundsAfterIdlenessAreIndependent`, `TestBurstsOfUsersThatBeginTogetherAreIndependent` | The same | **A cost.** A sampler's first burst meets 0.94 to 0.97 of the prefixes, and says `tooSoon`. `TestASamplerThatWakesANodeGetsIndependentRoundsButForTheEndOfABurst` bounds that |
+| `TestThinLinkTellsABearableLossFromACut` | The same at 37 packets a second. A sampler at 40 is added | **A cost** of three packets a second |
+| `TestALeapOfLoadDoesNotFillADeepQueue`, and the leap at a stated rate | They read the status in place of taking samples | **A cost.** With samples the halt is 4 s longer on average, and was 29 s on the test's seed |
+| `TestRoundsAreIndependentHoweverTheyAreAsked`, `TestTheUsualMinuteOfAMemoryThatIsAThirdDeadTakesFewChallenges` | 12% more challenges | **The cost** of seats of 18.75 s. The limits on independence are the same |
+| `TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt`, `TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne`, `TestStreamsThatFollowEachOtherCostNoMoreDrawsThanOne` | Two more draws a second | The same cost |
+| `TestNoPeerFromBeforeASuspendIsReturned`, the contract's `identify`, and the audit's rule on ages with its planted fault | They take the margin off a stated age | They judge the same true age |
+| `TestHeldRoundsThatAStepOfTheDateExpiresAreDrawnAgain` | Its rounds have 250 ms left at the step, for none | It wanted a round handed over with 100 ms left |

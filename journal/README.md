@@ -86,7 +86,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
 | [traders.md](traders.md) | Fourteen orders of drawing against attackers who trade prefixes. None bears 28% among 12,000 and keeps the margin |
-| [unseen-freezes.md](unseen-freezes.md) | Freezes on slow links, and why ages have no standing slack |
+| [unseen-freezes.md](unseen-freezes.md) | Freezes on slow links, and a first attempt at slack |
+| [ages.md](ages.md) | A standing margin in every age, slewed clocks, and what both cost |
 | [last-wrong-answers.md](last-wrong-answers.md) | A late query, seats that only seemed early, polls after a step, and one lost packet |
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |

@@ -67,7 +67,7 @@ export interface Peer {
   address: string;
   /** The range of addresses that it was drawn from. */
   prefix: string;
-  /** The time from its proof to the draw. */
+  /** The time from its proof to the draw, at most. It includes a margin, usually of 2.25 s. */
   ageMs: number;
   /** Do not use a round's peer after this time, which is by this machine's date. */
   expiresAt: Date;

@@ -55,11 +55,11 @@ func TestNoStallShortensARoundThatComesOnTime(t *testing.T) {
 }
 
 func TestAtAnyIntervalNoRoundComesLongAfterTheNodeHasBegunToRefuse(t *testing.T) {
-	for _, ms := range []time.Duration{250, 700, 900, 1100, 1900, 2500, 30_000} {
-		for _, before := range []time.Duration{800, 1200, 1900} {
+	for _, ms := range []int{250, 700, 900, 1100, 1900, 2500, 30_000} {
+		for _, before := range []int{800, 1200, 1900} {
 			bubble.Run(t, fmt.Sprintf("%d ms, from %d before a turn", ms, before), func(t *testing.T) {
-				r, interval := newRig(t), ms*time.Millisecond
-				refusesIn := (time.Minute + interval).Truncate(interval) - before*time.Millisecond
+				r, interval := newRig(t), time.Duration(ms)*time.Millisecond
+				refusesIn := (time.Minute + interval).Truncate(interval) - time.Duration(before)*time.Millisecond
 				time.AfterFunc(refusesIn, func() { r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff}) })
 				refusesAt := time.Now().Add(refusesIn)
 				for event, err := range r.client.Rounds(t.Context(), twenty, interval) {

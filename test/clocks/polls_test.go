@@ -46,7 +46,7 @@ func TestAPollWhoseSingleVoteExpiresHasOneOutcomeInItsTurn(t *testing.T) {
 		p.Locked(func() { p.VoteLag = func(prefix.Host, wire.Nonce) time.Duration { return 2600 * time.Millisecond } })
 		began := time.Now()
 		p.Date.Store(new(func() time.Time {
-			return time.Now().Add(490 * time.Millisecond * (time.Since(began)/(3*time.Second)%2*2 - 1))
+			return time.Now().Add([]time.Duration{-490 * time.Millisecond, 490 * time.Millisecond}[int(time.Since(began).Seconds())/3%2])
 		}))
 		request := harness.AskTwenty
 		request.Timeout = peersample.MaxPollTimeout

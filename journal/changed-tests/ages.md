@@ -15,3 +15,4 @@
 | `TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt`, `TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne`, `TestStreamsThatFollowEachOtherCostNoMoreDrawsThanOne` | Two more draws a second | The same cost |
 | `TestNoPeerFromBeforeASuspendIsReturned`, the contract's `identify`, and the audit's rule on ages with its planted fault | They take the margin off a stated age | They judge the same true age |
 | `TestHeldRoundsThatAStepOfTheDateExpiresAreDrawnAgain` | Its rounds have 250 ms left at the step, for none | It wanted a round handed over with 100 ms left |
+| The TypeScript test "break hangs up, and has asked for nothing more" | The client now ends with a report of no misses | It wants that one frame, which asks for nothing |

@@ -73,7 +73,7 @@ for (const { method, limitMs, event } of kinds) {
       assert.equal(refusal?.reason, "catching_up");
       break;
     }
-    assert.deepEqual(await served, []);
+    assert.deepEqual(await served, [Buffer.alloc(1)]); // which says that it has dropped nothing
   });
 
   test(`${method}: a daemon that dies, or that states no times, ends the stream`, async (t) => {

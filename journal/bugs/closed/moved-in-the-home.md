@@ -1,6 +1,6 @@
 # A node that is moved to another machine of its home goes unsampled
 
-A limit: the router must be restarted, as `status` says. The fix below [has been taken out](../../what-can-go.md#2-detours-gone). Found by a tester of homes.
+It has come back, and [is open](../open/moved-home-unsampled.md): the fix below [has been taken out](../../what-can-go.md#2-detours-gone). Found by a tester of homes.
 
 ## How it showed
 

@@ -112,7 +112,9 @@ func (f *fetches) due(neighbours int) map[peer.ID][]string {
 func (f *fetches) run(ctx context.Context, s *sessions) {
 	for wait(ctx, heartbeat) {
 		for neighbour, ids := range f.due(s.neighbours()) {
-			s.request(neighbour, ids)
+			if out := s.streamTo(neighbour); out != nil {
+				go out.request(ids)
+			}
 		}
 	}
 }

@@ -13,8 +13,10 @@
 //   - A host has no mesh until it has neighbours, which pubsub.WithReadiness can wait for. A full mesh is six of eight.
 //   - A peer outside the mesh can fetch a message for 30 s. A host asks one neighbour at a time, so each that announces
 //     a message and withholds it can delay the fetch by 0.9 s. That is 7.5 s if half of them are late, as on a full link.
-//   - As in plain gossipsub, a queue holds 32 messages. A host with under four neighbours can lose some
-//     of a longer burst, or in a stall, unless you raise pubsub.WithPeerOutboundQueueSize.
+//     In a topic that it has not subscribed to, a host sends its messages to a mesh's worth of neighbours, and announces none.
+//   - What a peer's full queue refuses, and no other host would supply, waits for 30 s. The host's own messages wait up to
+//     10 minutes, until three neighbours have them. Both are bounded by 4,096 messages and 32 MiB for a peer.
+//   - As in plain gossipsub, 32 messages can wait to be validated. For longer bursts raise pubsub.WithValidateQueueSize.
 //   - An overloaded peer can send a copy of a message very late, so a host remembers what it has delivered: see
 //     [Options.Remember]. It remembers none that validators reject. On peers with plain gossipsub, which
 //     forget after two minutes, raise pubsub.WithSeenMessagesTTL.

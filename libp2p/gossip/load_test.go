@@ -26,8 +26,9 @@ type place struct {
 	rate       int
 	neighbours []int
 	// join, if set, is what this host runs, whatever the others do.
-	join    joiner
-	options []pubsub.Option
+	join          joiner
+	options       []pubsub.Option
+	publishesOnly bool
 }
 
 // load is some hosts, and what they publish.
@@ -119,6 +120,9 @@ func (l load) run(t *testing.T, join joiner) (got deliveries) {
 			}
 			joined, blocks := subscribe(t, p.join(t, hosts[i], neighbours, slices.Concat(l.options, p.options, []pubsub.Option{pubsub.WithLogger(quiet), pubsub.WithEventTracer(w)})...), topic)
 			w.topics = append(w.topics, joined)
+			if p.publishesOnly {
+				blocks.Cancel()
+			}
 			go w.read(i, hosts[i].ID(), blocks)
 			time.Sleep(37 * time.Millisecond) // so that heartbeats are not in step
 		}

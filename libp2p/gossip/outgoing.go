@@ -25,6 +25,7 @@ type outgoing struct {
 	end func()
 	// writing is full during a write. It is no mutex, since a wait for one of those stops a test's virtual time.
 	writing chan struct{}
+	backlog backlog
 }
 
 // Write sends one RPC, which gossipsub writes in one call.
@@ -40,12 +41,31 @@ func (o *outgoing) Write(frame []byte) (int, error) {
 // request asks the peer for messages, ahead of gossipsub's queue.
 func (o *outgoing) request(ids []string) {
 	for some := range slices.Chunk(ids, idsPerRequest) {
-		body, err := proto.Marshal(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: some}}}})
-		if err != nil || o.send(protowire.AppendBytes(nil, body)) != nil {
-			o.end()
+		if !o.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: some}}}}) {
 			return
 		}
 	}
+}
+
+// owe sends an RPC in its turn. It does not wait.
+func (o *outgoing) owe(rpc *owed) {
+	if o.backlog.add(rpc) {
+		go func() {
+			for rpc := o.backlog.next(); rpc != nil && o.sendRPC(rpc); {
+				rpc = o.backlog.next()
+			}
+		}()
+	}
+}
+
+// sendRPC ends the session if it fails.
+func (o *outgoing) sendRPC(rpc *pb.RPC) bool {
+	body, err := proto.Marshal(rpc)
+	if err != nil || o.send(protowire.AppendBytes(nil, body)) != nil {
+		o.end()
+		return false
+	}
+	return true
 }
 
 func (o *outgoing) send(frame []byte) error {

@@ -247,13 +247,14 @@ func (s *sessions) newStream(id peer.ID, protocols []protocol.ID) (network.Strea
 	return current.out, nil
 }
 
-// request asks a peer for messages, if gossipsub has a stream to it. It does not wait.
-func (s *sessions) request(id peer.ID, messages []string) {
+// streamTo returns the stream that gossipsub has to a peer, or nil.
+func (s *sessions) streamTo(id peer.ID) *outgoing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if current := s.live(id); current != nil && current.out != nil && current.ready.Err() != nil {
-		go current.out.request(messages)
+	if current := s.live(id); current != nil && current.ready.Err() != nil {
+		return current.out
 	}
+	return nil
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.

@@ -144,7 +144,7 @@ func TestFollowKeepsFourPeersThroughAnyChangeAndFewMoreForLong(t *testing.T) {
 				source <- peersample.Neighbourhood{Peers: peers}
 				after, could, stayed := look(), 0, 0
 				for p, since := range before {
-					if after[p] == since {
+					if after[p].Equal(since) {
 						stayed++
 					}
 					if slices.Contains(last, p) && !slices.ContainsFunc(peers, func(other peersample.Peer) bool { return other != p && clash(p, other) }) {
@@ -169,7 +169,7 @@ func TestFollowKeepsFourPeersThroughAnyChangeAndFewMoreForLong(t *testing.T) {
 				}
 			}
 			cancel()
-			if <-ended; len(look()) > 0 {
+			if err := <-ended; !errors.Is(err, context.Canceled) || len(look()) > 0 {
 				t.Errorf("seed %d: in the end it has %v", seed, look())
 			}
 		})

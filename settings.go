@@ -158,7 +158,7 @@ func (n *Node) SetServing(serving bool, expiry time.Duration) {
 // number may be on standby at once, whereas a network halts if about a quarter of it is set to not serving.
 //
 // After a positive expiry the setting becomes the opposite, so SetStandby(false, 10*time.Second) is a lease.
-// A node that answers no polls in a network that votes (see Config.Votes) is on standby whatever this says.
+// In a network that votes (see Config.Votes), a node is on standby unless it answers polls or has such a lease.
 func (n *Node) SetStandby(standby bool, expiry time.Duration) {
 	n.driver.Do(func(c *core.Core, now core.Instant) { c.SetStandby(standby, leaseEnd(now, expiry)) })
 	n.changed.Raise()
@@ -185,15 +185,10 @@ const LeaveTime = core.Validity
 // answers polls until then, and only then calls Close, costs nobody a vote.
 func (n *Node) Leave(ctx context.Context) error {
 	n.SetServing(false, 0)
-	defer n.driver.Turns.Take()()
-	select {
-	case <-time.After(LeaveTime):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-n.driver.Done():
-		return ErrClosed
-	}
+	left, cancel := context.WithTimeout(context.Background(), LeaveTime)
+	defer cancel()
+	err := n.driver.Await(ctx, left.Done())
+	return cmp.Or(ctx.Err(), err) // if both end at once, the outcome is not left to chance
 }
 
 // ResetReach accepts the network that the node now reaches as the usual one,

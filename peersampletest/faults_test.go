@@ -57,6 +57,29 @@ func TestOnlyAttackersLieAndTheirFloodArrives(t *testing.T) {
 	}
 }
 
+// A rule can't be tested against lies that its nodes drop.
+func TestLiesCountUnderEveryTacticOfTheLiars(t *testing.T) {
+	t.Parallel()
+	asked, counted := 0, 0
+	peersampletest.Run(t, peersampletest.Network{
+		Scenario: "liars", Nodes: 20, Duration: 40 * time.Second,
+		Lie: func(*peersampletest.Node, []byte) []byte { return []byte("forged") },
+		Rule: poller(func(n *peersampletest.Node, event peersample.PollEvent) {
+			for _, vote := range event.Votes {
+				if n.Hostile(vote.Peer) {
+					asked++
+				}
+				if string(vote.Reply) == "forged" {
+					counted++
+				}
+			}
+		}),
+	})
+	if counted == 0 || counted < asked*85/100 {
+		t.Errorf("%d of %d lies counted", counted, asked)
+	}
+}
+
 func TestSplitsAndLossesCostVotesWhileTheyLast(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []string{`kind = "split", share = 0.5`, `kind = "loss", loss = 0.7`} {

@@ -107,6 +107,53 @@ func useEveryWay(ctx context.Context, n *peersampletest.Node, see func(way strin
 	}
 }
 
+// The deadlines fall on the instants at which the calls would go on.
+func TestDeadlinesLeaveOneHistory(t *testing.T) {
+	t.Parallel()
+	request := peersample.StreamRequest{Request: peersample.Request{Count: 8}, Ahead: time.Second}
+	file, outcomes := scenario(t, "attack.flood = 0"), map[string]bool{}
+	for range 3 {
+		events := 0
+		history := peersampletest.Run(t, peersampletest.Network{Scenario: file, Duration: 45 * time.Second, Rule: func(ctx context.Context, n *peersampletest.Node) {
+			again := func(term time.Duration, call func(context.Context)) {
+				n.Go(func() {
+					for ctx.Err() == nil {
+						limited, cancel := context.WithTimeout(ctx, term)
+						call(limited)
+						cancel()
+					}
+				})
+			}
+			again(2*time.Second, func(ctx context.Context) {
+				for range n.Stream(ctx, request) {
+					events++
+				}
+			})
+			again(3*time.Second, func(ctx context.Context) {
+				for range peersample.WhenDue(ctx, n, request, nil) {
+					events++
+				}
+			})
+			again(time.Second, func(ctx context.Context) {
+				for range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 2}) {
+					events++
+				}
+			})
+			if n.Sleep(14*time.Second) == nil && n.Index > 10 {
+				again(peersample.LeaveTime, func(ctx context.Context) {
+					if n.Leave(ctx) == nil {
+						events++
+					}
+				})
+			}
+		}})
+		outcomes[fmt.Sprint(history, events)] = true
+	}
+	if len(outcomes) > 1 {
+		t.Errorf("one seed gave %v", outcomes)
+	}
+}
+
 func TestOneSeedGivesOneHistory(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
 	histories := map[string]bool{}

@@ -69,6 +69,7 @@ func newRun(t *testing.T, n Network, p *plan.Plan) *run {
 	r := &run{Network: n, t: t, plan: p, disks: t.TempDir(), stations: map[*testnet.Port]*station{}}
 	r.scheme = scheme{signers: map[[32]byte]sign.Signer{}}
 	r.army = adversary.New(p, networkName, r.scheme)
+	r.army.KeepKeys()
 	r.net = testnet.New(func(from *testnet.Port, packet peersample.Packet) {
 		if s := r.stations[from]; s != nil {
 			s.route(packet)

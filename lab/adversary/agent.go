@@ -51,6 +51,7 @@ type Agent struct {
 	// from asking to be seen.
 	challengeRate, flatteryRate float64
 
+	shown   shown
 	replay  replayer
 	callers callers
 	pump    pump

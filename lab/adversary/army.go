@@ -63,6 +63,8 @@ type Army struct {
 	tour, bySector []stop
 	// forgery is nil unless the run publishes files.
 	forgery []byte
+	// keepsKeys is set by KeepKeys.
+	keepsKeys bool
 }
 
 // New prepares the attack of a plan on the network of that name.

@@ -65,14 +65,10 @@ func (g *Agent) signer(now time.Duration, fake prefix.Host) sign.Signer {
 }
 
 func (g *Agent) keySeed(now time.Duration, fake prefix.Host) (seed [32]byte) {
-	var epoch time.Duration
-	if g.uses(now, scenario.Rekey) {
-		epoch = 1 + now/g.army.attack.RekeyEvery.Duration
-	}
 	// Deriving the key each time costs less than keeping 200,000 of them.
 	binary.LittleEndian.PutUint64(seed[0:], fake.Hi)
 	binary.LittleEndian.PutUint64(seed[8:], fake.Lo)
-	binary.LittleEndian.PutUint64(seed[16:], uint64(epoch)<<16|uint64(fake.Port))
+	binary.LittleEndian.PutUint64(seed[16:], uint64(g.epoch(now, fake))<<16|uint64(fake.Port))
 	binary.LittleEndian.PutUint64(seed[24:], g.army.plan.Scenario.Seed)
 	return seed
 }
@@ -86,6 +82,7 @@ func (g *Agent) answer(now time.Duration, fake, victim prefix.Host, challenge, r
 	}
 	reply.Flags |= g.fileFlags(now) | wire.Seals
 	g.prove(now, fake, signer, challenge, reply)
+	g.show(now, fake)
 	var delay time.Duration
 	if g.uses(now, scenario.Replay) {
 		delay = g.cheat(fake, victim, reply, out)

@@ -149,6 +149,21 @@ func TestRekeyMakesNewValidKeys(t *testing.T) {
 	}
 }
 
+func TestAFakeThatIsPolledChangesOnlyAKeyThatItsVictimCannotUse(t *testing.T) {
+	for gap, want := range map[time.Duration]int{keptFor: 1, keptFor + time.Second: 4} {
+		r := newRig(t, using(scenario.Rekey))
+		r.agent.army.KeepKeys()
+		fake, keys := r.plan.Fakes[0].Addr, map[sign.Key]bool{}
+		for range 4 {
+			keys[r.ask(fake, wire.Challenge, 0)[0].Key] = true
+			r.now += gap
+		}
+		if len(keys) != want {
+			t.Errorf("%d keys in four answers %v apart, want %d", len(keys), gap, want)
+		}
+	}
+}
+
 func TestReplayCheatsFirstAndAnswersTrulyAfter(t *testing.T) {
 	r := newRig(t, using(scenario.Replay))
 	fake, seen := r.plan.Fakes[0].Addr, map[string]bool{}

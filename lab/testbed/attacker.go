@@ -99,6 +99,10 @@ func runAttacker(spec *childSpec) error {
 		return err
 	}
 	a.army = adversary.New(a.plan, networkName, a.notary)
+	votes := a.plan.Scenario.Clients.VoteEvery.Duration > 0 || a.spec.Program
+	if votes {
+		a.army.KeepKeys()
+	}
 	debug.FreeOSMemory() // making the plan took far more than keeping it does
 	taps, err := mapMemory[tap](inherited(tapsFile), a.spec.First, a.spec.Count)
 	if err != nil {
@@ -119,7 +123,7 @@ func runAttacker(spec *childSpec) error {
 		return err
 	}
 	turns := pollsPerStep
-	if a.plan.Scenario.Clients.VoteEvery.Duration > 0 || a.spec.Program {
+	if votes {
 		turns = votingPollsPerStep
 	}
 	period := floodStep / time.Duration(turns)

@@ -1,6 +1,6 @@
 # Gossip loses much of a burst
 
-Fixed, to no more than plain gossipsub loses, by [fetching in turns](../../gossip-fetches.md). A lead from a tester of the connectors.
+Fixed, to no more than plain gossipsub loses, by [fetching in turns](../../gossip-fetches.md). [A smaller backlog](gossip-full-queue-loses-blocks.md) has since ended the losses that this left. A lead from a tester of the connectors.
 
 ## Fix
 

@@ -25,3 +25,5 @@ Telling a daemon that was left from one that was never offered would not be enou
 ## Read again
 
 The simpler rule is that gossip offers nobody, and that a host without a poller starts its daemon without `--not-serving`. It would delete `leased` and half of `meet`. It was not taken: every gossip-only host that follows today's manual would vanish from the samples at its upgrade, and enough of those halt a network. A network that sets `votes` already states the missing fact.
+
+That advice [did not work with the poller](../closed/poller-votes-all-standby.md) until 0.9.2.

@@ -19,6 +19,9 @@ func (s Signal) Raise() {
 // Wait reports whether the signal was raised before ctx ended.
 func (s Signal) Wait(ctx context.Context) bool {
 	defer TurnsOf(ctx).Take()()
+	if ctx.Err() != nil { // a select would choose at random
+		return false
+	}
 	select {
 	case <-s:
 		return true

@@ -164,6 +164,9 @@ func (d *Driver) Close() error {
 // Await waits for an event, unless ctx ends or the driver is closed.
 func (d *Driver) Await(ctx context.Context, event <-chan struct{}) error {
 	defer d.Turns.Take()()
+	if err := ctx.Err(); err != nil { // a select would choose at random
+		return err
+	}
 	select {
 	case <-event:
 		return nil
@@ -184,8 +187,10 @@ func (d *Driver) NewSleeper(ctx context.Context) (sleep func(time.Duration) erro
 	stop := sync.OnceFunc(sleeper.Stop)
 	forgetCaller, forgetDriver := context.AfterFunc(ctx, stop), context.AfterFunc(d.done, stop)
 	sleep = func(span time.Duration) error {
-		defer d.Turns.Take()()
-		if span > 0 && !sleeper.Sleep(span) {
+		awaitTurn := d.Turns.Take()
+		slept := span <= 0 || sleeper.Sleep(span)
+		// Before the turn, a deadline of this very instant may or may not have come.
+		if awaitTurn(); !slept {
 			return cmp.Or(ctx.Err(), ErrClosed)
 		}
 		return ctx.Err()

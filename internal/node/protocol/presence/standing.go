@@ -80,6 +80,7 @@ func (p *Presence) SetOffered(offered bool, until time.Duration) {
 }
 
 // SetStandby sets whether the node is on standby even while it can vote. Until is as in SetOffered.
+// To end standby until a time is a lease, which counts as answering polls.
 func (p *Presence) SetStandby(standby bool, until time.Duration) {
 	p.standby = newLease(standby, until)
 }
@@ -97,6 +98,10 @@ func (p *Presence) Offered() bool { return p.offered.at(p.x.Now()) }
 func (p *Presence) Standing() Standing {
 	now := p.x.Now()
 	s := Standing{Answering: now < p.answering, NetworkVotes: p.networkVotes, StandbyShare: p.standbyShare, Withdrawn: len(p.withdrawn)}
+	// An application that votes over connections of its own can say only by a lease that it is there.
+	if leased := !p.standby.value && p.standby.flips != never && now < p.standby.flips; leased && s.NetworkVotes {
+		s.Answering = true
+	}
 	s.Standby = p.standby.at(now) || s.NetworkVotes && !s.Answering
 	return s
 }

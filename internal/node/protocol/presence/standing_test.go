@@ -61,6 +61,28 @@ func TestStandbyCanBeALease(t *testing.T) {
 	}
 }
 
+func TestOnlyALeaseCountsAsAnsweringInANetworkThatVotes(t *testing.T) {
+	const term = 10 * time.Second
+	for _, c := range []struct {
+		standby bool
+		expiry  time.Duration
+		votes   bool
+	}{{false, term, true}, {false, 0, false}, {true, term, false}, {true, 0, false}} {
+		l := newLine(t, 30, none)
+		l.SetNetworkVotes(true)
+		l.run(time.Second)
+		until := c.expiry
+		if until > 0 {
+			until += l.now
+		}
+		l.SetStandby(c.standby, until)
+		during := l.Standing()
+		if l.run(term); during.Standby == c.votes || during.Answering != c.votes || !l.Standing().Standby {
+			t.Errorf("%+v: it stands %+v, and then %+v", c, during, l.Standing())
+		}
+	}
+}
+
 func TestANodeThatLeavesStandbyAnnouncesItselfAsANewOneDoes(t *testing.T) {
 	l := newLine(t, 30, none)
 	l.SetStandby(true, 0)

@@ -22,8 +22,8 @@ A reply under each key that the victim had lately been shown: 180 of 649 lies co
 
 None that we found. We searched the tree and the journal for runs that both poll and use `rekey`:
 
-- `voting`, `voting-fast` and `voting-idle` never had the tactic, and the simulator refuses a scenario that polls.
-- The guide's `split.toml` does not have it, nor do the example chain and the benchmarks use the lab's attackers' votes.
+- `voting`, `voting-fast` and `voting-idle` never had the tactic, and the simulator makes no polls.
+- The guide's `split.toml` does not have it. The example chain and the benchmarks do not use the lab's attackers' votes.
 - `TestOneSeedGivesOneHistory` has it, and claims only that a run repeats. It passes now that its lies count.
 
 ## Tests

@@ -44,7 +44,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns}
+		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns, date: dateOf(source)}
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -69,17 +69,35 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 	}
 }
 
+// dateOf returns the clock by which a source dates its rounds. An embedded node's is its Config.WallClock.
+func dateOf(source Streamer) func() time.Time {
+	if embedded, ok := source.(interface{ date() time.Time }); ok {
+		return embedded.date
+	}
+	return time.Now
+}
+
+func (n *Node) date() time.Time   { return n.config.WallClock() }
+func (c *Client) date() time.Time { return c.node.date() }
+
+// heldRound is a round, and when it is due by time.Now, which no step of its source's date moves.
+type heldRound struct {
+	Event
+	due time.Time
+}
+
 // held keeps the events of a stream that have not been yielded.
 type held struct {
 	interval time.Duration
 	changed  clock.Signal
 	dropped  missed.Rounds
 	turns    clock.Turns
+	date     func() time.Time
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
-	rounds  []Event
+	rounds  []heldRound
 	// busySince is when the loop was given its last event, or zero while it waits.
 	busySince time.Time
 	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
@@ -106,7 +124,7 @@ streams:
 			h.add(event)
 			if first := h.dropExpired(caughtUp); first.Number > 0 {
 				skipped, before = first.Number-1, event.Elapsed
-				request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(first.DueAt), 0), MaxAhead)
+				request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(first.due), 0), MaxAhead)
 				continue streams
 			}
 			h.restWhileHung(ctx)
@@ -116,10 +134,10 @@ streams:
 }
 
 // dropExpired drops all rounds, if it may and the oldest has expired. It then returns that one.
-func (h *held) dropExpired(may bool) (first Event) {
+func (h *held) dropExpired(may bool) (first heldRound) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if may && len(h.rounds) > 0 && h.expiring(time.Now()) {
+	if may && len(h.rounds) > 0 && h.expiring() {
 		first = h.rounds[0]
 		h.dropWhile(func() bool { return true })
 	}
@@ -127,7 +145,7 @@ func (h *held) dropExpired(may bool) (first Event) {
 }
 
 // expiring reports whether the oldest round has too little left to be handed over.
-func (h *held) expiring(now time.Time) bool { return h.rounds[0].Expired(now.Add(fresh.Margin)) }
+func (h *held) expiring() bool { return h.rounds[0].Expired(h.date().Add(fresh.Margin)) }
 
 func (h *held) add(event Event) {
 	h.change(func() {
@@ -136,7 +154,8 @@ func (h *held) add(event Event) {
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		h.rounds = append(h.rounds, event)
+		left := event.DueAt.Sub(h.date())
+		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(left)})
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})
@@ -154,14 +173,14 @@ func (h *held) dropMissed(now time.Time) { h.dropWhile(func() bool { return h.mi
 // missed reports whether the oldest round is due, and of no more use.
 func (h *held) missed(now time.Time) bool {
 	oldest := h.rounds[0]
-	if oldest.DueAt.After(now) {
+	if oldest.due.After(now) {
 		return false
 	}
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
-	overtaken := len(h.rounds) > 1 && !h.rounds[1].DueAt.After(then) || !then.Before(oldest.DueAt.Add(h.interval))
+	overtaken := len(h.rounds) > 1 && !h.rounds[1].due.After(then) || !then.Before(oldest.due.Add(h.interval))
 	// A round that expires while its reader is late says nothing of the others.
-	return overtaken || len(oldest.Peers) == 0 || !h.busySince.IsZero() && h.expiring(now)
+	return overtaken || len(oldest.Peers) == 0 || !h.busySince.IsZero() && h.expiring()
 }
 
 // restWhileHung keeps a loop that hangs from looking like a prompt reader to its source.
@@ -236,12 +255,12 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if h.dropMissed(now); len(h.rounds) == 0 {
 		return Event{}, MaxInterval, nil
 	}
-	if wait := h.rounds[0].DueAt.Sub(now); wait > 0 {
+	if wait := h.rounds[0].due.Sub(now); wait > 0 {
 		return Event{}, wait, nil
 	}
-	if h.expiring(now) {
+	if h.expiring() {
 		return Event{}, MinInterval, nil // until it is drawn again, or overtaken
 	}
-	event, h.rounds, h.busySince = h.rounds[0], h.rounds[1:], now
+	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
 	return event, 0, nil
 }

@@ -182,6 +182,26 @@ func TestAStepOfTheDateReachesTheNodeAndItsRule(t *testing.T) {
 	}
 }
 
+func TestEveryWayOfAskingIsServedAgainAfterAStepOfTheDate(t *testing.T) {
+	t.Parallel()
+	for _, step := range []string{"1m", "-1m"} {
+		served := map[string]bool{}
+		peersampletest.Run(t, peersampletest.Network{
+			Scenario: scenario(t, "attack.flood = 0\n"+`fault = [{kind = "clock-step", step = "`+step+`", at = "12s"}]`), Duration: 20 * time.Second,
+			Rule: func(ctx context.Context, n *peersampletest.Node) {
+				useEveryWay(ctx, n, func(way string, ok bool, _ ...any) {
+					served[way] = served[way] || ok && n.Elapsed() > 15*time.Second
+				}, func() []byte { return []byte("word") })
+			},
+		})
+		for _, way := range []string{"answers", "polls", "stream", "due", "sample", "quorum"} {
+			if !served[way] {
+				t.Errorf("after a step of %s, %q is not served", step, way)
+			}
+		}
+	}
+}
+
 func TestANewFloorReachesEveryNodeByHandOrInASignedFile(t *testing.T) {
 	t.Parallel()
 	for kind, serial := range map[string]uint32{"floor": 0, "publish": 2} {

@@ -114,6 +114,11 @@ func TestDeadlinesLeaveOneHistory(t *testing.T) {
 	file, outcomes := scenario(t, "attack.flood = 0"), map[string]bool{}
 	for range 3 {
 		events := 0
+		count := func(err error) {
+			if err == nil {
+				events++
+			}
+		}
 		history := peersampletest.Run(t, peersampletest.Network{Scenario: file, Duration: 45 * time.Second, Rule: func(ctx context.Context, n *peersampletest.Node) {
 			again := func(term time.Duration, call func(context.Context)) {
 				n.Go(func() {
@@ -125,25 +130,23 @@ func TestDeadlinesLeaveOneHistory(t *testing.T) {
 				})
 			}
 			again(2*time.Second, func(ctx context.Context) {
-				for range n.Stream(ctx, request) {
-					events++
+				for _, err := range n.Stream(ctx, request) {
+					count(err)
 				}
 			})
 			again(3*time.Second, func(ctx context.Context) {
-				for range peersample.WhenDue(ctx, n, request, nil) {
-					events++
+				for _, err := range peersample.WhenDue(ctx, n, request, nil) {
+					count(err)
 				}
 			})
 			again(time.Second, func(ctx context.Context) {
-				for range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 2}) {
-					events++
+				for _, err := range n.Neighbours(ctx, peersample.NeighboursRequest{Count: 2}) {
+					count(err)
 				}
 			})
 			if n.Sleep(14*time.Second) == nil && n.Index > 10 {
 				again(peersample.LeaveTime, func(ctx context.Context) {
-					if n.Leave(ctx) == nil {
-						events++
-					}
+					count(n.Leave(ctx))
 				})
 			}
 		}})

@@ -68,7 +68,8 @@ type Options struct {
 
 // New is pubsub.NewGossipSub for a host that keeps connected to the neighbours from source, until ctx ends.
 // The source is a node or a daemon's client, which must publish h: see poller.Service.
-// A daemon is offered to others' samples each time that it starts, which undoes --not-serving, unless h has had a poller.
+// A daemon is offered to others' samples each time that it starts, which undoes --not-serving, unless h has had a poller
+// or the client has called Leave.
 // While the source refuses or is away, the last neighbours stay.
 //
 // It overrides WithGossipSubParams, WithDirectConnectTicks, WithPeerScore, WithPeerFilter and WithAppSpecificRpcInspector, so pass none of those.

@@ -32,6 +32,7 @@ const meetEvery = time.Second
 type daemon interface {
 	Status(context.Context) (*pb.StatusResponse, error)
 	SetServing(ctx context.Context, serving bool, expiry time.Duration) error
+	HasLeft() bool
 }
 
 type embedded interface{ ID() peersample.ID }
@@ -122,7 +123,7 @@ func (n *ownNode) meet(ctx context.Context) error {
 		n.seen = time.Time{} // a reload can give it the key
 		return fmt.Errorf("the daemon does not publish this host: set its service-key to %s", key)
 	case status.GetUptime().AsDuration() <= now.Sub(n.seen):
-		if err := n.daemon.SetServing(ctx, true, 0); err != nil {
+		if err := n.daemon.SetServing(ctx, !n.daemon.HasLeft(), 0); err != nil {
 			return err
 		}
 	}

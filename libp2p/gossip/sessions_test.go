@@ -173,8 +173,8 @@ type scriptedDaemon struct {
 	id      atomic.Uint32
 	started atomic.Int64
 	// foreign has it publish another host.
-	foreign atomic.Bool
-	offered atomic.Bool
+	foreign       atomic.Bool
+	offered, left atomic.Bool
 }
 
 func (d *scriptedDaemon) Status(context.Context) (*pb.StatusResponse, error) {
@@ -184,6 +184,8 @@ func (d *scriptedDaemon) Status(context.Context) (*pb.StatusResponse, error) {
 	}
 	return &pb.StatusResponse{Id: peersample.ID{byte(d.id.Load())}.String(), ServiceKey: key, Uptime: durationpb.New(time.Since(time.Unix(0, d.started.Load())))}, nil
 }
+
+func (d *scriptedDaemon) HasLeft() bool { return d.left.Load() }
 
 func (d *scriptedDaemon) SetServing(_ context.Context, serving bool, _ time.Duration) error {
 	d.offered.Store(serving)
@@ -235,6 +237,24 @@ func TestADaemonThatRestartsWithoutAnyErrorIsOfferedAndNamed(t *testing.T) {
 			settle()
 			if named, _ := belongsTo(t.Context(), caller.Network().Conns()[0], peersample.ID{byte(life)}); !named || !d.offered.Load() {
 				t.Errorf("life %d: named %t, offered %t", life, named, d.offered.Load())
+			}
+		}
+	})
+}
+
+func TestADaemonThatRestartsAfterALeaveStaysOut(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		h := newHost(t, newInternet(t), 0, 0)
+		d := &scriptedDaemon{script: make(script), host: h.ID()}
+		_, err := New(t.Context(), h, d, Options{Logger: quiet})
+		must(t, err)
+		for _, offered := range []bool{false, true} { // as its settings start it
+			settle()
+			d.left.Store(true)
+			d.offered.Store(offered)
+			d.started.Store(time.Now().UnixNano())
+			if settle(); d.offered.Load() {
+				t.Error("it is offered")
 			}
 		}
 	})

@@ -76,7 +76,7 @@ func (s *script) SetStandby(_ context.Context, standby bool, expiry time.Duratio
 }
 
 func (s *script) describe(context.Context) (facts, error) {
-	return facts{s.id(), time.Hour, peersample.Families{IPv4: true, IPv6: s.ipv6.Load()}}, nil
+	return facts{s.id(), time.Hour, peersample.Families{IPv4: true, IPv6: s.ipv6.Load()}, false}, nil
 }
 
 func (*script) close() error { return nil }

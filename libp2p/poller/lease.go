@@ -30,6 +30,8 @@ type lease struct {
 	// offered is when the node that has been offered was last seen, or zero. Only one that has started
 	// since is offered anew, or each renewal would undo a Leave.
 	offered time.Time
+	// begun says that it has offered a node. A Leave from before that is an earlier poller's.
+	begun bool
 	// node is the last that was seen.
 	node peersample.ID
 }
@@ -74,6 +76,7 @@ func (l *lease) tell(listening bool) error {
 	if !listening {
 		return l.withdraw(ctx)
 	}
+	asked := time.Now() // a later time could hide a restart, if the process stood still before it
 	node, err := l.sampler.describe(ctx)
 	if errors.Is(err, errNotPublished) { // no peer could get its vote
 		return errors.Join(err, l.withdraw(ctx))
@@ -90,10 +93,10 @@ func (l *lease) tell(listening bool) error {
 		err = l.sampler.SetStandby(ctx, true, 0)
 	}
 	if err == nil && node.uptime < seen.Sub(l.offered) {
-		err = l.sampler.SetServing(ctx, true, 0)
+		err = l.sampler.SetServing(ctx, !l.begun || !node.left, 0)
 	}
 	if err == nil {
-		l.offered = seen
+		l.offered, l.begun = asked, true
 	}
 	return errors.Join(err, deaf)
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/peer"
@@ -48,6 +49,34 @@ func TestARenewalUndoesNoLeave(t *testing.T) {
 				t.Errorf("%T is offered again", s)
 			}
 		}
+	}
+}
+
+func TestARestartOfTheDaemonUndoesNoLeave(t *testing.T) {
+	h, api := newHost(t, 1), "unix:"+filepath.Join(t.TempDir(), "s")
+	config := peersample.Config{Network: "test", Private: true, Logger: quiet, Listen: "127.1.0.1:0", ServicePort: 1, ServiceKey: []byte("key")}
+	c, err := client.New(api)
+	must(t, err)
+	defer c.Close()
+	attach := func() *lease { return newLease(h, attached{c, config.ServicePort, config.ServiceKey}, true, quiet) }
+	// offeredBy starts a daemon, renews a lease, calls Leave and stops the daemon.
+	offeredBy := func(l *lease, notServing bool) bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		stopped, options := make(chan error), daemon.Options{Node: config, API: api}
+		options.Node.NotServing = notServing
+		go func() { stopped <- daemon.Run(ctx, options) }()
+		defer func() { cancel(); must(t, <-stopped) }()
+		eventually(t, "a renewal", func() bool { return l.tell(true) == nil })
+		status, err := c.Status(ctx)
+		must(t, err)
+		brief, stop := context.WithTimeout(ctx, 100*time.Millisecond)
+		defer stop()
+		_ = c.Leave(brief) // which is cut short
+		return status.GetOffered()
+	}
+	l := attach()
+	if got := [...]bool{offeredBy(l, true), offeredBy(l, true), offeredBy(l, false), offeredBy(attach(), true)}; got != [...]bool{true, false, false, true} {
+		t.Errorf("at first, after two restarts, and with a new poller, offered is %v", got)
 	}
 }
 

@@ -32,6 +32,8 @@ type facts struct {
 	id       peersample.ID
 	uptime   time.Duration
 	families peersample.Families
+	// left says that the application has called the daemon's Leave.
+	left bool
 }
 
 // Start embeds a node that publishes h, and closes it with the poller. The node's
@@ -76,7 +78,7 @@ func (e embedded) SetStandby(_ context.Context, standby bool, expiry time.Durati
 
 func (e embedded) describe(context.Context) (facts, error) {
 	status := e.Status()
-	return facts{status.ID, status.Uptime, status.Families}, nil
+	return facts{status.ID, status.Uptime, status.Families, false}, nil
 }
 
 func (e embedded) close() error { return e.Close() }
@@ -125,7 +127,7 @@ func (a attached) describe(ctx context.Context) (facts, error) {
 	}
 	families := status.GetFamilies()
 	id, err := peersample.ParseID(status.GetId())
-	return facts{id, status.GetUptime().AsDuration(), peersample.Families{IPv4: slices.Contains(families, "ipv4"), IPv6: slices.Contains(families, "ipv6")}}, err
+	return facts{id, status.GetUptime().AsDuration(), peersample.Families{IPv4: slices.Contains(families, "ipv4"), IPv6: slices.Contains(families, "ipv6")}, a.HasLeft()}, err
 }
 
 func (attached) close() error { return nil }

@@ -20,4 +20,8 @@ The lease offers a node once, and again only if its uptime shows a restart. Rene
 
 ## Cost
 
-[Two processes that share a daemon](old-poller-withdraws.md) must offer it again after one closes. A daemon that restarts during a leave is still offered again, as `Client.Leave` says.
+[Two processes that share a daemon](old-poller-withdraws.md) must offer it again after one closes.
+
+## A restart undid it too
+
+A later tester of the connectors read that a daemon which restarted during a leave was offered again, by the lease and by gossip. A daemon that is out of the samples can't say why, and an operator's `set-serving` before an upgrade must not last for good. So the client states it, by `HasLeft`, and both then withdraw a daemon that has restarted. A new poller still offers it. The tests are `TestARestartOfTheDaemonUndoesNoLeave` and `TestADaemonThatRestartsAfterALeaveStaysOut`.

@@ -159,6 +159,25 @@ func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testin
 	}
 }
 
+func TestAServerKeepsAPeerWhileItsNextNeighbourConnects(t *testing.T) {
+	inWorld(t, func(w *world) {
+		server, first, next := w.start(address(10, 0, 0, 1), 3), w.start(address(20, 1, 0, 1), 10), w.start(address(20, 2, 0, 1), 10)
+		w.listen(next.at, listener{next.Server, 3 * time.Second})
+		source := w.follow(server)
+		tell(source, first.peer())
+		time.Sleep(time.Minute)
+		tell(source, next.peer())
+		for range 30 {
+			if time.Sleep(time.Second / 2); server.PeerCount() == 0 {
+				w.t.Fatal("it has no peer")
+			}
+		}
+		if server.connection(first) != nil || server.connection(next) == nil {
+			w.t.Errorf("it has %v", server.Peers())
+		}
+	})
+}
+
 func TestAPeerThatTheOperatorHasAddedOutlastsItsTimeAsANeighbour(t *testing.T) {
 	inWorld(t, func(w *world) {
 		server, added, next := w.start(address(10, 0, 0, 1), 3), w.start(address(20, 1, 0, 1), 10), w.start(address(20, 2, 0, 1), 10)

@@ -4,7 +4,7 @@ go 1.26.8
 
 require (
 	github.com/ethereum/go-ethereum v1.17.12
-	github.com/tessellate/peersample v0.0.0-20270110090704-9583c0978658
+	github.com/tessellate/peersample v0.0.0-20270110170901-091323dcfb56
 )
 
 require (

@@ -8,7 +8,7 @@ require (
 	github.com/marcopolo/simnet v0.0.7
 	github.com/multiformats/go-multiaddr v0.16.1
 	github.com/multiformats/go-multistream v0.6.1
-	github.com/tessellate/peersample v0.0.0-20270110020528-a076cd703a25
+	github.com/tessellate/peersample v0.0.0-20270110170901-091323dcfb56
 	google.golang.org/protobuf v1.36.12
 )
 

@@ -16,7 +16,7 @@
 //     In a topic that it has not subscribed to, a host sends its messages to a mesh's worth of neighbours, and announces none.
 //   - What a peer's full queue refuses, and no other host would supply, waits for 30 s. The host's own messages wait up to
 //     10 minutes, until three neighbours have them. Both are bounded by 4,096 messages and 32 MiB for a peer.
-//   - As in plain gossipsub, 32 messages can wait to be validated. For longer bursts raise pubsub.WithValidateQueueSize.
+//   - What finds the queue for validation full waits for 30 s too, up to 16,384 messages and 32 MiB in all.
 //   - An overloaded peer can send a copy of a message very late, so a host remembers what it has delivered: see
 //     [Options.Remember]. It remembers none that validators reject. On peers with plain gossipsub, which
 //     forget after two minutes, raise pubsub.WithSeenMessagesTTL.
@@ -98,6 +98,7 @@ func New(ctx context.Context, h host.Host, source peersample.NeighbourSource, op
 		return nil, err
 	}
 	go trace.fetches.run(ctx, l.sessions)
+	go trace.overflow.run(ctx)
 	follower := peersample.Follower{Count: request.Count, Logger: options.Logger, Dial: func(term context.Context, p peersample.Peer) { l.dial(ctx, term, p) }}
 	own := ownNodeOf(source, h)
 	go own.watch(ctx, cmp.Or(options.Logger, slog.Default()))

@@ -54,6 +54,8 @@ type session struct {
 	// ready ends once gossipsub uses that stream, and so is done with the last session.
 	ready    context.Context
 	setReady context.CancelFunc
+	// nudged is the incoming stream's.
+	nudged chan struct{}
 	// These are under the lock of sessions.
 	hasIn bool
 	// out is nil until there is an outgoing stream.
@@ -161,7 +163,7 @@ func (s *sessions) with(id peer.ID) *session {
 
 // begin replaces a peer's session. The caller holds mu.
 func (s *sessions) begin(conn network.Conn) *session {
-	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, began: time.Now()}
+	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, nudged: make(chan struct{}, 1), began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
 		if next.starts = last.starts; !last.asked {
@@ -222,7 +224,7 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 	defer current.end()
 	resetAtEnd(current, in)
 	if <-current.ready.Done(); current.Err() == nil {
-		handle(in)
+		handle(incomingStream{in, &incoming{Reader: in, nudged: current.nudged}})
 	}
 }
 
@@ -255,6 +257,16 @@ func (s *sessions) streamTo(id peer.ID) *outgoing {
 		return current.out
 	}
 	return nil
+}
+
+// nudge has gossipsub read a blank RPC from a peer. It does not wait.
+func (s *sessions) nudge(id peer.ID) {
+	if current := s.with(id); current != nil {
+		select {
+		case current.nudged <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.

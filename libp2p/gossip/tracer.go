@@ -15,6 +15,7 @@ import (
 type tracer struct {
 	sessions  *sessions
 	fetches   *fetches
+	overflow  *overflow
 	delivered *delivered
 	authored  *authored
 	self      peer.ID
@@ -26,7 +27,10 @@ type tracer struct {
 }
 
 func newTracer(h *sessionHost, remember time.Duration) *tracer {
-	return &tracer{sessions: h.sessions, fetches: newFetches(), delivered: newDelivered(remember), authored: new(authored), self: h.ID(), hasMesh: map[string]bool{}}
+	return &tracer{
+		sessions: h.sessions, fetches: newFetches(), overflow: newOverflow(h.sessions.nudge), delivered: newDelivered(remember),
+		authored: new(authored), self: h.ID(), hasMesh: map[string]bool{},
+	}
 }
 
 // validate is the only place where gossipsub shows the application's ID of a message, and can still be told to drop it.
@@ -56,8 +60,21 @@ func (t *tracer) DeliverMessage(m *pubsub.Message) {
 	t.delivered.note(t.delivered.ofMessage(m.Message))
 }
 
-func (t *tracer) DuplicateMessage(m *pubsub.Message) { t.fetches.end(m.ID) }
-func (t *tracer) ValidateMessage(m *pubsub.Message)  { t.fetches.end(m.ID) }
+func (t *tracer) DuplicateMessage(m *pubsub.Message) { t.ValidateMessage(m) }
+
+func (t *tracer) ValidateMessage(m *pubsub.Message) {
+	t.fetches.end(m.ID)
+	t.overflow.admitOne()
+}
+
+func (t *tracer) RejectMessage(m *pubsub.Message, reason string) {
+	switch reason {
+	case pubsub.RejectValidationQueueFull:
+		t.overflow.add(m.ReceivedFrom, m.Message)
+	case pubsub.RejectInvalidSignature: // the third way out of that queue
+		t.overflow.admitOne()
+	}
+}
 
 // DropRPC keeps what a full queue has refused and nobody else would make up for: announcements, answers, the host's
 // own messages, and all others if it has no neighbour outside its mesh, who would fetch them.
@@ -122,6 +139,7 @@ func (t *tracer) noteSent(rpc *pubsub.RPC, to peer.ID) {
 // since it is sent nothing unasked. Callers take no turns at being asked, or a crowd of them could hold up every message.
 func (t *tracer) inspect(from peer.ID, rpc *pubsub.RPC) error {
 	t.delivered.sift(rpc)
+	rpc.Publish = append(t.overflow.take(from), rpc.GetPublish()...)
 	control := rpc.GetControl()
 	if control == nil {
 		return nil
@@ -141,7 +159,6 @@ func (*tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
 func (*tracer) OnClosedOutboundStream(peer.ID)                       {}
 func (*tracer) Graft(peer.ID, string)                                {}
 func (*tracer) Prune(peer.ID, string)                                {}
-func (*tracer) RejectMessage(*pubsub.Message, string)                {}
 func (*tracer) UndeliverableMessage(*pubsub.Message)                 {}
 func (*tracer) ThrottlePeer(peer.ID)                                 {}
 func (*tracer) RecvRPC(*pubsub.RPC)                                  {}

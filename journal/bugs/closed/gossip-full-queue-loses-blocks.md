@@ -56,4 +56,4 @@ Overloaded links are no worse for it. These are the mean deliveries within 20 s,
 
 ## Cost, and what is left
 
-A slow peer can hold up to 32 MiB of messages, which all peers share. An overloaded author's third copy can be minutes late, and a peer with plain gossipsub may then deliver it again. A backlog ends with its session, as gossipsub's queue does. A receiver still has gossipsub's 32 places for validation, so one that validates more slowly than a burst comes loses some, as with plain gossipsub.
+A slow peer can hold up to 32 MiB of messages, which all peers share. An overloaded author's third copy can be minutes late, and a peer with plain gossipsub may then deliver it again. A backlog ends with its session, as gossipsub's queue does. The receiver's queue for validation was [another bug](gossip-fetched-burst-dropped.md).

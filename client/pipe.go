@@ -153,7 +153,16 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	if err != nil {
 		return nil, broken(ctx, err)
 	}
+	if isAway(response.StatusCode) {
+		return nil, broken(ctx, fmt.Errorf("a proxy says %s", response.Status))
+	}
 	return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("it has no pipe for %s, or a proxy does not pass one on: %s", p.procedure, response.Status))
+}
+
+// isAway reports whether a status is one by which a proxy says that it can't reach the daemon for now.
+func isAway(status int) bool {
+	return status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
 }
 
 func (p *pipes) take() (end *pipeEnd) {

@@ -76,7 +76,7 @@ func TestABrowserShowsTheProviderAndTheLoudSender(t *testing.T) {
 	}
 	node := attack(t)
 	api := newService(node, nil, nil)
-	served := httptest.NewServer(http.HandlerFunc(api.page))
+	served := httptest.NewServer(pageHandler(api))
 	defer served.Close()
 	status, err := api.Status(t.Context(), nil)
 	check(t, err)

@@ -12,11 +12,12 @@ import (
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/node/host/descriptors"
 )
 
 // serve answers the API's calls until the returned function is called.
 func (s *service) serve(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
-	return serveHTTP(ctx, s.admit(ctx, s.handler()), newDoor(listener, s.rooms.connections, spareFiles()-s.rooms.connections.size), true, log, failed)
+	return serveHTTP(ctx, s.admit(ctx, s.handler()), newDoor(listener, s.rooms.connections, descriptors.Budget().API-s.rooms.connections.size), true, log, failed)
 }
 
 func (s *service) handler() http.Handler {

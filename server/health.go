@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/grpchealth"
 
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/node/host/descriptors"
 )
 
 const (
@@ -81,11 +82,11 @@ func (h health) Watch(_ context.Context, _ *grpchealth.CheckRequest, check func(
 // serveMonitoring answers scrapes and probes until the returned function is called.
 func (s *service) serveMonitoring(ctx context.Context, listener net.Listener, log *slog.Logger, failed chan<- error) (shutDown func()) {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /{$}", s.page)
+	mux.Handle("GET /{$}", pageHandler(s))
 	mux.Handle("GET /metrics", metricsHandler(s))
 	mux.Handle("GET /healthz", probeHandler(health{s.node}.live))
 	mux.Handle("GET /readyz", probeHandler(health{s.node}.ready))
-	return serveHTTP(ctx, mux, newDoor(listener, newScraperRoom(), spareFiles()/16), false, log, failed)
+	return serveHTTP(ctx, mux, newDoor(listener, newScraperRoom(), descriptors.Budget().ScrapersWaiting), false, log, failed)
 }
 
 func probeHandler(probe func() error) http.HandlerFunc {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/endpoint"
+	"github.com/tessellate/peersample/internal/node/host/descriptors"
 )
 
 const (
@@ -45,7 +46,7 @@ type rooms struct {
 }
 
 func newRooms() rooms {
-	open := min(maxConnections, spareFiles()*7/8)
+	open := min(maxConnections, descriptors.Budget().API*7/8)
 	r := rooms{
 		connections: newRoom(open, open, 500*time.Millisecond),
 		multiplexed: newRoom(320, 288, 250*time.Millisecond),
@@ -63,7 +64,7 @@ func newRooms() rooms {
 
 // newScraperRoom is for the metrics port. Strangers may reach that, so it has a room of its own.
 func newScraperRoom() *room {
-	scrapers := min(maxScrapers, spareFiles()/8)
+	scrapers := min(maxScrapers, descriptors.Budget().Scrapers)
 	r := newRoom(scrapers, scrapers, 250*time.Millisecond)
 	r.haste = scraperHaste
 	return r

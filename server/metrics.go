@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tessellate/peersample"
 )
@@ -21,7 +22,8 @@ func metricsHandler(s *service) http.Handler {
 		prometheus.CollectorFunc(func(out chan<- prometheus.Metric) { s.collect(out) }),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
-	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true})
+	scrapes := &ration[[]*dto.MetricFamily]{now: s.now, build: registry.Gather}
+	return promhttp.HandlerFor(prometheus.GathererFunc(scrapes.get), promhttp.HandlerOpts{DisableCompression: true})
 }
 
 func (s *service) collect(out metrics) {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"context"
 	"net/http"
 	"time"
 
@@ -9,12 +11,25 @@ import (
 	"github.com/tessellate/peersample/internal/node/report/census/display"
 )
 
-// page shows a browser what the commands status and census would say.
-func (s *service) page(w http.ResponseWriter, r *http.Request) {
-	status, err := s.Status(r.Context(), &pb.StatusRequest{})
+// pageHandler shows a browser what the commands status and census would say.
+func pageHandler(s *service) http.HandlerFunc {
+	pages := &ration[[]byte]{now: s.now, build: s.page}
+	return func(w http.ResponseWriter, _ *http.Request) {
+		page, err := pages.get()
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusInternalServerError)
+			return
+		}
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
+		_, _ = w.Write(page) // the browser sees any failure
+	}
+}
+
+func (s *service) page() ([]byte, error) {
+	status, err := s.Status(context.Background(), &pb.StatusRequest{})
 	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
-		return
+		return nil, err
 	}
 	// The reason can quote a settings file, and whoever reaches the metrics can read this page.
 	if status.GetReloadError() != "" {
@@ -22,7 +37,7 @@ func (s *service) page(w http.ResponseWriter, r *http.Request) {
 	}
 	node := display.Node{Serving: status.GetServing(), Advice: status.GetAdvice(), Facts: statustext.Lines(status)}
 	report := s.node.Census()
-	w.Header().Set("Content-Type", "text/html; charset=utf-8")
-	w.Header().Set("Content-Security-Policy", "default-src 'none'; style-src 'unsafe-inline'")
-	_ = display.NodePage(w, node, &report, time.Now()) // the browser sees any failure
+	var page bytes.Buffer
+	err = display.NodePage(&page, node, &report, time.Now())
+	return page.Bytes(), err
 }

@@ -25,7 +25,7 @@ func TestPageShowsTheStateAndKeepsTextAsText(t *testing.T) {
 	api := newService(markupNode{&fakeNode{}}, nil, nil)
 	api.reloader.last.Store(&verdict{refusal: "line 1: a secret"})
 	reply := httptest.NewRecorder()
-	api.page(reply, httptest.NewRequest(http.MethodGet, "/", nil))
+	pageHandler(api)(reply, httptest.NewRequest(http.MethodGet, "/", nil))
 	page := reply.Body.String()
 	for _, want := range []string{"<h1>Refusing</h1>", "Mend &lt;script&gt;", "cut_off", "<h2>Live prefixes</h2>"} {
 		if !strings.Contains(page, want) {

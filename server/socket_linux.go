@@ -70,10 +70,3 @@ func peerInode(socket int) uint64 {
 	_ = unix.Fstat(pidfd, &stat) // it has just been opened
 	return stat.Ino
 }
-
-// spareFiles is how many files clients may take. Half of the process's are left to the node.
-func spareFiles() int {
-	limit := syscall.Rlimit{Cur: 1024}
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // after an error the usual limit stands
-	return int(min(limit.Cur, 1<<20)) / 2
-}

@@ -21,6 +21,3 @@ func shortenQueue(*net.UnixListener) error { return nil }
 func originOf(socket net.Conn) (process string) {
 	return hostOf(socket)
 }
-
-// spareFiles is how many files clients may take: half of what macOS gives a Go program.
-func spareFiles() int { return 5120 }

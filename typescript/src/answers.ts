@@ -24,7 +24,7 @@ export async function answerQueries(daemon: Daemon, call: Call, term: string | u
     return { id, decline: true };
   };
   for (let answers: api.AnswerJson[] = []; ;) {
-    const request: api.TakeQueriesRequestJson = { answers, term };
+    const request = (): api.TakeQueriesRequestJson => ({ answers, term });
     const { queries = [] } = await daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", request, TAKE_MS);
     const coming: Promise<api.AnswerJson>[] = [];
     for (const query of queries) {

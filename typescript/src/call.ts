@@ -32,6 +32,10 @@ export class Call {
     this.open.delete(this);
   }
 
+  get cancelled(): boolean {
+    return this.#cancelled !== undefined;
+  }
+
   throwIfCancelled(): void {
     if (this.#cancelled) throw this.#cancelled.reason;
   }

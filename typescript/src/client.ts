@@ -44,12 +44,13 @@ export class Client {
 
   /** Returns as soon as the node serves, and waits for the daemon to start if need be. It needs a daemon of 0.9 or later. */
   async waitReady({ signal }: types.Cancellable = {}): Promise<void> {
-    const request: api.WaitReadyRequestJson = { timeout: messages.encodeDuration(READY_MS) };
+    const request = (): api.WaitReadyRequestJson => ({ timeout: messages.encodeDuration(READY_MS) });
     for (;;) {
       try {
         await this.#daemon.run(signal, (call) => this.#daemon.exchange(call, "WaitReady", request, READY_MS));
         return;
       } catch (error) {
+        signal?.throwIfAborted(); // its reason may be of any class
         if (error instanceof Unreachable) await sleep(ABSENT_MS);
         else if (!(error instanceof Refusal)) throw error;
       }
@@ -170,12 +171,14 @@ export class Client {
     this.#lost[method] = 0;
     const drawn = new Stopwatch().drawn(0);
     let reply: Reply;
+    let sent = 0;
     try {
-      reply = await this.#daemon.exchange(call, method, { ...message, missed }, takesMs);
-    } catch (error) {
       // A daemon that has not replied may have missed the report, and may have drawn one more.
-      if (error instanceof ApiError) this.#lost[method] += lost;
-      else if (!(error instanceof Refusal)) this.#lost[method] += Math.max(missed | 0, 0) + 1; // bad input must not spoil later calls
+      reply = await this.#daemon.exchange(call, method, () => ({ ...message, missed: missed + sent++ }), takesMs);
+    } catch (error) {
+      if (call.cancelled || !(error instanceof ApiError || error instanceof Refusal)) {
+        this.#lost[method] += Math.max(missed | 0, 0) + Math.max(sent, 1); // bad input must not spoil later calls
+      } else if (error instanceof ApiError) this.#lost[method] += lost;
       throw error;
     }
     const [result, peers] = decode(reply, drawn);

@@ -14,6 +14,12 @@ const MAX_IDLE_PIPES = 16;
 /** How a connection fails while the daemon is at a limit. */
 const HANG_UPS = ["ECONNRESET", "EPIPE", "EAGAIN"];
 
+/** Reports whether a reply is that of a daemon which is stopping, or of a proxy that can't reach it for now. */
+function isAway({ statusCode: status = 0, headers }: IncomingMessage): boolean {
+  if (status === 429) return !headers["content-type"]?.includes("json"); // the daemon's own names a limit
+  return status === 408 || (status >= 500 && status !== 501);
+}
+
 function parseAddress(address: string): RequestOptions {
   const socketPath = /^unix:(?:\/\/)?(.+)$/i.exec(address)?.[1];
   if (socketPath) return { socketPath };
@@ -72,11 +78,15 @@ export class Daemon {
   close(): void {
     this.#closed.abort(new DOMException("the client is closed", "AbortError"));
     for (const call of this.#calls) call.end(this.#closed.signal.reason);
-    for (const pipe of [...this.#idle.values()].flat()) pipe.close();
+    this.#closeIdle();
   }
 
-  /** Sends one request through a pipe, and returns its reply. */
-  exchange<Reply>(call: Call, method: string, message: object, dueMs = 0): Promise<Reply> {
+  #closeIdle(): void {
+    for (const idle of this.#idle.values()) for (const pipe of idle.splice(0)) pipe.close();
+  }
+
+  /** Sends one request through a pipe, and returns its reply. The message is made anew for each time that it is sent. */
+  exchange<Reply>(call: Call, method: string, message: () => object, dueMs = 0): Promise<Reply> {
     return persist(call, async () => {
       call.throwIfCancelled();
       const idle = this.#idle.get(method) ?? [];
@@ -85,8 +95,12 @@ export class Daemon {
       const pipe = idle.pop() ?? (await this.openPipe(call, method));
       call.hangUp = () => pipe.close();
       try {
-        pipe.send(message);
+        pipe.send(message());
         return await call.wait(pipe.receive<Reply>(), dueMs);
+      } catch (error) {
+        // What has broken this pipe has probably broken the others, and each would cost a try to find that out.
+        if (error instanceof Unreachable) this.#closeIdle();
+        throw error;
       } finally {
         // A cancelled call has closed its pipe, so no late reply can reach the next one.
         call.hangUp = undefined;
@@ -102,7 +116,7 @@ export class Daemon {
       revision.turns.take(call, async () => {
         for (;;) {
           try {
-            const request = { ...message, ifRevision: revision.known };
+            const request = () => ({ ...message, ifRevision: revision.known });
             const reply = await this.exchange<Reply & { revision: string }>(call, method, request);
             revision.known = reply.revision;
             return reply;
@@ -150,13 +164,21 @@ export class Daemon {
     return call.wait(
       new Promise((resolve, reject) => {
         sent.on("upgrade", (_, socket, head) => resolve(new Pipe(socket, head)));
-        sent.on("response", resolve);
-        sent.on("error", (cause: NodeJS.ErrnoException) => {
-          const Failure = HANG_UPS.includes(cause.code ?? "") ? HungUp : Unreachable;
-          reject(new Failure(`cannot reach a daemon at ${this.address}: ${cause.code ?? cause.message}`, { cause }));
+        sent.on("response", (reply) => {
+          if (isAway(reply)) reject(new Unreachable(`cannot reach a daemon at ${this.address}: HTTP ${reply.statusCode}`));
+          else resolve(reply);
         });
+        sent.on("error", (cause) => reject(this.#explain(cause)));
         sent.end(body);
       }),
     );
+  }
+
+  #explain(cause: NodeJS.ErrnoException): Error {
+    const message = `cannot reach a daemon at ${this.address}: ${cause.code ?? cause.message}`;
+    if (cause.code === "EACCES" && this.#at.socketPath) {
+      return new ApiError("permission_denied", `${message}; only the daemon's user and group may use its socket`);
+    }
+    return new (HANG_UPS.includes(cause.code ?? "") ? HungUp : Unreachable)(message, { cause });
   }
 }

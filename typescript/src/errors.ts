@@ -21,12 +21,12 @@ export class Refusal extends Error {
   }
 }
 
-/** The daemon is not running, has hung up, or has been silent for 10 s. A change may or may not have been made. */
+/** The daemon is not running, has hung up, or has been silent for 10 s, or a proxy can't reach it. A change may or may not have been made. */
 export class Unreachable extends Error {
   override readonly name = "Unreachable";
 }
 
-/** The daemon has rejected the call, with a code such as `invalid_argument` or `failed_precondition`. */
+/** The daemon has rejected the call, with a code such as `invalid_argument` or `failed_precondition`. Its socket can say `permission_denied`. */
 export class ApiError extends Error {
   override readonly name = "ApiError";
 

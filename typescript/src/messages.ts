@@ -9,7 +9,8 @@ export const encodeBytes = (bytes: Bytes) => Buffer.from(bytes).toString("base64
 
 export const decodeBytes = (base64 = "") => Buffer.from(base64, "base64");
 
-export const encodeDuration = (ms?: number) => (ms === undefined ? undefined : `${(ms / 1000).toFixed(9)}s`);
+/** Zero means the same as none. */
+export const encodeDuration = (ms = 0) => (ms === 0 ? undefined : `${(ms / 1000).toFixed(9)}s`);
 
 export function encodeRoundRequest({ count, minDistinct, allowPartial, pace, missed, open }: RoundRequest) {
   return { count, minDistinct, allowPartial, pace, missed, open } satisfies api.SampleRequestJson;

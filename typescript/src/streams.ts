@@ -42,8 +42,9 @@ async function* paced<Message extends Timed, Event>(
       let next = performance.now() - behindMs;
       const { pipe, stopwatch, first } = await persist(call, async () => {
         const pipe = await daemon.openPipe(call, stream.method, { "peersample-paced": "1" });
+        const request = stream.request(missed, behindMs); // it may run the application's code, which is no part of any age
         const stopwatch = new Stopwatch();
-        pipe.send(stream.request(missed, behindMs));
+        pipe.send(request);
         pipe.owesRound = true;
         return { pipe, stopwatch, first: await call.wait(pipe.receive<Message>(), stream.takesMs) };
       });
@@ -90,7 +91,8 @@ export function rounds(daemon: Daemon, schedule: RoundSchedule): AsyncGenerator<
 
 export function polls(daemon: Daemon, schedule: PollSchedule): AsyncGenerator<PollEvent, void, void> {
   const { query = "" } = schedule;
-  const nextQuery = typeof query === "function" ? query : () => query;
+  const fixed = typeof query === "function" ? "" : Buffer.from(query); // the caller may write over its own
+  const nextQuery = typeof query === "function" ? query : () => fixed;
   const name = typeof query === "function" ? randomUUID() : undefined;
   const revision = new Revision();
   let asking: string | undefined;

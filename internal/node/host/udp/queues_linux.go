@@ -6,9 +6,12 @@ import (
 	"cmp"
 	"net/netip"
 	"os"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tessellate/peersample/internal/node/host/descriptors"
 )
 
 const (
@@ -20,6 +23,9 @@ const (
 	// mostReprieves is how often a queue that is no longer wanted is kept for what waits in it.
 	mostReprieves = 2
 )
+
+// openQueues counts those of all sockets, since the limit on open files is the process's.
+var openQueues atomic.Int64
 
 // peerQueues are sockets on the same port, each connected to one peer. The kernel hands
 // a packet to the socket that fits it best, so packets from other addresses can't fill a peer's queue.
@@ -38,9 +44,11 @@ type peerQueues struct {
 
 // Expect gives each of these peers a queue of its own, so that its packets are
 // kept when all others overflow, and closes the queues of the last call that are
-// not named again, once they have been read. Each costs a file descriptor. Packets in them are sure to be read only after Inspect.
+// not named again, once they have been read. Packets in them are sure to be read only after Inspect.
+// Each costs a file descriptor. If their share of those is too small, the last peers get none.
 func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
-	l := &s.queues
+	l, share := &s.queues, descriptors.Budget().Queues
+	peers = peers[:min(len(peers), share)]
 	if l.missing == nil {
 		l.missing = map[netip.AddrPort]bool{}
 	}
@@ -57,7 +65,7 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 		case l.sockets[i].Revents != 0 && l.reprieves[i] < mostReprieves:
 			l.reprieves[kept] = l.reprieves[i] + 1
 		default:
-			err = cmp.Or(err, unix.Close(int(l.sockets[i].Fd)))
+			err = cmp.Or(err, closeQueue(l.sockets[i]))
 			continue
 		}
 		delete(l.missing, peer)
@@ -65,8 +73,11 @@ func (s *Socket) Expect(peers []netip.AddrPort) (err error) {
 		kept++
 	}
 	l.peers, l.sockets, l.reprieves = l.peers[:kept], l.sockets[:kept], l.reprieves[:kept]
-	for peer := range l.missing {
-		err = cmp.Or(s.openQueue(peer), err)
+	for _, peer := range peers {
+		if l.missing[peer] && openQueues.Load() < int64(share) {
+			delete(l.missing, peer)
+			err = cmp.Or(s.openQueue(peer), err)
+		}
 	}
 	return err
 }
@@ -102,6 +113,12 @@ func (s *Socket) sharePort(buffer int) (int, error) {
 func (l *peerQueues) add(peer netip.AddrPort, fd int) {
 	l.peers, l.sockets = append(l.peers, peer), append(l.sockets, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 	l.reprieves = append(l.reprieves, 0)
+	openQueues.Add(1)
+}
+
+func closeQueue(queue unix.PollFd) error {
+	openQueues.Add(-1)
+	return unix.Close(int(queue.Fd))
 }
 
 func (l *peerQueues) findReady() {
@@ -113,7 +130,7 @@ func (l *peerQueues) findReady() {
 
 func (l *peerQueues) close() (err error) {
 	for _, queue := range l.sockets {
-		err = cmp.Or(err, unix.Close(int(queue.Fd)))
+		err = cmp.Or(err, closeQueue(queue))
 	}
 	*l = peerQueues{}
 	return err

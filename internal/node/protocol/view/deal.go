@@ -2,7 +2,6 @@ package view
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 )
 
@@ -76,10 +75,11 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	spent := v.dealSeats(u, r, count)
 	v.addSpares(now, r, min(count, need))
 	if client != nil {
-		if k := client.kin(); !k.known {
-			k.known, k.first = true, firstRound{client, slices.Clone(spent), count}
+		if !client.kin().known {
+			v.keepFirst(now, client, spent, count)
 		}
 		client.distinct = len(r.peers)
+		v.charge(now, client.kin())
 	}
 	// Where ASes share prefixes, the order of the picks decides how many fit.
 	if len(r.peers) < min(count, need) {

@@ -21,6 +21,7 @@ type demand struct {
 	// users have asked within MaxAge or still own a seat, and unstated stands for all callers that state none.
 	users    []*user
 	unstated Client
+	budget
 	// peaks are the most seats that were wanted since peakBegan, and in the peakTime before.
 	peaks     [2]int
 	peakBegan time.Duration
@@ -71,6 +72,7 @@ func (d *demand) renewWants(now time.Duration) (largest, forMisses int) {
 		// Only a user tells its kin that a seat of its own has ended, so it stays until all have.
 		if now-u.asked > MaxAge && u.owned == 0 {
 			u.client.user, k.users = nil, slices.DeleteFunc(k.users, func(other *user) bool { return other == u })
+			d.recount(k)
 		}
 		return u.client.user == nil
 	})
@@ -94,6 +96,7 @@ func (v *View) weighDemand() {
 	if v.missPeaks[0] = max(v.missPeaks[0], missing); missing == 0 {
 		v.missPeaks = [2]int{}
 	}
+	v.dropFirsts(now)
 	v.weighNeed()
 }
 

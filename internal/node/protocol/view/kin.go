@@ -19,11 +19,16 @@ type Kin struct {
 	// new name for each round has no other way of keeping them apart. Known is set after that, and first has it until the second.
 	known bool
 	first firstRound
+	// unstatedUpTo is the newest seat of the last time that it counted as unstated for lack of room, or zero.
+	unstatedUpTo uint32
+	// bytes is the size of its users' records. If it has lost those, it gets none before evictedUntil.
+	bytes        int
+	evictedUntil time.Duration
 }
 
 type firstRound struct {
 	client  *Client
-	seats   []turn
+	seats   []seat
 	samples int
 }
 
@@ -40,15 +45,15 @@ func (v *View) adoptFirst(now time.Duration, k *Kin) {
 	if k.first = (firstRound{}); first.client == nil {
 		return
 	}
-	if len(v.users) >= mostUsers {
-		first.client.unstatedUpTo = v.lastNumber
+	if !v.hasRoom(now, k) {
+		k.unstatedUpTo = v.lastNumber
 		return
 	}
 	u := v.enter(now, first.client)
 	v.beginRound(u, first.samples)
-	for _, t := range first.seats {
-		if v.lasts(t.seat()) {
-			u.spend(v.firstTurn(t.slot))
+	for _, s := range first.seats {
+		if v.lasts(s) {
+			u.spend(v.firstTurn(s.slot))
 		}
 	}
 	u.endRound(first.samples, u.owned)

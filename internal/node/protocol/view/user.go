@@ -26,8 +26,6 @@ type Client struct {
 	alone Kin
 	// distinct counts the peers of its latest round.
 	distinct int
-	// unstatedUpTo is the newest seat of the last time that it counted as unstated for lack of room, or zero.
-	unstatedUpTo uint32
 }
 
 // user is the record of a Client, or of all unstated callers together.
@@ -91,8 +89,8 @@ func (v *View) userOf(now time.Duration, c *Client) *user {
 		return v.enter(now, &v.unstated)
 	}
 	v.adoptFirst(now, c.kin())
-	if c.user == nil && len(v.users) >= mostUsers {
-		c.unstatedUpTo = v.lastNumber
+	if c.user == nil && !v.hasRoom(now, c.kin()) {
+		c.kin().unstatedUpTo = v.lastNumber
 		return v.enter(now, &v.unstated)
 	}
 	return v.enter(now, c)
@@ -110,15 +108,15 @@ func (v *View) enter(now time.Duration, c *Client) *user {
 	return c.user
 }
 
-// recallUnstated has a new user meet every seat that its client may have been dealt for lack of room.
+// recallUnstated has a new user meet every seat that its caller may have been dealt for lack of room.
 func (v *View) recallUnstated(u *user) {
-	upTo, unstated := u.client.unstatedUpTo, v.unstated.user
-	if u.client.unstatedUpTo = 0; upTo == 0 || unstated == nil {
+	upTo, unstated := u.kin.unstatedUpTo, v.unstated.user
+	if u.kin.unstatedUpTo = 0; upTo == 0 || unstated == nil {
 		return
 	}
 	u.due = restRounds * usualRound
 	for _, i := range v.held.members {
-		if unstated.met.has(i) && int32(v.numbers[i]-upTo) <= 0 {
+		if unstated.met.has(i) && !u.kin.met.has(i) && int32(v.numbers[i]-upTo) <= 0 {
 			u.spend(v.firstTurn(i))
 		}
 	}

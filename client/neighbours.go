@@ -9,9 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 )
@@ -19,7 +22,7 @@ import (
 var _ peersample.NeighbourSource = (*Client)(nil)
 
 // Neighbours does what [peersample.NeighbourSource] says. An error also ends the sequence when the daemon
-// stops. If it is paused until a neighbour expires, the last ones come again with [peersample.ErrCatchingUp].
+// stops, or is silent for 13 s. If a neighbour expires before that, the last ones come again with [peersample.ErrCatchingUp].
 func (c *Client) Neighbours(ctx context.Context, request peersample.NeighboursRequest) iter.Seq2[peersample.Neighbourhood, error] {
 	return func(yield func(peersample.Neighbourhood, error) bool) {
 		var reader sync.WaitGroup
@@ -104,18 +107,26 @@ func (c *Client) receiveNeighbours(ctx context.Context, request peersample.Neigh
 }
 
 // receiveReports reads one of the daemon's streams. It returns no error once the age of its reports is in doubt.
-func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, latest chan report) (begun bool, _ error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, latest chan report) (begun bool, err error) {
+	ctx, w := c.watch(ctx, 0)
+	defer w.end()
+	defer func() { err = w.blame(err) }()
+	ctx, info := connect.NewClientContext(ctx)
+	info.RequestHeader().Set(endpoint.HeartbeatHeader, "1")
 	origin, askedOn := origin{earliest: c.now()}, c.WallClock()
 	stream, err := c.api.StreamNeighbours(ctx, &pb.StreamNeighboursRequest{Count: int32(request.Count)})
 	if err != nil {
 		return false, err
 	}
-	// Close reads the stream to its end, which only cancel brings about.
+	// Close reads the stream to its end, which only the end of the watch brings about.
 	defer stream.Close()
-	defer cancel()
-	for ; stream.Receive(); begun = true {
+	defer w.end()
+	for beats := false; stream.Receive(); {
+		beats = beats || stream.Msg().GetHeartbeat() // a daemon before 0.9.2 sends none
+		if w.expect(beats, endpoint.HeartbeatEvery); stream.Msg().GetHeartbeat() {
+			continue
+		}
+		begun = true
 		hood, err := apiconv.DecodeNeighbourhood(stream.Msg())
 		if stream.Msg().ElapsedMs == nil {
 			hood.Elapsed = elapsedByExpiry(hood.Peers, askedOn, clock.Now()-origin.earliest.at)

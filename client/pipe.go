@@ -37,7 +37,9 @@ type pipes struct {
 }
 
 func (c *Client) newPipes(procedure string, calls int) *pipes {
-	return &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
+	p := &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
+	c.allPipes = append(c.allPipes, p)
+	return p
 }
 
 // pipeEnd is the client's end of a pipe.
@@ -47,6 +49,8 @@ type pipeEnd struct {
 	buffer []byte
 	// trip is how long the upgrade took.
 	trip time.Duration
+	// watch is set for a paced stream.
+	watch *pacedWatch
 }
 
 // piped returns a method that goes through a pipe.
@@ -100,13 +104,18 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 }
 
 // openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
-func (p *pipes) openPaced(ctx context.Context) (*pipeEnd, error) {
+// The first event may take so long after the request, and each later one an interval more after it is asked for.
+func (p *pipes) openPaced(ctx context.Context, takes, interval time.Duration) (*pipeEnd, error) {
+	ctx, w := p.client.watch(ctx, takes)
+	context.AfterFunc(ctx, w.end)
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
-	if err == nil {
-		end.detach()
-		context.AfterFunc(ctx, end.interrupt)
+	if err != nil {
+		return nil, w.blame(err)
 	}
-	return end, err
+	end.watch = &pacedWatch{watch: w, owed: 1, next: takes, later: takes + interval}
+	end.detach()
+	context.AfterFunc(ctx, end.interrupt)
+	return end, nil
 }
 
 // measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.
@@ -215,7 +224,21 @@ func (e *pipeEnd) ask(events, dropped int) {
 	for range events - 1 {
 		frames = pipe.AppendAsk(frames, pipe.Ask{WantsMore: true})
 	}
+	e.watch.asked(events)
 	_, _ = e.Write(frames) // the next read finds any failure
+}
+
+// receiveEvent is receive for a paced stream. It returns why that has ended.
+func (e *pipeEnd) receiveEvent(ctx context.Context, event any) (err error) {
+	e.watch.read(func() bool {
+		err = e.receive(event)
+		polls, _ := event.(*pb.StreamPollsResponse)
+		return polls.GetArrived() == nil // single votes come unasked
+	})
+	if err != nil {
+		return e.watch.blame(broken(ctx, err))
+	}
+	return nil
 }
 
 // receive returns a wire error if the daemon has failed the call.

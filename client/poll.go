@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/api/apiconv"
@@ -22,7 +23,7 @@ func (c *Client) Poll(ctx context.Context, request peersample.PollRequest) (peer
 	}
 	defer c.openPolls.Add(-1)
 	var event peersample.PollEvent
-	reply, err := call(ctx, c, c.poll, apiconv.EncodePollRequest(p.request))
+	reply, err := callDueIn(ctx, c, p.takes(), c.poll, apiconv.EncodePollRequest(p.request))
 	if err != nil {
 		c.lostResults.Add(lostBy(p.request.Request, err))
 		return peersample.PollResult{}, err
@@ -59,6 +60,11 @@ func (c *Client) openPoll(ctx context.Context, request peersample.PollRequest) (
 	request.Open = withOpen(request.Open, open)
 	request.Query, request.Missed = bytes.Clone(request.Query), c.lostResults.Take()
 	return &askedPoll{c, request, pollStart{moment: c.now()}}, nil
+}
+
+// takes returns how long the daemon may take over the poll.
+func (p *askedPoll) takes() time.Duration {
+	return cmp.Or(p.request.Timeout, peersample.DefaultPollTimeout)
 }
 
 // admit returns ErrExpired for an event that is too old. It gives a result what the request knows.

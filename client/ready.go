@@ -48,7 +48,7 @@ func (c *Client) WaitReady(ctx context.Context) error {
 
 // awaitServing returns why the daemon does not serve after so long, or nil once it does.
 func (c *Client) awaitServing(ctx context.Context, wait time.Duration) error {
-	_, err := call(ctx, c, c.waitReady, &pb.WaitReadyRequest{Timeout: durationpb.New(wait)})
+	_, err := callDueIn(ctx, c, wait, c.waitReady, &pb.WaitReadyRequest{Timeout: durationpb.New(wait)})
 	return err
 }
 

@@ -25,15 +25,20 @@ type revised interface{ GetRevision() uint64 }
 func change[Request any, Reply revised](
 	ctx context.Context, c *Client, of revision, method func(context.Context, Request) (Reply, error), request Request, ifRevision **uint64,
 ) (none Reply, _ error) {
+	ctx, w := c.watch(ctx, 0)
+	defer w.end()
+	if of == c.settings {
+		go w.whileAlive(ctx)
+	}
 	var known uint64
 	select {
 	case known = <-of:
 		defer func() { of <- known }()
 	case <-ctx.Done():
-		return none, c.explain(ctx.Err())
+		return none, c.explain(w.blame(ctx.Err()))
 	}
 	// The loop is inside the call, whose repeats are bounded: a change whose reply is lost makes its own repeat stale.
-	return call(context.WithValue(ctx, countedTries{}, true), c, func(ctx context.Context, request Request) (Reply, error) {
+	return callUnder(context.WithValue(ctx, countedTries{}, true), w, func(ctx context.Context, request Request) (Reply, error) {
 		for {
 			*ifRevision = new(known)
 			reply, err := method(ctx, request)

@@ -173,11 +173,13 @@ func (s *pollStream) run(ctx context.Context) (begun bool, _ error) {
 // receive passes the daemon's messages on. It returns why the stream has ended.
 func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest, messages chan<- pollMessage) error {
 	c := s.client
-	end, err := c.streamPolls.openPaced(ctx)
+	timeout := cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)
+	// A daemon that has stalled may drop one poll without a word.
+	end, err := c.streamPolls.openPaced(ctx, timeout, 2*s.schedule.Interval)
 	if err != nil {
 		return err
 	}
-	flow := &flow{interval: s.schedule.Interval, overlap: cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)}
+	flow := &flow{interval: s.schedule.Interval, overlap: timeout}
 	defer func() { end.leave(flow.end()) }()
 	flow.ask = func(events int) { end.ask(events, 0) }
 	flow.measure = func() { go func() { flow.measured(c.streamPolls.measure(ctx)) }() }
@@ -185,8 +187,8 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 	_ = end.send(request) // the first read finds any failure
 	flow.start(end.trip, c.at.Network == "tcp")
 	for m := new(pb.StreamPollsResponse); ctx.Err() == nil; m.Reset() {
-		if err := end.receive(m); err != nil {
-			return broken(ctx, err)
+		if err := end.receiveEvent(ctx, m); err != nil {
+			return err
 		}
 		event, err := apiconv.DecodePollEvent(m)
 		if err != nil {

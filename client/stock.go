@@ -75,9 +75,10 @@ func (s *stock) receive(ctx context.Context) {
 	var err error
 	for m := new(pb.StreamRoundsResponse); err == nil; m.Reset() {
 		var event Event
-		if err = s.end.receive(m); err != nil {
-			err = broken(ctx, err)
-		} else if event, err = apiconv.DecodeEvent(m); err == nil {
+		if err = s.end.receiveEvent(ctx, m); err != nil {
+			break
+		}
+		if event, err = apiconv.DecodeEvent(m); err == nil {
 			s.add(event, clock.Now())
 		}
 	}

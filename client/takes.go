@@ -13,6 +13,9 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
+// longestTake is how long the daemon waits for queries.
+const longestTake = 2 * time.Second
+
 // SetReply does what [peersample.Node.SetReply] does, until the daemon restarts.
 func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
 	if err := (peersample.Answer{Reply: reply}).Validate(); err != nil {
@@ -47,7 +50,7 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 		request := apiconv.EncodeAnswers(answers[:part])
 		answers = answers[part:]
 		request.AnswersOnly, request.Term = len(answers) > 0, uint64(*term.Of(ctx))
-		reply, err := call(ctx, c, c.takeQueries, request)
+		reply, err := callDueIn(ctx, c, longestTake, c.takeQueries, request)
 		if err != nil {
 			return nil, err
 		}

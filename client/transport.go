@@ -47,14 +47,24 @@ func (c *Client) connect() {
 
 // newAPI returns the generated client, for the methods that have no pipe.
 func (c *Client) newAPI() api.SamplerServiceClient {
-	transport := &http.Transport{
+	c.transport = &http.Transport{
 		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
 		DisableCompression: true,
 		MaxConnsPerHost:    maxConnections,
 		IdleConnTimeout:    time.Minute,
 	}
-	return api.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
+	return api.NewSamplerServiceClient(repeatable{c.transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// closeIdle follows a silence. Each kept connection would take as long to show that it is dead.
+func (c *Client) closeIdle() {
+	c.transport.CloseIdleConnections()
+	for _, p := range c.allPipes {
+		for end := p.take(); end != nil; end = p.take() {
+			end.hangUp()
+		}
+	}
 }
 
 // socket is a connection that ends with the client, unless it is detached. So a call needs no context for that.
@@ -97,7 +107,7 @@ func (c *Client) persist(ctx context.Context, try func() (tooLate bool, _ error)
 		tooLate, err := try()
 		// Connect takes a hang-up during its write for a cancellation.
 		code := connect.CodeOf(err)
-		if tooLate || c.ended(ctx) != nil || connect.IsWireError(err) || code != connect.CodeUnavailable && code != connect.CodeCanceled {
+		if tooLate || c.ended(ctx) != nil || errors.Is(err, errSilent) || connect.IsWireError(err) || code != connect.CodeUnavailable && code != connect.CodeCanceled {
 			return err
 		}
 		// If the daemon has gone, the first error says that the call may have been served.

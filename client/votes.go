@@ -34,12 +34,17 @@ func (c *Client) streamPoll(ctx context.Context, request peersample.PollRequest,
 	}
 	defer c.openPolls.Add(-1)
 
+	ctx, w := c.watch(ctx, p.takes())
+	defer w.end()
+
 	var event peersample.PollEvent
 	// own is why the client has ended the stream.
 	var own error
 	begun, voted := false, false
 	use := func(m *pb.StreamVotesResponse) bool {
 		begun = true
+		w.expect(false, 0) // the reader's time is not the daemon's
+		defer w.expect(true, p.takes())
 		if own = c.ended(ctx); own != nil || m.GetEvent() == nil { // a newer daemon may have other events
 			return own == nil
 		}
@@ -59,7 +64,7 @@ func (c *Client) streamPoll(ctx context.Context, request peersample.PollRequest,
 		err := c.receiveVotes(ctx, message, use)
 		return begun, err
 	})
-	if err = c.explain(err); own != nil {
+	if err = c.explain(w.blame(err)); own != nil {
 		err = own
 	}
 	if err == nil {

@@ -42,6 +42,8 @@ type call struct {
 	ready chan struct{}
 	// eachVote says that the stream also sends single votes, which the reader does not ask for.
 	eachVote bool
+	// heartbeats says that the client has asked for those.
+	heartbeats bool
 }
 
 type callKey struct{}
@@ -53,7 +55,7 @@ func (s *service) admit(serving context.Context, next http.Handler) http.Handler
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := &call{
 			rooms: &s.rooms, stopping: serving.Done(), header: w.Header(),
-			name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1,
+			name: r.Header.Get(endpoint.ClientHeader), multiplexed: r.ProtoMajor > 1, heartbeats: r.Header.Get(endpoint.HeartbeatHeader) != "",
 		}
 		c.conn = r.Context().Value(connKey{}).(*conn)
 		c.late = c.conn.late.Swap(false)

@@ -141,11 +141,11 @@ export class Daemon {
   }
 
   /** Calls a method over HTTP, in place of the call's last connection. */
-  async post(call: Call, method: string, message: object): Promise<IncomingMessage> {
+  async post(call: Call, method: string, message: object, headers: object): Promise<IncomingMessage> {
     return (await this.#request(
       call,
       method,
-      { "content-type": "application/json" },
+      { "content-type": "application/json", ...headers },
       JSON.stringify(message),
     )) as IncomingMessage;
   }

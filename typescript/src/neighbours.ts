@@ -8,6 +8,9 @@ import { decodeFailure, decodePeer, decodeRefusal } from "./messages.js";
 import { HungUp } from "./pipe.js";
 import type { Neighbourhood, NeighboursRequest, Peer } from "./types.js";
 
+/** How often the daemon shows that the connection works. */
+const HEARTBEAT_MS = 3000;
+
 /** A neighbourhood, and when the daemon made it. */
 type Report = Neighbourhood & { made: Moment };
 
@@ -31,13 +34,20 @@ async function* linesOf(body: IncomingMessage): AsyncGenerator<string, never, vo
 function open(daemon: Daemon, call: Call, count: number): Promise<{ first: Report; read: () => Promise<Report> }> {
   return persist(call, async () => {
     const stopwatch = new Stopwatch();
-    const body = await daemon.post(call, "StreamNeighbours", { count } satisfies api.StreamNeighboursRequestJson);
+    const body = await daemon.post(call, "StreamNeighbours", { count } satisfies api.StreamNeighboursRequestJson, {
+      "peersample-heartbeat": "1",
+    });
     if (!body.headers["content-type"]?.includes("json")) {
       throw new ApiError("unimplemented", `the daemon gives no neighbours: HTTP ${body.statusCode}`);
     }
     const lines = linesOf(body);
+    let dueMs = 0;
     const read = async () => {
-      const m: api.StreamNeighboursResponseJson & api.FailureJson = JSON.parse((await lines.next()).value);
+      let m: api.StreamNeighboursResponseJson & api.FailureJson;
+      do {
+        m = JSON.parse((await call.wait(lines.next(), dueMs)).value);
+        if (dueMs === 0) dueMs = m.heartbeat ? HEARTBEAT_MS : Infinity; // a daemon before 0.9.2 sends none
+      } while (m.heartbeat);
       if (m.code) throw decodeFailure(m);
       const made = stopwatch.drawn(m.elapsedMs);
       return {
@@ -46,7 +56,7 @@ function open(daemon: Daemon, call: Call, count: number): Promise<{ first: Repor
         refusal: m.refusal && decodeRefusal(m.refusal),
       };
     };
-    return { first: await call.wait(read()), read };
+    return { first: await read(), read };
   });
 }
 
@@ -81,7 +91,7 @@ export async function* neighbours(daemon: Daemon, request: NeighboursRequest): A
         held = report.peers;
         vouched = report.refusal || held.length === 0 ? undefined : report.made;
         yield { peers: [...held], refusal: report.refusal };
-        report = yield* watching(call.wait(read(), Infinity));
+        report = yield* watching(read());
       }
       if (report === first) {
         // A daemon that is always too late must neither look idle, nor be asked without a pause.

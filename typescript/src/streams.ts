@@ -35,7 +35,7 @@ async function* paced<Message extends Timed, Event>(
   stream: Stream<Message, Event>,
 ): AsyncGenerator<Event | { refusal: Refusal }, void, void> {
   const intervalMs = schedule.intervalMs || DEFAULT_INTERVAL_MS;
-  const dueMs = intervalMs + stream.takesMs;
+  const dueMs = (stream.takesMs > 0 ? 2 : 1) * intervalMs + stream.takesMs; // a stalled daemon may drop one poll without a word
   const call = daemon.begin(schedule.signal);
   try {
     for (let missed = schedule.missed, behindMs = 0; ; missed = 0) {

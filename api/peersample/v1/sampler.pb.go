@@ -714,7 +714,9 @@ type StreamNeighboursResponse struct {
 	// those from before, and may be past their expires_at. Attackers' share of those that still work has no bound.
 	Refusal *Refusal `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// As in StreamRoundsResponse. The peers' age_ms are as of then.
-	ElapsedMs     *float64 `protobuf:"fixed64,3,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
+	ElapsedMs *float64 `protobuf:"fixed64,3,opt,name=elapsed_ms,json=elapsedMs,proto3,oneof" json:"elapsed_ms,omitempty"`
+	// This message says only that the connection works. With the header "Peersample-Heartbeat: 1" one comes first, and then every 3 s.
+	Heartbeat     bool `protobuf:"varint,4,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +770,13 @@ func (x *StreamNeighboursResponse) GetElapsedMs() float64 {
 		return *x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *StreamNeighboursResponse) GetHeartbeat() bool {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return false
 }
 
 type PollRequest struct {
@@ -4520,7 +4529,7 @@ type NetworkFile struct {
 	Text string `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
 	// The number of its list of keys, which each change raises. Zero if the file gives none.
 	Rotation uint32 `protobuf:"varint,9,opt,name=rotation,proto3" json:"rotation,omitempty"`
-	// Each of these keys can publish settings by itself, and can't change keys.
+	// Each of these keys can confirm the floor by itself, and move it by 2% a day.
 	Timers        []string `protobuf:"bytes,10,rep,name=timers,proto3" json:"timers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4891,12 +4900,13 @@ const file_peersample_v1_sampler_proto_rawDesc = "" +
 	"\x06resultB\r\n" +
 	"\v_elapsed_ms\"/\n" +
 	"\x17StreamNeighboursRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\x05R\x05count\"\xaa\x01\n" +
+	"\x05count\x18\x01 \x01(\x05R\x05count\"\xc8\x01\n" +
 	"\x18StreamNeighboursResponse\x12)\n" +
 	"\x05peers\x18\x01 \x03(\v2\x13.peersample.v1.PeerR\x05peers\x120\n" +
 	"\arefusal\x18\x02 \x01(\v2\x16.peersample.v1.RefusalR\arefusal\x12\"\n" +
 	"\n" +
-	"elapsed_ms\x18\x03 \x01(\x01H\x00R\telapsedMs\x88\x01\x01B\r\n" +
+	"elapsed_ms\x18\x03 \x01(\x01H\x00R\telapsedMs\x88\x01\x01\x12\x1c\n" +
+	"\theartbeat\x18\x04 \x01(\bR\theartbeatB\r\n" +
 	"\v_elapsed_ms\"\x8e\x02\n" +
 	"\vPollRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12#\n" +

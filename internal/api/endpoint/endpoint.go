@@ -12,6 +12,9 @@ import (
 const (
 	// ClientHeader carries the name under which a client's rounds are kept independent.
 	ClientHeader = "Peersample-Client"
+	// HeartbeatHeader asks a stream of neighbours for a message at once, and then after each HeartbeatEvery.
+	HeartbeatHeader = "Peersample-Heartbeat"
+	HeartbeatEvery  = 3 * time.Second
 	// MaxOpenPolls bounds the calls of Poll that one process has under way.
 	MaxOpenPolls = 256
 	// RefusalDelay is how long a call that finds no place waits for its refusal.

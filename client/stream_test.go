@@ -108,7 +108,7 @@ func TestTheStockLeavesTimeToDial(t *testing.T) {
 		closed, _ := net.Pipe()
 		closed.Close()
 		request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Ahead: ahead}
-		s := &stock{client: newClient(t, "unix:none"), request: request, end: &pipeEnd{socket: socket{Conn: closed}}}
+		s := &stock{client: newClient(t, "unix:none"), request: request, end: &pipeEnd{socket: socket{Conn: closed}, watch: &pacedWatch{watch: new(watch), owed: 1}}}
 		table, now := timetable{stock: s, start: time.Hour, next: 1}, time.Hour
 		var longest time.Duration
 		for range 10 {

@@ -18,12 +18,14 @@
 // At a limit, the server hangs up on the client that has kept it waiting longest. If none has, a call is refused, a
 // connection waits, a stream of polls skips intervals, and TakeQueries gets an empty reply. A large reply counts
 // as at least 250 peers and a census as 1,000, and each waits up to 10 s for its place. Connections take at most half of the
-// limit on open files. The metrics port has 32 of its own, each for one call of HTTP/1.1.
+// limit on open files. The metrics port has 32 of its own, each for one call of HTTP/1.1. Its page and its metrics may each take a
+// fiftieth of the time. Beyond that the last reply is given again, for up to 5 s.
 //
 // Over TCP an IP address counts as a process. Outside Linux all processes count as one. Before Linux 6.9,
 // so do all of a user's processes outside the server's PID namespace.
 //
 // Of over 2,560 callers' names, the server keeps the 512 that call most often, and takes the others for new ones.
+// The node has 20 MiB for what it knows of callers' rounds. Beyond that, those of the largest rounds count as unnamed for a while.
 //
 // # Health
 //

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"syscall"
@@ -116,6 +117,18 @@ func (c *Client) persist(ctx context.Context, try func() (tooLate bool, _ error)
 		}
 	}
 	return first
+}
+
+// disguisesHangUp reports whether Connect has given a hang-up another code. It takes one
+// during its write for a cancellation, and a reply that is cut short for a fault of the daemon's or of the request.
+func disguisesHangUp(err error) bool {
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeUnavailable || connect.IsWireError(err):
+		return false
+	case code == connect.CodeCanceled:
+		return !errors.Is(err, context.Canceled)
+	}
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // failedDial returns why no connection could be made, if that is what err says.

@@ -317,12 +317,12 @@ func (s *scheduler) takeEvent() (event PollEvent, ok bool) {
 			event.Arrived, p.arrived, p.owed = &p.arrived[0], p.arrived[1:], true
 			return event, true
 		case i == 0 && p.refusal != nil:
-			event.Refusal, s.open = p.refusal, s.open[1:]
+			event.Refusal, s.open = p.refusal, slices.Delete(s.open, 0, 1)
 			return event, true
 		case i == 0 && p.done:
 			expired := p.result.Expired(s.node.config.WallClock())
 			p.end(!expired)
-			if s.open = s.open[1:]; expired {
+			if s.open = slices.Delete(s.open, 0, 1); expired {
 				event.Refusal = ErrExpired
 			} else {
 				event.PollResult = p.result

@@ -140,7 +140,7 @@ func (s *service) streamPolls(ctx context.Context, m *pb.StreamPollsRequest, sen
 
 	schedule.Timeout = cmp.Or(schedule.Timeout, peersample.DefaultPollTimeout)
 	schedule.Interval = cmp.Or(schedule.Interval, peersample.DefaultInterval)
-	schedule.Reuse = true
+	schedule.Reuse = schedule.Count <= smallRound // a large result would stay in memory until the next
 	stream := &pollStream{
 		service: s, call: c, send: send, schedule: schedule, owed: map[uint64]time.Duration{},
 		share: &pollShare{call: c, peers: schedule.Count, timeout: schedule.Timeout},

@@ -64,14 +64,19 @@ func (s *pollStream) run(ctx context.Context, u user) error {
 // are stale, a large schedule ends at once and frees them: it may hold hundreds. The result is then nil.
 // A small one runs on, since its successor might need newly drawn peers.
 func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.PollEvent, error], skipped uint64) error {
-	next, stop := iter.Pull2(events)
+	// Pull would keep each event until the next has come, which can be an hour later.
+	var pulled peersample.PollEvent
+	next, stop := iter.Pull(func(yield func(error) bool) {
+		events(func(event peersample.PollEvent, err error) bool { pulled = event; return yield(err) })
+	})
 	stop = sync.OnceFunc(stop)
 	defer stop()
 	stale := s.schedule.Timeout + fresh.Grace
 	large := s.schedule.Count*int(stale/s.schedule.Interval+1) > mostKept
 	for before := s.service.now() - s.began; ; {
-		event, err, _ := next() // only an error ends a schedule
-		if err != nil {
+		err, _ := next() // only an error ends a schedule
+		event := pulled
+		if pulled = (peersample.PollEvent{}); err != nil {
 			s.countUnused()
 			return failure(ctx, err)
 		}

@@ -74,7 +74,8 @@ type Poll struct {
 	request Request
 	cohort  *cohort
 	// began is when the peers were first asked.
-	began time.Duration
+	began     time.Duration
+	departure departure
 	// due is when the silent peers are next thought of, or else given up, and repeats how often they have been asked again.
 	due     time.Duration
 	repeats int
@@ -279,6 +280,7 @@ func (c *Core) Advance(now time.Duration) (next time.Duration) {
 }
 
 func (c *Core) advancePoll(now time.Duration, p *Poll) {
+	p.depart(now, queued)
 	switch c.uplink.notePrompt(now, p); {
 	case p.Done():
 		c.endEarly(now, p)

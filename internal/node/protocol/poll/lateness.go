@@ -52,6 +52,9 @@ func (c *Core) EndStep(now time.Duration) {
 		l.countOverload(now)
 	}
 	l.due, l.began, l.lavish = Never, Never, false
+	for _, p := range c.open {
+		p.depart(now, leaving)
+	}
 }
 
 // overdue reports whether the step under way is late already.

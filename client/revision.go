@@ -2,8 +2,10 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 )
 
 // revision holds what the client last heard of the revision of something that its calls change.
@@ -16,6 +18,9 @@ func newRevision() revision {
 	r <- 0
 	return r
 }
+
+// A change fails with the code "aborted" once others have got in before it so often, and for so long.
+const leastStale, longestStale = 8, 10 * time.Second
 
 // revised is the reply to a change.
 type revised interface{ GetRevision() uint64 }
@@ -39,7 +44,7 @@ func change[Request any, Reply revised](
 	}
 	// The loop is inside the call, whose repeats are bounded: a change whose reply is lost makes its own repeat stale.
 	return callUnder(context.WithValue(ctx, countedTries{}, true), w, func(ctx context.Context, request Request) (Reply, error) {
-		for {
+		for tries, began := 1, clock.Now(); ; tries++ {
 			*ifRevision = new(known)
 			reply, err := method(ctx, request)
 			if err == nil {
@@ -49,7 +54,10 @@ func change[Request any, Reply revised](
 			if !stale {
 				return reply, err
 			}
-			known = present
+			if known = present; tries >= leastStale && clock.Now()-began > longestStale {
+				return reply, err
+			}
+			w.expect(true, 0)
 		}
 	}, request)
 }

@@ -178,21 +178,26 @@ func (c *call) turnAway(ctx context.Context) {
 
 // prepare waits until the server has the memory for a reply of so many peers.
 func (c *call) prepare(ctx context.Context, peers int) error {
-	if peers <= smallRound {
-		return nil
+	switch placed := c.place(ctx, peers, largeWait); {
+	case peers > smallRound && ctx.Err() != nil:
+		return whyEnded(ctx)
+	case !placed:
+		return full("too many large replies are on their way")
 	}
-	wait, cancel := context.WithTimeout(ctx, largeWait)
+	return nil
+}
+
+// place reports whether it has got that memory within so long.
+func (c *call) place(ctx context.Context, peers int, within time.Duration) bool {
+	if peers <= smallRound {
+		return true
+	}
+	wait, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	c.holdsLarge = c.rooms.large.await(wait, &c.occupant, max(peers, leastLarge))
 	// On one thread each call would otherwise run to its end, and find the place free. So hundreds would be ahead of others' calls.
 	runtime.Gosched()
-	switch {
-	case ctx.Err() != nil:
-		return whyEnded(ctx)
-	case !c.holdsLarge:
-		return full("too many large replies are on their way")
-	}
-	return nil
+	return c.holdsLarge
 }
 
 // encoder returns one for the reply that has been prepared. Only the messages of a small one are kept for the next.

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
 	"iter"
 	"runtime"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 	"weak"
@@ -48,4 +51,28 @@ func TestASlowStreamKeepsNoLargeResult(t *testing.T) {
 			}
 		})
 	}
+}
+
+// With no room for replies, results must not pile up. Each can have a megabyte.
+func TestResultsThatWaitToBeSentKeepTheirPollsPlacesAndExpire(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, func(s *service) { s.rooms.large.size = 0 })
+		var waited atomic.Int32
+		var callers sync.WaitGroup
+		for range 100 {
+			callers.Go(func() {
+				began := time.Now()
+				_, err := r.client.Poll(t.Context(), asking(peersample.MaxCount, ""))
+				if errors.Is(err, peersample.ErrExpired) && time.Since(began) < 2*time.Second {
+					waited.Add(1)
+				} else if !errors.Is(err, peersample.ErrTooManyPolls) {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if callers.Wait(); waited.Load() == 0 || waited.Load() > maxPolled/peersample.MaxCount {
+			t.Errorf("%d results have waited at once", waited.Load())
+		}
+	})
 }

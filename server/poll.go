@@ -24,20 +24,18 @@ const readerSlack = 500 * time.Millisecond
 func (s *service) Poll(ctx context.Context, m *pb.PollRequest) (*pb.PollResponse, error) {
 	caller := s.users.of(callOf(ctx).name)
 	var event peersample.PollEvent
-	var staleAt time.Duration
+	var unsent error
+	// A result keeps its poll's places until it has one as a reply, or any number could wait in memory.
 	err := s.withPollPlace(ctx, caller, m, func(request peersample.PollRequest) (_ []peersample.Vote, err error) {
-		staleAt = fresh.PollEnd(s.now(), request.Timeout)
+		staleAt := fresh.PollEnd(s.now(), request.Timeout)
 		caller.open.Add(1)
-		if event.PollResult, err = caller.Poll(ctx, request); err != nil {
-			caller.open.Add(-1)
+		defer caller.open.Add(-1)
+		if event.PollResult, err = caller.Poll(ctx, request); err == nil {
+			unsent = s.prepareReply(ctx, event, staleAt, caller)
 		}
 		return event.Votes, err
 	})
-	if err != nil {
-		return nil, err
-	}
-	defer caller.open.Add(-1)
-	if err := s.prepareReply(ctx, event, staleAt, caller); err != nil {
+	if err = cmp.Or(err, unsent); err != nil {
 		return nil, err
 	}
 	return apiconv.EncodePollResult(event.PollResult), nil
@@ -105,8 +103,13 @@ func (c *call) placePoll(ctx context.Context) bool {
 // prepareVotes is the last thing before votes are sent. It makes a refusal of those whose poll is stale, or whose peers have expired.
 // A result that will not be sent is added to unsent.
 func (s *service) prepareVotes(ctx context.Context, event *peersample.PollEvent, staleAt time.Duration, unsent *missed.Rounds) error {
-	err := callOf(ctx).prepare(ctx, len(event.Votes))
-	expired := s.now() > staleAt || event.Expired(s.wallClock())
+	// Votes take memory while they wait, so they wait no longer than they are of use.
+	placed := callOf(ctx).place(ctx, len(event.Votes), staleAt-s.now())
+	expired := !placed || s.now() > staleAt || event.Expired(s.wallClock())
+	var err error
+	if len(event.Votes) > smallRound && ctx.Err() != nil {
+		err = whyEnded(ctx)
+	}
 	if event.Votes != nil && (expired || err != nil) {
 		unsent.Add(1)
 	}

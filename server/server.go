@@ -17,7 +17,7 @@
 //
 // At a limit, the server hangs up on the client that has kept it waiting longest. If none has, a call is refused, a
 // connection waits, a stream of polls skips intervals, and TakeQueries gets an empty reply. A large reply counts
-// as at least 250 peers and a census as 1,000, and each waits up to 10 s for its place. Connections take at most half of the
+// as at least 250 peers and a census as 1,000, and each waits up to 10 s for its place, or a result until it is stale. Connections take at most half of the
 // limit on open files. The metrics port has 32 of its own, each for one call of HTTP/1.1. Its page and its metrics may each take a
 // fiftieth of the time. Beyond that the last reply is given again, for up to 5 s.
 //

@@ -9,6 +9,9 @@ import { HungUp, Pipe } from "./pipe.js";
 /** How often a request is sent if the daemon hangs up on it each time. */
 const MOST_TRIES = 4;
 const RETRY_MS = 20;
+/** A change fails once others have got in before it so often, and for so long. */
+const LEAST_STALE = 8;
+const LONGEST_STALE_MS = 10_000;
 /** For each method. */
 const MAX_IDLE_PIPES = 16;
 /** How a connection fails while the daemon is at a limit. */
@@ -114,7 +117,7 @@ export class Daemon {
   change<Reply>(method: string, revision: Revision, message: object, signal?: AbortSignal): Promise<Reply> {
     return this.run(signal, (call) =>
       revision.turns.take(call, async () => {
-        for (;;) {
+        for (let tries = 1, began = performance.now(); ; tries++) {
           try {
             const request = () => ({ ...message, ifRevision: revision.known });
             const reply = await this.exchange<Reply & { revision: string }>(call, method, request);
@@ -123,6 +126,9 @@ export class Daemon {
           } catch (error) {
             if (!(error instanceof StaleRevision)) throw error;
             revision.known = error.revision;
+            if (tries >= LEAST_STALE && performance.now() - began > LONGEST_STALE_MS) {
+              throw new ApiError("aborted", "the change was not made: other callers' changes kept getting in before it");
+            }
           }
         }
       }),

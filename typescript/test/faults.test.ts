@@ -180,3 +180,15 @@ test("an expiry of zero is none", async (t) => {
   assert.deepEqual(await (await fake.pipes.take()).serve({ revision: "1" }), { standby: true, ifRevision: "0" });
   await change;
 });
+
+test("a change that others keep overtaking ends", async (t) => {
+  const fake = await Fake.start(t);
+  const change = fake.client.setReply("a");
+  const pipe = await fake.pipes.take();
+  for (let tries = 1; tries <= 11; tries++) {
+    await pipe.request();
+    fake.pass(1000);
+    pipe.send({ code: "aborted", stale: { revision: String(tries) } }, true);
+  }
+  await assert.rejects(change, { name: "ApiError", code: "aborted" });
+});

@@ -146,7 +146,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	// A network that has many nodes behind forwarded ports can't meet its floor
 	// until they know their addresses, so half of it must do for that vote.
 	fair := met || c.gate.Meter.Live() > required/2
-	c.self.Advance(c.memory.Len(), fair)
+	c.self.Advance(c.memory.Len(), required, fair)
 	if met {
 		c.self.ForgetWithdrawn()
 	}
@@ -182,6 +182,7 @@ func (c *Core) appeared(host prefix.Host) {
 
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
+	c.expire(now, req.Needed)
 	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
 	partial := req.AllowPartial && !c.Doubting() && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {

@@ -40,9 +40,8 @@ func TestASlowStreamKeepsNoLargeResult(t *testing.T) {
 			node, results := harness.NewVoters(harness.NewNetwork(t), time.Millisecond).Nodes[0], make(chan weak.Pointer[peersample.Vote], 1)
 			r := newRig(t, func(s *service) { s.users.create = func() user { return watchedUser{node.NewClient(), results} } })
 			go func() {
-				for range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(peersample.MaxCount, ""), Interval: time.Minute}) {
-					time.Sleep(busy)
-				}
+				events := r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(peersample.MaxCount, ""), Interval: time.Minute})
+				_ = readWhile(events, func() bool { time.Sleep(busy); return true }) // until the test ends
 			}()
 			result := <-results
 			time.Sleep(5 * time.Second)

@@ -16,12 +16,12 @@ from voter import Pipe, wait_after
 
 def answer_queries(path: str, answer: Callable[[bytes], bytes]) -> None:
     """Reply to every query. Anyone may ask, and may ask anything."""
-    with Pipe(path, "SetReply") as pipe:
-        cleared = pipe.change({"clear": True})  # in case a reply stands
-    # With the term, any later reply ends this loop, however briefly it stands.
-    request = {"term": cleared["term"]} if "term" in cleared else {}
     answers: list[dict[str, str]] = []
     with Pipe(path, "TakeQueries") as pipe:
+        with Pipe(path, "SetReply") as replies:
+            cleared = replies.change({"clear": True})  # in case a reply stands
+        # With the term, any later reply ends this loop, however briefly it stands.
+        request = {"term": cleared["term"]} if "term" in cleared else {}
         while True:
             # Each call carries the answers to the last queries, and waits for more.
             pipe.send(request | {"answers": answers})

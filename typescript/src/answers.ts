@@ -1,6 +1,7 @@
 import { setImmediate as nextTurn } from "node:timers/promises";
 import type { Call } from "./call.js";
 import type { Daemon } from "./daemon.js";
+import { ApiError, Unreachable } from "./errors.js";
 import type * as api from "./gen/peersample/v1/sampler_pb.js";
 import { decodeBytes, encodeBytes } from "./messages.js";
 import type { Answerer } from "./types.js";
@@ -25,7 +26,11 @@ export async function answerQueries(daemon: Daemon, call: Call, term: string | u
   };
   for (let answers: api.AnswerJson[] = []; ;) {
     const request = (): api.TakeQueriesRequestJson => ({ answers, term });
-    const { queries = [] } = await daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", request, TAKE_MS);
+    const { queries = [] } = await daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", request, TAKE_MS).catch((cause) => {
+      // Nothing but the term can be invalid, and only to a daemon that has been rolled back since it gave that.
+      const rolledBack = term && !call.cancelled && cause instanceof ApiError && cause.code === "invalid_argument";
+      throw rolledBack ? new Unreachable("the daemon has restarted", { cause }) : cause;
+    });
     const coming: Promise<api.AnswerJson>[] = [];
     for (const query of queries) {
       const answer = respond(query);

@@ -50,3 +50,11 @@ test("each take names the term of its own clear, so that any later reply ends it
   assert.equal((await pipe.serve({ code: "failed_precondition", message: "reply_stands" }, true)).term, "4611686018427387905");
   await assert.rejects(answering, { code: "failed_precondition" });
 });
+
+test("a daemon that no longer knows terms has restarted", async (t) => {
+  const fake = await Fake.start(t);
+  const answering = fake.client.answer(() => "");
+  await (await fake.pipes.take()).serve({ revision: "1", term: "7" });
+  await (await fake.pipes.take()).serve({ code: "invalid_argument", message: 'unknown field "term"' }, true);
+  await assert.rejects(answering, { name: "Unreachable" });
+});

@@ -21,6 +21,8 @@ Two other ways were considered:
 - Only waking the takers misses one that is between two calls.
 - Naming the reply's revision would let one answerer's clear end another, though several may answer side by side. A daemon of 0.9.1 would also refuse the unknown field in JSON. A client sends a term only if it was given one.
 
+A tester found that the first version failed when the daemon was rolled back to 0.9.1 during TypeScript's `answer`. The take was sent again with its term, and ended with an `ApiError`. It now ends as `Unreachable`, as at any restart. Go's binary messages let the old daemon ignore the term, and answer.py never opens a pipe after it has one.
+
 ## Tests
 
 `TestAReplyEndsTheAnswerersBeforeItHoweverBrieflyItStands`, `TestADaemonsAnswererLearnsWhatHasHappenedSinceItsClear`, `TestABriefReplyEndsThePythonAnswerer`, and typescript/test/answers.test.ts.

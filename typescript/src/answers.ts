@@ -26,11 +26,13 @@ export async function answerQueries(daemon: Daemon, call: Call, term: string | u
   };
   for (let answers: api.AnswerJson[] = []; ;) {
     const request = (): api.TakeQueriesRequestJson => ({ answers, term });
-    const { queries = [] } = await daemon.exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", request, TAKE_MS).catch((cause) => {
-      // Nothing but the term can be invalid, and only to a daemon that has been rolled back since it gave that.
-      const rolledBack = term && !call.cancelled && cause instanceof ApiError && cause.code === "invalid_argument";
-      throw rolledBack ? new Unreachable("the daemon has restarted", { cause }) : cause;
-    });
+    const { queries = [] } = await daemon
+      .exchange<api.TakeQueriesResponseJson>(call, "TakeQueries", request, TAKE_MS)
+      .catch((cause) => {
+        // Nothing but the term can be invalid, and only to a daemon that has been rolled back since it gave that.
+        const rolledBack = term && !call.cancelled && cause instanceof ApiError && cause.code === "invalid_argument";
+        throw rolledBack ? new Unreachable("the daemon has restarted", { cause }) : cause;
+      });
     const coming: Promise<api.AnswerJson>[] = [];
     for (const query of queries) {
       const answer = respond(query);

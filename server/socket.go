@@ -20,6 +20,11 @@ const socketMode = 0o660
 
 // listen opens the API's listener.
 func listen(at endpoint.Endpoint) (net.Listener, error) {
+	if endpoint.Virtual != nil {
+		if listener, err := endpoint.Virtual(at); listener != nil || err != nil {
+			return listener, err
+		}
+	}
 	if at.Network == "unix" {
 		return listenUnix(at.Address)
 	}

@@ -5,6 +5,7 @@
 package bubble
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -22,6 +23,12 @@ var opening = time.Date(2100, time.January, 1, 0, 0, 0, 0, time.UTC)
 func init() {
 	clock.Virtual = func() time.Duration { return time.Since(opening) + 24*time.Hour }
 	endpoint.Dial = DialContext
+	endpoint.Virtual = func(at endpoint.Endpoint) (listener net.Listener, err error) {
+		if Inside() {
+			listener, err = Listen(at.Network, at.Address)
+		}
+		return listener, err
+	}
 }
 
 // Test runs a test in a bubble. What outlives its cleanups has a minute to end.

@@ -2,24 +2,22 @@ package clocks
 
 import (
 	"context"
-	"flag"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
+	"github.com/tessellate/peersample/test/bubble"
 	"github.com/tessellate/peersample/test/harness"
 )
 
-// shortPeriod is that of a host which keeps setting its date.
-const shortPeriod = 4 * time.Second
-
-// Through every interface, the short period holds only on an idle machine: see journal/making-up.md.
-var realPeriod = flag.Duration("step-period", 32*time.Second, "the time between steps of the date, in real time")
+// period is that of a host which keeps setting its date.
+const period = 4 * time.Second
 
 // anySpan is from 0.6 s to a year. Half of them are under 10 s.
 func anySpan(random *rand.Rand) time.Duration {
@@ -80,38 +78,46 @@ func (counts tally) wantPace(t *testing.T, faults func()) {
 	faults()
 	due := int64(time.Since(began) / peersample.DefaultInterval)
 	for name, count := range counts {
-		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 {
+		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 && !strings.HasSuffix(name, neighbours) {
 			t.Errorf("%s has lost a twentieth or more", name)
 		}
 	}
 }
 
-// inEveryWay runs a property many times over for the library, in virtual time, and once through every interface.
-func inEveryWay(t *testing.T, property func(w *world, random *rand.Rand)) {
+// wantMore fails the test unless every reader accepts something more within a time.
+func (counts tally) wantMore(t *testing.T, limit time.Duration) {
+	t.Helper()
+	for _, count := range counts {
+		count.Store(0)
+	}
+	for name, count := range counts {
+		harness.Await(t, limit, name+" accepts more", func() bool { return count.Load() > 0 })
+	}
+}
+
+// inEveryWay runs a property in virtual time: so often through every interface, and so often for the library alone.
+func inEveryWay(t *testing.T, served, alone int, property func(w *world, random *rand.Rand)) {
 	t.Parallel()
-	t.Run("every interface", func(t *testing.T) {
-		if testing.Short() {
-			t.Skip("it takes over a minute")
-		}
-		t.Parallel()
-		w := newWorld(t, clock.Now)
-		w.serve()
-		property(w, rand.New(rand.NewPCG(*harness.PuppetSeed, 0)))
-	})
-	t.Run("the library", func(t *testing.T) {
-		t.Parallel()
-		for run := range map[bool]uint64{false: 8, true: 1}[testing.Short()] {
-			synctest.Test(t, func(t *testing.T) {
-				began := time.Now()
-				property(newWorld(t, func() time.Duration { return time.Since(began) }), rand.New(rand.NewPCG(*harness.PuppetSeed, 1+run)))
+	for run := range served + alone {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
+			if testing.Short() && run > 0 {
+				t.Skip("one run is enough for the race detector")
+			}
+			t.Parallel()
+			bubble.Test(t, func(t *testing.T) {
+				w := newWorld(t)
+				if run < served {
+					w.serve()
+				}
+				property(w, rand.New(rand.NewPCG(*harness.PuppetSeed, uint64(run))))
 			})
-		}
-	})
+		})
+	}
 }
 
 func (w *world) stepDates(near, far time.Duration) {
 	w.t.Logf("the dates are stepped by %v and %v", near, far)
-	if near < 0 {
+	if min(near, far) < 0 {
 		w.setBackAt.Store(int64(w.now()))
 	}
 	w.near.step(near)
@@ -119,11 +125,7 @@ func (w *world) stepDates(near, far time.Duration) {
 }
 
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
-	inEveryWay(t, func(w *world, random *rand.Rand) {
-		period := shortPeriod
-		if w.socket != "" {
-			period = *realPeriod
-		}
+	inEveryWay(t, 2, 7, func(w *world, random *rand.Rand) {
 		w.read().wantPace(w.t, func() {
 			for i := range int(64 * time.Second / period) {
 				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, period/2)
@@ -135,36 +137,82 @@ func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	})
 }
 
+// suffer has the faults come in a random order. Steps come before each, and may hide it or be taken for it.
+func (w *world) suffer(random *rand.Rand, faults ...func()) {
+	for _, i := range random.Perm(len(faults)) {
+		w.stepDates(eitherWay(random), eitherWay(random))
+		time.Sleep(between(random, 2*time.Second, 3*time.Second))
+		harness.WaitReady(w.t, w.node, time.Minute)
+		w.t.Log("fault", i)
+		faults[i]()
+		time.Sleep(2 * time.Second)
+		harness.WaitReady(w.t, w.node, time.Minute)
+	}
+}
+
+func anyStall(random *rand.Rand) time.Duration { return between(random, 2*time.Second, 5*time.Second) }
+
+// usualFaults returns those that virtual time can have.
+func (w *world) usualFaults(random *rand.Rand) []func() {
+	frozen := func(span time.Duration, setsDates bool) func() {
+		return func() { w.freeze(span, setsDates); time.Sleep(validity) }
+	}
+	return []func(){
+		func() { w.readers.hold(anyStall(random)) },
+		func() { w.pause(anyStall(random)) },
+		func() { w.freeze(validity+anySpan(random), true) },
+		func() { w.freeze(validity+anySpan(random), false); time.Sleep(2*blindFor + 4*w.network.Delay) },
+		// Peers' clocks can't show the first of these.
+		frozen(between(random, 600*time.Millisecond, 1500*time.Millisecond), true),
+		frozen(between(random, time.Second, 8*time.Second), true),
+	}
+}
+
 func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
-	inEveryWay(t, func(w *world, random *rand.Rand) {
-		counts, stall := w.read(), func() time.Duration { return between(random, 2*time.Second, 5*time.Second) }
-		faults := []func(){
-			func() { w.t.Log("the readers stall"); w.readers.hold(stall()) },
-			func() { w.t.Log("a long freeze"); w.freeze(validity+anySpan(random), true) },
-			func() {
-				w.t.Log("a freeze that no clock shows")
-				w.freeze(validity+anySpan(random), false)
-				time.Sleep(2 * blindFor)
-			},
-		}
-		if w.socket != "" { // virtual time can't pass while a lock is awaited
-			faults = append(faults, func() { w.t.Log("the daemon stalls"); w.daemon.hold(stall()) })
-		} else {
-			// Peers' clocks can't show the first of these.
-			for _, span := range []time.Duration{between(random, 600*time.Millisecond, 1500*time.Millisecond), between(random, time.Second, 8*time.Second)} {
-				faults = append(faults, func() { w.t.Log("a freeze of", span); w.freeze(span, true); time.Sleep(validity) })
-			}
-		}
-		for _, i := range random.Perm(len(faults)) {
-			// Steps come before each fault, and may hide it or be taken for it.
-			w.stepDates(eitherWay(random), eitherWay(random))
-			time.Sleep(between(random, 2*time.Second, 3*time.Second))
-			harness.WaitReady(w.t, w.node, time.Minute)
-			faults[i]()
-			time.Sleep(2 * time.Second)
-			harness.WaitReady(w.t, w.node, time.Minute)
-		}
+	inEveryWay(t, 1, 7, func(w *world, random *rand.Rand) {
+		counts := w.read()
+		w.suffer(random, w.usualFaults(random)...)
 		time.Sleep(2 * time.Second)
 		counts.wantPace(w.t, func() { time.Sleep(16 * time.Second) })
 	})
+}
+
+func TestNothingStalePassesOnAnyLinkAtAnyInterval(t *testing.T) {
+	inEveryWay(t, 4, 0, func(w *world, random *rand.Rand) {
+		w.interval = between(random, time.Second/2, []time.Duration{2 * time.Second, 30 * time.Second}[random.IntN(2)])
+		w.network.Mu.Lock()
+		w.network.Delay = between(random, 0, []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond}[random.IntN(2)])
+		w.network.Mu.Unlock()
+		// Rounds then need spares.
+		w.request.MinDistinct = peers - 1
+		for _, node := range w.others[peers-2:] {
+			node.SetStandby(true, 0)
+		}
+		w.t.Logf("an interval of %v, and a round trip of %v", w.interval, 2*w.network.Delay)
+		counts := w.read()
+		time.Sleep(validity)
+		w.suffer(random, append(w.usualFaults(random),
+			func() { w.freeze(between(random, time.Second, freeze.Unseen), false); time.Sleep(validity) },
+			func() { w.freeze(between(random, freeze.Unseen, 6*time.Second), false); time.Sleep(validity) },
+			func() { w.slew(2 * validity) },
+		)...)
+		counts.wantMore(w.t, 2*time.Minute)
+	})
+}
+
+// Only here can the daemon and the Go client stand still while they hold their locks.
+func TestNothingStalePassesInRealTime(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a minute")
+	}
+	t.Parallel()
+	w, random := newWorld(t), rand.New(rand.NewPCG(*harness.PuppetSeed, 0))
+	w.serve()
+	counts := w.read()
+	w.suffer(random,
+		func() { w.readers.hold(anyStall(random)) },
+		func() { w.daemon.hold(anyStall(random)) },
+		func() { w.freeze(validity+anySpan(random), true) },
+	)
+	counts.wantMore(t, time.Minute)
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/tessellate/peersample/internal/api/apiconv"
 	"github.com/tessellate/peersample/internal/api/pipe"
 	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/test/bubble"
 )
 
 // The limits of the manual's check.
@@ -28,17 +29,19 @@ const (
 )
 
 const (
-	ahead   = 500 * time.Millisecond
-	service = "http://localhost/peersample.v1.SamplerService/"
+	ahead = 500 * time.Millisecond
+	// neighbours ends the names of the readers that have no pace.
+	neighbours = "'s Neighbours"
+	service    = "http://localhost/peersample.v1.SamplerService/"
 )
-
-var twenty = peersample.Request{Count: 20}
 
 // event is a round or a result. A refusal has no peers.
 type event struct {
 	elapsed time.Duration
 	peers   []peersample.Peer
 	votes   []peersample.Vote
+	// date is the one that its peers' expiries go by.
+	date *date
 }
 
 func ofRound(e peersample.Event) event { return event{elapsed: e.Elapsed, peers: e.Peers} }
@@ -46,39 +49,55 @@ func ofPoll(e peersample.PollEvent) event {
 	return event{elapsed: e.Elapsed, peers: e.Round().Peers, votes: e.Votes}
 }
 
-// reader yields what its application would use, four times a second. It ends with ctx, or at a failure.
+func ofNeighbours(hood peersample.Neighbourhood) event {
+	if hood.Refusal != nil {
+		return event{}
+	}
+	return event{peers: hood.Peers}
+}
+
+// reader yields what its application would use. It ends with ctx, or at a failure.
 type reader = iter.Seq2[event, error]
 
 func (w *world) allReaders(ctx context.Context) map[string]reader {
 	type source interface {
 		peersample.Streamer
 		peersample.Voter
+		peersample.NeighbourSource
 		SampleRound(peersample.Request) (peersample.Round, error)
 	}
 	readers := map[string]reader{}
-	sources, protocols := map[string]source{"the library": w.node.NewClient()}, map[string]*date{}
+	library := struct {
+		*peersample.Client
+		peersample.NeighbourSource
+	}{w.node.NewClient(), w.node}
+	sources, protocols := map[string]source{"the library": library}, map[string]*date{}
 	if w.socket != "" {
 		sources["the Go client"], sources["a far Go client"] = w.client(&w.near), w.client(&w.far)
 		protocols = map[string]*date{"a pipe": &w.near, "a paced pipe": &w.far, "Connect": &w.near, "gRPC": &w.far}
 	}
 	for name, s := range sources {
-		readers[name+"'s Stream"] = converted(s.Stream(ctx, peersample.StreamRequest{Request: twenty, Ahead: ahead}), ofRound)
-		readers[name+"'s Polls"] = converted(s.Polls(ctx, peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: twenty}}), ofPoll)
+		date := map[bool]*date{false: &w.near, true: &w.far}[name == "a far Go client"]
+		schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: w.request}, Interval: w.interval}
+		readers[name+"'s Stream"] = converted(s.Stream(ctx, peersample.StreamRequest{Request: w.request, Interval: w.interval, Ahead: ahead}), ofRound, date)
+		readers[name+"'s Polls"] = converted(s.Polls(ctx, schedule), ofPoll, date)
+		readers[name+neighbours] = converted(s.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}), ofNeighbours, date)
 		readers[name+"'s Sample"] = func(yield func(event, error) bool) {
-			for tick := time.Tick(peersample.DefaultInterval); ctx.Err() == nil; <-tick {
-				if round, _ := s.SampleRound(twenty); !yield(event{peers: round.Peers}, nil) {
+			for tick := time.Tick(w.interval); ctx.Err() == nil; <-tick {
+				if round, _ := s.SampleRound(w.request); !yield(event{peers: round.Peers, date: date}, nil) {
 					return
 				}
 			}
 		}
 	}
-	rounds := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(twenty), Ahead: durationpb.New(ahead)}
+	interval := durationpb.New(w.interval)
+	rounds := &pb.StreamRoundsRequest{Round: apiconv.EncodeRequest(w.request), Interval: interval, Ahead: durationpb.New(ahead)}
 	for protocol, date := range protocols {
-		readers["rounds by "+protocol] = checked(date, roundLimit, func(time.Duration) reader {
+		readers["rounds by "+protocol] = w.checked(date, roundLimit, func(time.Duration) reader {
 			return decoded(stream[pb.StreamRoundsResponse](ctx, w.socket, protocol, "StreamRounds", rounds), apiconv.DecodeEvent, ofRound)
 		})
-		readers["polls by "+protocol] = checked(date, pollLimit, func(behind time.Duration) reader {
-			polls := &pb.StreamPollsRequest{Poll: &pb.PollRequest{Count: 20}, Behind: durationpb.New(behind)}
+		readers["polls by "+protocol] = w.checked(date, pollLimit, func(behind time.Duration) reader {
+			polls := &pb.StreamPollsRequest{Poll: &pb.PollRequest{Count: 20}, Interval: interval, Behind: durationpb.New(behind)}
 			return decoded(stream[pb.StreamPollsResponse](ctx, w.socket, protocol, "StreamPolls", polls), apiconv.DecodePollEvent, ofPoll)
 		})
 	}
@@ -89,12 +108,15 @@ func (w *world) client(d *date) *client.Client {
 	c, err := client.New("unix:" + w.socket)
 	check(w.t, err)
 	w.t.Cleanup(func() { c.Close() })
-	c.WallClock = func() time.Time { w.readers.pass(); return d.now() }
+	// The client reads its date under a lock, and virtual time can't pass while that is awaited.
+	if c.WallClock = d.now; !bubble.Inside() {
+		c.WallClock = func() time.Time { w.readers.pass(); return d.now() }
+	}
 	return c
 }
 
 // checked is the check of docs/reference.md, "Stale rounds".
-func checked(date *date, limit time.Duration, open func(behind time.Duration) reader) reader {
+func (w *world) checked(date *date, limit time.Duration, open func(behind time.Duration) reader) reader {
 	return func(yield func(event, error) bool) {
 		for next := clock.Now(); ; {
 			start, asked := clock.Now(), clock.Now()
@@ -104,13 +126,14 @@ func checked(date *date, limit time.Duration, open func(behind time.Duration) re
 				start = min(start, now-e.elapsed)
 				age := now - (start + e.elapsed)
 				stale := age > limit || (date.now().Sub(askedOn)-(now-asked)).Abs() > time.Second/2
-				for _, p := range e.peers {
-					stale = stale || age+p.Age >= validity
+				for i, p := range e.peers {
+					stale, e.date = stale || age+p.Age >= validity, date
+					e.peers[i].ExpiresAt = date.now().Add(validity - p.Age - age)
 				}
 				if err == nil && stale {
 					break
 				}
-				if next = start + e.elapsed + peersample.DefaultInterval; !yield(e, err) || err != nil {
+				if next = start + e.elapsed + w.interval; !yield(e, err) || err != nil {
 					return
 				}
 			}
@@ -118,8 +141,8 @@ func checked(date *date, limit time.Duration, open func(behind time.Duration) re
 	}
 }
 
-func converted[Event any](events iter.Seq2[Event, error], convert func(Event) event) reader {
-	return decoded(events, func(e Event) (Event, error) { return e, nil }, convert)
+func converted[Event any](events iter.Seq2[Event, error], convert func(Event) event, date *date) reader {
+	return decoded(events, func(e Event) (event, error) { return convert(e), nil }, func(e event) event { e.date = date; return e })
 }
 
 func decoded[Message, Event any](messages iter.Seq2[Message, error], decode func(Message) (Event, error), convert func(Event) event) reader {
@@ -139,7 +162,7 @@ func decoded[Message, Event any](messages iter.Seq2[Message, error], decode func
 // stream gives the messages of a call on a connection of its own, and ends with an error.
 func stream[Reply, Request any](ctx context.Context, socket, protocol, method string, request *Request) iter.Seq2[*Reply, error] {
 	return func(yield func(*Reply, error) bool) {
-		conn, err := new(net.Dialer).DialContext(ctx, "unix", socket)
+		conn, err := bubble.DialContext(ctx, "unix", socket)
 		if err != nil {
 			yield(nil, err)
 			return

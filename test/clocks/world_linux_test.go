@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/node/protocol/wire"
+	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 	"github.com/tessellate/peersample/server"
+	"github.com/tessellate/peersample/test/bubble"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -25,20 +27,25 @@ type world struct {
 	t      *testing.T
 	node   *peersample.Node
 	socket string
-	steady func() time.Duration
+	// others are its peers, and port is its own on their network.
+	others  []*peersample.Node
+	network *harness.Network
+	port    *harness.Port
+	// Every reader asks for request at each interval.
+	request  peersample.Request
+	interval time.Duration
 	// The daemon's host has one date, and the host of its far callers another.
 	near, far date
 	// frozen is the time that those hosts' steady clocks have missed.
-	frozen atomic.Int64
+	frozen   atomic.Int64
+	stamping sync.Mutex
 	// The daemon stands still while its gate is shut, and the readers while theirs is.
 	daemon, readers gate
-	// answered has the true time at which each address last answered a challenge of the daemon's.
-	answered sync.Map
 	// freezes counts them. Each takes a peer away, until the next.
 	freezes atomic.Int32
-	// blindUntil is the true time until which a freeze that no clock shows may go unnoticed.
-	blindUntil atomic.Int64
-	// setBackAt is the true time at which the daemon's date was last set back.
+	// A freeze that no clock shows may make peers stale until the true time blindUntil, and votes until deafUntil.
+	blindUntil, deafUntil atomic.Int64
+	// setBackAt is the true time at which a date was last set back.
 	setBackAt atomic.Int64
 }
 
@@ -49,7 +56,7 @@ func (d *date) now() time.Time        { return time.Now().Round(0).Add(time.Dura
 func (d *date) step(by time.Duration) { d.offset.Add(int64(by)) }
 
 // now returns the true time.
-func (w *world) now() time.Duration { return w.steady() + time.Duration(w.frozen.Load()) }
+func (w *world) now() time.Duration { return clock.Now() + time.Duration(w.frozen.Load()) }
 
 type gate struct{ opened atomic.Pointer[chan struct{}] }
 
@@ -77,21 +84,17 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func newWorld(t *testing.T, steady func() time.Duration) *world {
-	w, network, quiet := &world{t: t, steady: steady}, harness.NewNetwork(t), slog.New(slog.DiscardHandler)
-	own := harness.Address(peers)
-	network.SetMeddler(func(from, to *netip.AddrPort, data []byte) bool {
-		if n := int(w.freezes.Load()); n > 0 && *from == harness.Address(silent+1+n%2) {
-			return false
-		}
-		if *to == own && wire.KindOf(data) == wire.Answer {
-			w.answered.Store(*from, w.now())
-		}
-		return true
+func newWorld(t *testing.T) *world {
+	network, quiet := harness.NewNetwork(t), slog.New(slog.DiscardHandler)
+	w := &world{t: t, network: network, request: peersample.Request{Count: 20}, interval: peersample.DefaultInterval}
+	network.SetMeddler(func(from, _ *netip.AddrPort, _ []byte) bool {
+		n := int(w.freezes.Load())
+		return n == 0 || *from != harness.Address(silent+1+n%2)
 	})
 	start := func(i int, steady func() time.Duration, wall func() time.Time) *peersample.Node {
 		config := harness.Member()
-		config.Network, config.Transport, config.Logger = "test", network.Listen(harness.Address(i)), quiet
+		w.port = network.Listen(harness.Address(i))
+		config.Network, config.Transport, config.Logger = "test", w.port, quiet
 		config.Clock, config.WallClock = steady, wall
 		node, err := peersample.Start(t.Context(), config)
 		check(t, err)
@@ -100,9 +103,16 @@ func newWorld(t *testing.T, steady func() time.Duration) *world {
 	}
 	for i := range peers {
 		node := start(i, w.now, func() time.Time { return time.Now().Add(time.Duration(w.frozen.Load())) })
+		w.others = append(w.others, node)
 		go w.vote(t.Context(), node, i == silent)
 	}
-	w.node = start(peers, func() time.Duration { w.daemon.pass(); return steady() }, w.near.now)
+	w.stamp(0)
+	go func() {
+		for tick := time.Tick(stampEvery); t.Context().Err() == nil; <-tick {
+			w.stamp(0)
+		}
+	}()
+	w.node = start(peers, func() time.Duration { w.daemon.pass(); return clock.Now() }, w.near.now)
 	harness.Await(t, 2*time.Minute, "it has verified all", func() bool {
 		_, err := w.node.SampleRound(peersample.Request{Count: peers, MinDistinct: peers})
 		return err == nil
@@ -110,7 +120,20 @@ func newWorld(t *testing.T, steady func() time.Duration) *world {
 	return w
 }
 
-// serve opens the daemon's API, which needs real time.
+// stampEvery is how often peers make the true time their service key. So a sample says when its handshake was.
+const stampEvery = 100 * time.Millisecond
+
+// stamp does that, before the true time leaps by so much.
+func (w *world) stamp(leap time.Duration) {
+	w.stamping.Lock()
+	defer w.stamping.Unlock()
+	for _, node := range w.others {
+		_ = node.SetService(1, []byte((w.now() + leap).String())) // it fails only once the node is closed
+	}
+	w.frozen.Add(int64(leap))
+}
+
+// serve opens the daemon's API.
 func (w *world) serve() {
 	dir, err := os.MkdirTemp("", "api") // a test's own can be too long for a socket
 	check(w.t, err)
@@ -121,7 +144,7 @@ func (w *world) serve() {
 	w.t.Cleanup(api.Close)
 }
 
-// blindFor is how long after a freeze the daemon may need to learn of it from its peers alone.
+// blindFor is how long after a freeze the daemon may need to learn of it from its peers alone, beside two round trips.
 const blindFor = 4 * time.Second
 
 // freeze stops the hosts of the daemon and of its callers, while messages wait for those. A peer leaves meanwhile.
@@ -131,10 +154,30 @@ func (w *world) freeze(span time.Duration, setsDates bool) {
 	if w.freezes.Add(1); setsDates {
 		w.near.step(span)
 		w.far.step(span)
+	} else if span > freeze.Unseen {
+		w.blindUntil.Store(int64(w.now() + span + blindFor + 4*w.network.Delay))
 	} else {
-		w.blindUntil.Store(int64(w.now() + span + blindFor))
+		w.deafUntil.Store(int64(w.now() + span + pollLimit))
 	}
-	w.frozen.Add(int64(span))
+	w.stamp(span)
+}
+
+// slew has the clocks of the daemon and of its callers lose a twelfth for a time.
+func (w *world) slew(span time.Duration) {
+	for range span / stampEvery {
+		time.Sleep(stampEvery)
+		w.stamp(stampEvery / 11)
+	}
+}
+
+// pause stops the daemon's loop, and leaves its packets waiting.
+func (w *world) pause(span time.Duration) {
+	resumed := make(chan struct{})
+	defer close(resumed)
+	w.network.Mu.Lock()
+	w.port.Frozen = resumed
+	w.network.Mu.Unlock()
+	time.Sleep(span)
 }
 
 // vote replies to each query with the true time, until ctx ends.
@@ -147,24 +190,30 @@ func (w *world) vote(ctx context.Context, node *peersample.Node, silent bool) {
 	}
 }
 
+// longestStall is how long a loaded machine may stop a test.
+const longestStall = 1200 * time.Millisecond
+
 // judge fails the test if what a reader has accepted is stale in truth.
 func (w *world) judge(reader string, got event) {
-	// The judge runs a moment after the check.
-	const slack = 250 * time.Millisecond
-	now := w.now()
+	now, slack := w.now(), 250*time.Millisecond
+	if !bubble.Inside() {
+		slack += longestStall // which may come between the check and the judge
+	}
 	if now < time.Duration(w.blindUntil.Load()) {
 		return
 	}
-	// An expiry is by the date of its draw. In real time there are two dates, and readers can be held up.
-	date := w.near.now()
-	sameDate := w.socket == "" && now > time.Duration(w.setBackAt.Load())+pollLimit
+	// An expiry is by the date of its draw. In real time a freeze can also come before the judge.
+	sameDate := bubble.Inside() && now > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
 	for _, p := range got.peers {
-		at, _ := w.answered.Load(p.Addr)
-		age, left := now-at.(time.Duration), p.ExpiresAt.Sub(date)
-		if age > validity || sameDate && age+left > validity+slack {
-			w.t.Errorf("%s accepts a peer that last answered %v ago, for %v more", reader, age, left)
+		at, err := time.ParseDuration(string(p.ServiceKey.Bytes()))
+		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(got.date.now())
+		if err != nil || age > validity || sameDate && age+left > validity {
+			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more", reader, age, left)
 			return
 		}
+	}
+	if now < time.Duration(w.deafUntil.Load()) {
+		return
 	}
 	for _, vote := range got.votes {
 		if at, err := time.ParseDuration(string(vote.Reply)); err == nil && now-at > pollLimit+slack {

@@ -35,6 +35,8 @@ type Network struct {
 	*testnet.Network
 	// pollDelay is how long the packets of polls take.
 	pollDelay time.Duration
+	// Delay is how long any other takes, and is added for those too.
+	Delay time.Duration
 	// sent holds when a packet of each kind last left on each path.
 	sent map[path]time.Time
 	// meddle, if set, may change a packet on its way, or drop it by returning false.
@@ -76,9 +78,9 @@ func (m *Network) route(port *Port, packet peersample.Packet) {
 	if m.meddle != nil && !m.meddle(&from, &packet.Remote, packet.Data) {
 		return
 	}
-	var delay time.Duration
+	delay := m.Delay
 	if kind.IsPoll() {
-		delay = m.pollDelay
+		delay += m.pollDelay
 	}
 	if to := m.Ports[packet.Remote]; to != nil {
 		to.Post(peersample.Packet{Remote: from, Local: to.Addr, Data: packet.Data}, delay)

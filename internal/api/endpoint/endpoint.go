@@ -21,6 +21,9 @@ const (
 // Dial is how a client connects. Tests in virtual time replace it.
 var Dial = new(net.Dialer).DialContext
 
+// Virtual, if a test sets it, gives a server its listener in virtual time, and nil otherwise.
+var Virtual func(Endpoint) (net.Listener, error)
+
 // maxSocketPath is the longest path that Linux fits in a socket address.
 const maxSocketPath = 107
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"sync"
@@ -92,11 +93,21 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 		if answered {
 			return err
 		}
-		if !doubtful {
+		if countLost(request); !doubtful {
 			return broken(ctx, err)
 		}
 	}
 	return broken(ctx, peersample.ErrClosed)
+}
+
+// countLost comes before a request is sent again. The daemon may have dealt a round whose reply was lost.
+func countLost(request any) {
+	switch r := request.(type) {
+	case *pb.SampleRequest:
+		r.Missed = min(r.Missed, math.MaxInt32-1) + 1
+	case *pb.PollRequest:
+		r.Missed = min(r.Missed, math.MaxInt32-1) + 1
+	}
 }
 
 // openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"iter"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/test/bubble"
 )
 
@@ -156,5 +158,25 @@ func TestTheNeighboursOfARefusalAreDatedByTheClientsClock(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestACallThatIsSentAgainReportsTheReplyThatWasLost(t *testing.T) {
+	for name, call := range map[string]func(context.Context, *client.Client) error{
+		"Sample": func(ctx context.Context, c *client.Client) error { _, err := c.SampleContext(ctx, twenty); return err },
+		"Poll":   func(ctx context.Context, c *client.Client) error { _, err := c.Poll(ctx, asking(20, "")); return err },
+	} {
+		bubble.Run(t, name, func(t *testing.T) {
+			const trip = 100 * time.Millisecond
+			r, told := newHeedingRig(t)
+			address, hangUp := r.tunnel(t, trip)
+			c := newClient(t, address)
+			check(t, call(t.Context(), c))
+			time.AfterFunc(trip*3/4, hangUp)
+			check(t, call(t.Context(), c))
+			if drawn, missed := r.fake.drawn(), told.missed.Load(); drawn != 3 || missed != 1 {
+				t.Errorf("of %d rounds two were used, and the node has heard of %d misses", drawn, missed)
+			}
+		})
 	}
 }

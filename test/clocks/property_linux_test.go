@@ -106,7 +106,7 @@ func inEveryWay(t *testing.T, served, alone int, property func(w *world, random 
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t)
-				if run < served {
+				if w.run = run; run < served {
 					w.serve()
 				}
 				property(w, rand.New(rand.NewPCG(*harness.PuppetSeed, uint64(run))))
@@ -178,10 +178,10 @@ func TestNothingStalePassesTheCheckAndThePaceReturns(t *testing.T) {
 }
 
 func TestNothingStalePassesOnAnyLinkAtAnyInterval(t *testing.T) {
-	inEveryWay(t, 4, 0, func(w *world, random *rand.Rand) {
-		w.interval = between(random, time.Second/2, []time.Duration{2 * time.Second, 30 * time.Second}[random.IntN(2)])
+	inEveryWay(t, 6, 0, func(w *world, random *rand.Rand) {
+		w.interval = between(random, time.Second/2, []time.Duration{2 * time.Second, 30 * time.Second}[w.run%2])
 		w.network.Mu.Lock()
-		w.network.Delay = between(random, 0, []time.Duration{200 * time.Millisecond, 1500 * time.Millisecond}[random.IntN(2)])
+		w.network.Delay = between(random, 0, 500*time.Millisecond) + time.Duration(w.run/2%3)*500*time.Millisecond
 		w.network.Mu.Unlock()
 		// Rounds then need spares.
 		w.request.MinDistinct = peers - 1

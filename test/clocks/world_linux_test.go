@@ -27,6 +27,8 @@ type world struct {
 	t      *testing.T
 	node   *peersample.Node
 	socket string
+	// run counts the worlds of one property.
+	run int
 	// others are its peers, and port is its own on their network.
 	others  []*peersample.Node
 	network *harness.Network

@@ -49,7 +49,7 @@ type witness struct {
 }
 
 func (d *draws) at(number int64) *batch {
-	b := &d.periods[uint64(number)%uint64(keptPeriods)]
+	b := &d.periods[(number%keptPeriods+keptPeriods)%keptPeriods] // just after a boot, the oldest numbers are negative
 	if b.number != number {
 		*b = batch{number: number, kept: b.kept[:0]}
 	}

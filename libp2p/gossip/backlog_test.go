@@ -35,6 +35,9 @@ func TestWithTheDefaultQueuesNoBlockIsLostThatNobodyElseHas(t *testing.T) {
 		"an author with minutes to send":       {load{withHome(mixed(9), 200e3), nil, sends(9, time.Second/2, 100, 8000)}, 100, 9},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if testing.Short() && len(c.places) > DefaultCount {
+				t.Skip("the race detector takes long over so many hosts")
+			}
 			if got := c.run(t, joinOurs); len(got.all()) != c.sent*c.readers || got.repeats > 0 {
 				t.Errorf("of %d, %v", c.sent*c.readers, got)
 			} else {

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/p2p/netutil"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 var seeds = flag.Int("seeds", 8, "networks in which neighbours play tricks")
@@ -205,6 +206,21 @@ func TestANeighbourIsDialledOnlyWhereTheOperatorAllows(t *testing.T) {
 		if time.Sleep(time.Minute); server.PeerCount() != 1 || server.connection(fine) == nil {
 			w.t.Errorf("it has %v", server.Peers())
 		}
+	})
+}
+
+func TestALiarThatRelaysDoesNotKeepAServerFromAnHonestNeighbour(t *testing.T) {
+	inWorld(t, func(w *world) {
+		server, honest := w.start(address(10, 0, 0, 1), 25), w.start(address(20, 1, 0, 1), 10)
+		relay := host{honest.Server, netip.AddrPortFrom(address(hostileNet, 0, 0, 1), 30303)}
+		w.listen(relay.at, listener{server: honest.Server})
+		source := w.follow(server)
+		tell(source, relay.peer())
+		time.Sleep(time.Second)
+		tell(source, relay.peer(), honest.peer())
+		time.Sleep(time.Minute)
+		path := server.connection(honest).RemoteAddr().String()
+		knownbug.Shows(w.t, "geth-relay-takes-key", path != honest.at.String(), "its connection leads to %s", path)
 	})
 }
 

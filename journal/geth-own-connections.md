@@ -26,4 +26,4 @@ So each slot has one goroutine and at most one socket, and attackers can't have 
 
 ## What is left
 
-RLPx does not bind a key to an address, and a server has one connection for each key. So a hostile neighbour that publishes another's key, and passes the bytes on to its owner, can be the path to that owner, if the server has no connection to it yet. It can't read or forge, but it can stall, until it loses its slot. If the owner is a neighbour too, that slot stays empty meanwhile. The attacker still has one place. Keys in the server's configuration are safe from this, and those added while it runs are not, since the server does not list them. Hanging up on the doubtful connection would let a published key end another's again.
+A neighbour that publishes another's key [can still relay to its owner](bugs/open/geth-relay-takes-key.md).

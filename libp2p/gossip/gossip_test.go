@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,6 +88,32 @@ func TestTheMeshFollowsTheNeighbours(t *testing.T) {
 				t.Fatal("a former neighbour is still held")
 			}
 			b, c = c, b
+		}
+	})
+}
+
+func TestANeighbourCannotEnterTheMeshByChangingItsHostOrID(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		internet := newInternet(t)
+		g := &gossiper{member: member{Host: newHost(t, internet, 0, 0), mesh: map[peer.ID]bool{}}, t: t, source: make(script)}
+		ps, err := New(t.Context(), g.Host, g.source, Options{Count: outsideMesh}, pubsub.WithEventTracer(g))
+		must(t, err)
+		subscribe(t, ps, topic)
+		hosts, outside := make([]host.Host, outsideMesh), -1
+		for nth := range 8 {
+			for i := range hosts {
+				if nth == 0 || i == outside {
+					hosts[i] = newHost(t, internet, 1+i, nth)
+					subscribe(t, joinOurs(t, hosts[i], nil), topic)
+				}
+			}
+			g.tell(hoodOf(t, hosts...))
+			g.mu.Lock()
+			now := slices.IndexFunc(hosts, func(h host.Host) bool { return !g.mesh[h.ID()] })
+			if g.mu.Unlock(); now < 0 || nth > 0 && now != outside {
+				t.Fatalf("with ID %d, neighbour %d is outside, for %d", nth, now, outside)
+			}
+			outside = now
 		}
 	})
 }

@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"fmt"
-	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -43,7 +42,7 @@ func TestNoBlockIsLostWhenAllNeighboursChange(t *testing.T) {
 					_, err = joined.Subscribe(pubsub.WithMessageFilter(func(m *pubsub.Message) bool { reached[m.Data[0]].Store(true); return false }))
 					must(t, err)
 					p := hoodOf(t, h).Peers[0]
-					p.ID, p.Prefix = source.id, peersample.Prefix{Range: netip.PrefixFrom(p.Addr.Addr(), 16).Masked()}
+					p.ID = source.id
 					peers = append(peers, p)
 				}
 				source := make(script)

@@ -28,7 +28,7 @@ type sessionHost struct {
 func newSessionHost(ctx context.Context, h host.Host) (*sessionHost, error) {
 	s := &sessionHost{Host: h, bus: eventbus.NewBus()}
 	emitter, err := s.bus.Emitter(new(event.EvtPeerProtocolsUpdated))
-	s.sessions = &sessions{ctx: ctx, callers: newCallerStreams(), order: maphash.MakeSeed(), open: map[peer.ID]*session{}, verified: map[peer.ID][]network.Conn{}, prompt: func(id peer.ID) {
+	s.sessions = &sessions{ctx: ctx, callers: newCallerStreams(), order: maphash.MakeSeed(), open: map[peer.ID]*session{}, verified: map[peer.ID][]network.Conn{}, ranks: map[peer.ID]uint64{}, prompt: func(id peer.ID) {
 		spoken, _ := s.spoken.Load().(protocol.ID)
 		_ = emitter.Emit(event.EvtPeerProtocolsUpdated{Peer: id, Added: []protocol.ID{spoken}}) // it fails only once closed
 	}}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type sessions struct {
 	open map[peer.ID]*session
 	// verified has a connection for each neighbour at whose address an ID has answered. Any node can publish any ID.
 	verified map[peer.ID][]network.Conn
+	// ranks has each of those IDs' place in the order, which goes by the prefix of the first such neighbour.
+	ranks map[peer.ID]uint64
 }
 
 // session is gossipsub's two streams with one peer, which begin and end together. Gossipsub forgets
@@ -96,7 +99,7 @@ func (s *sessions) neighbours() int {
 
 // inMesh reports whether a peer is among the three neighbours in four that are sent each message unasked.
 // Gossipsub announces nothing to a mesh, so it is the others who fetch what a full queue has dropped.
-// A secret order chooses them, or the quickest to connect would be in every mesh.
+// A secret order of the prefixes chooses them. Or the quickest to connect would be in every mesh, or whoever tried enough IDs.
 func (s *sessions) inMesh(id peer.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,8 +107,8 @@ func (s *sessions) inMesh(id peer.ID) bool {
 		return false
 	}
 	before := 0
-	for other := range s.verified {
-		if maphash.Comparable(s.order, other) < maphash.Comparable(s.order, id) {
+	for _, rank := range s.ranks {
+		if rank < s.ranks[id] {
 			before++
 		}
 	}
@@ -113,17 +116,20 @@ func (s *sessions) inMesh(id peer.ID) bool {
 }
 
 // trust makes a connection's peer a neighbour, until undo is called.
-func (s *sessions) trust(conn network.Conn) (undo func()) {
+func (s *sessions) trust(conn network.Conn, prefix netip.Prefix) (undo func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id := conn.RemotePeer()
-	s.verified[id] = append(s.verified[id], conn)
+	if s.verified[id] = append(s.verified[id], conn); len(s.verified[id]) == 1 {
+		s.ranks[id] = maphash.Comparable(s.order, prefix)
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		i := slices.Index(s.verified[id], conn)
 		if s.verified[id] = slices.Delete(s.verified[id], i, i+1); len(s.verified[id]) == 0 {
 			delete(s.verified, id)
+			delete(s.ranks, id)
 		}
 	}
 }

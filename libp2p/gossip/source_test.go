@@ -31,7 +31,10 @@ func hoodOf(t *testing.T, hosts ...host.Host) (hood peersample.Neighbourhood) {
 		must(t, err)
 		ip, err := manet.ToIP(h.Addrs()[0])
 		must(t, err)
-		hood.Peers = append(hood.Peers, peersample.Peer{Addr: netip.AddrPortFrom(netip.MustParseAddr(ip.String()), 1), ServicePort: port, ServiceKey: key})
+		at := netip.MustParseAddr(ip.String())
+		hood.Peers = append(hood.Peers, peersample.Peer{
+			Addr: netip.AddrPortFrom(at, 1), Prefix: peersample.Prefix{Range: netip.PrefixFrom(at, 16).Masked()}, ServicePort: port, ServiceKey: key,
+		})
 	}
 	return hood
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
-	ma "github.com/multiformats/go-multiaddr"
+	"github.com/libp2p/go-libp2p/core/peerstore"
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/tessellate/peersample"
@@ -29,16 +29,23 @@ func follow(ctx context.Context, h host.Host, source peersample.NeighbourSource)
 			}
 			tag := "neighbour " + p.Addr.String() // several neighbours may publish one ID
 			h.ConnManager().Protect(id, tag)
+			defer h.ConnManager().Unprotect(id, tag)
 			ctx = network.WithForceDirectDial(ctx, tag) // or failed dials put the next off for up to five minutes
+			var opened network.Conn
 			for again := time.Tick(2 * time.Second); ctx.Err() == nil; {
-				_ = h.Connect(ctx, peer.AddrInfo{ID: id, Addrs: []ma.Multiaddr{addr}}) // at once, if it is connected
+				if h.Network().Connectedness(id) != network.Connected {
+					h.Peerstore().AddAddr(id, addr, peerstore.TempAddrTTL)
+					if conn, err := h.Network().DialPeer(ctx, id); err == nil && conn.Stat().Direction == network.DirOutbound {
+						opened = conn
+					}
+				}
 				select {
 				case <-again:
 				case <-ctx.Done():
 				}
 			}
-			if !h.ConnManager().Unprotect(id, tag) {
-				_ = h.Network().ClosePeer(id)
+			if opened != nil { // any neighbour can publish any ID, so its other connections stay
+				_ = opened.Close()
 			}
 		},
 	})

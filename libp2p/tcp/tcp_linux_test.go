@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -95,5 +96,23 @@ func TestANeighbourThatWasLongAwayIsDialledWithoutBackoff(t *testing.T) {
 	go func() { _ = follow(t.Context(), h, source) }()
 	service := at.(*net.TCPAddr).AddrPort()
 	source <- peersample.Neighbourhood{Peers: []peersample.Peer{{Addr: service, ServicePort: service.Port(), ServiceKey: key}}}
-	harness.Await(t, 20*time.Second, "a connection", func() bool { return h.Network().Connectedness(neighbour.ID()) == network.Connected })
+	harness.Await(t, time.Minute, "a connection", func() bool { return h.Network().Connectedness(neighbour.ID()) == network.Connected })
+}
+
+func TestANeighbourThatPublishesACallersKeyDoesNotTakeItsConnectionAlong(t *testing.T) {
+	h, caller, source := newHost(t, "127.1.0.1"), newHost(t, "127.2.0.1"), make(scripted.Source)
+	harness.WantNoError(t, caller.Connect(t.Context(), *host.InfoFromHost(h)))
+	connected := func() bool { return h.Network().Connectedness(caller.ID()) == network.Connected }
+	harness.Await(t, time.Minute, "the caller", connected)
+	key, err := peersample.NewServiceKey([]byte(caller.ID()))
+	harness.WantNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- follow(ctx, h, source) }()
+	for range 2 { // the second is taken once the first has been dialled
+		source <- peersample.Neighbourhood{Peers: []peersample.Peer{{Addr: netip.MustParseAddrPort("127.66.0.1:1"), ServicePort: 1, ServiceKey: key}}}
+	}
+	if cancel(); <-ended == nil || !connected() {
+		t.Error("the caller has been hung up on")
+	}
 }

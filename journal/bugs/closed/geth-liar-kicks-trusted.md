@@ -17,3 +17,7 @@ The server is told no key. The adapter [closes only connections that it has made
 ## Tests
 
 `TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish` has the operator's peers keep their very connections. Also `TestAPeerThatTheOperatorHasAddedOutlastsItsTimeAsANeighbour` and `TestANeighbourIsDialledOnlyWhereTheOperatorAllows`.
+
+## The same mistake elsewhere
+
+The recipe for libp2p over TCP called `ClosePeer` with the ID that a neighbour had published. It now closes only the connection that it has opened: `TestANeighbourThatPublishesACallersKeyDoesNotTakeItsConnectionAlong`. Gossip and the poller already did.

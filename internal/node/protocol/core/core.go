@@ -120,7 +120,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	if c.gate.Since(now) > 2*SendTime {
 		c.view.Redraw(false)
 	}
-	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
 	stock := c.view.Stock()
 	if c.freeze.Checking() || c.learn.Awaited().Lists {
@@ -207,6 +206,13 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}
 	c.view.NoteAsked(now, dealt.Distinct)
+	// The round is dealt all the same, so that the view sees when such a caller has mended its ways.
+	if !partial && !c.view.Spread(req.Client, cmp.Or(req.Pace, reach.UsualPace)) {
+		if partial = req.AllowPartial; !partial {
+			c.x.Counters.Refusals++
+			return Round{}, c.tooSlow(req.Count)
+		}
+	}
 	c.x.Counters.Samples += uint64(len(dealt.Peers))
 	c.x.Counters.TooSoon += uint64(dealt.TooSoon)
 	return Round{Peers: dealt.Peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: c.gate.Reach(), Partial: partial}, nil

@@ -24,8 +24,8 @@ func (o *outage) wantMargin() {
 	}
 }
 
-// awaitLaps runs until the victim is pressed. Just under its floor that takes minutes.
-func (o *outage) awaitLaps(limit time.Duration) {
+// awaitPressed runs until the victim is pressed. Just under its floor that takes minutes.
+func (o *outage) awaitPressed(limit time.Duration) {
 	o.t.Helper()
 	for end := o.now + limit; !o.victim.gate.Pressed(); o.step() {
 		if o.now >= end {
@@ -164,7 +164,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 			c.limit(o)
 			if o.lose(c.bears); c.bears > 20 {
 				// The next test has the start of the laps.
-				o.awaitLaps(10 * time.Minute)
+				o.awaitPressed(10 * time.Minute)
 				o.during(90 * time.Second)
 			}
 			o.during(5*time.Minute).wantServed(t, 100, 100)
@@ -183,7 +183,7 @@ func TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe(t *testing.T) {
 		o.settle(Config{})
 		o.askAt(40)
 		o.lose(21)
-		o.awaitLaps(10 * time.Minute)
+		o.awaitPressed(10 * time.Minute)
 		got := o.during(90 * time.Second)
 		refused = (got.asked - got.all) / 40
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+
+	"github.com/tessellate/peersample/internal/node/protocol/view"
 )
 
 // Refusal says why a node does not serve.
@@ -15,8 +17,8 @@ type Refusal struct {
 	// remembered ones for ErrCatchingUp and live ones for ErrCutOff.
 	// Just after a cut Have rests on a few seconds of draws, and can be off by half or more, so no message quotes it.
 	Have, Need int
-	// Pace is zero unless the node serves under its floor, and refuses only this request, with ErrCutOff, since
-	// the pace that it states is too slow. It is then the samples a second that keep a caller's share fair.
+	// Pace is zero unless the node serves near or under its floor, and refuses only this caller, with ErrCutOff. The pace that it states
+	// is too slow, or it takes the same peers too often. Pace is then the samples a second that keep an even caller's share fair.
 	Pace int
 }
 
@@ -27,7 +29,7 @@ func (r *Refusal) Error() string {
 	case errors.Is(r.Reason, ErrTooFewPeers):
 		return fmt.Sprintf("%v: %d verified prefixes, need %d", r.Reason, r.Have, r.Need)
 	case r.Pace > 0:
-		return fmt.Sprintf("%v: this caller is too slow: with so few live prefixes in reach, samples are fair only at a pace of %d a second or more", r.Reason, r.Pace)
+		return fmt.Sprintf("%v: this caller is too slow or too uneven: with so few live prefixes in reach, samples are fair only at an even pace of %d a second or more, and callers that together take over %d need names", r.Reason, r.Pace, view.MostDraws)
 	case errors.Is(r.Reason, ErrCutOff):
 		return fmt.Sprintf("%v: too few live prefixes in reach, need %d", r.Reason, r.Need)
 	}
@@ -55,7 +57,7 @@ func (c *Core) cutOff() bool {
 	return c.barred || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
-// leastPace returns the slowest pace that is fair in rounds of a size, or zero if the node is not pressed.
+// leastPace returns the slowest pace that is fair in rounds of a size, or zero if any is.
 func (c *Core) leastPace(count int) int {
 	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it leaves nothing to luck.
 	const usualRound = 20
@@ -63,7 +65,7 @@ func (c *Core) leastPace(count int) int {
 	return int(math.Ceil(c.gate.Pace() * (float64(count) / counted)))
 }
 
-// tooSlow explains why a pressed node refuses one caller.
+// tooSlow explains why a node that serves refuses one caller.
 func (c *Core) tooSlow(count int) *Refusal {
 	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: c.leastPace(count)}
 }

@@ -61,27 +61,6 @@ func (p *Memory) Prefixes(yield func(prefix.Key) bool) {
 	}
 }
 
-// Weights yields the key of each prefix that is held, and the chance that a draw of it stands.
-func (p *Memory) Weights(yield func(prefix.Key, float64) bool) {
-	for cell := range Cell(p.table.cells) {
-		weight := 1.0
-		if p.quota != nil {
-			weight = p.quota.Weight(int(cell))
-		}
-		if p.table.at(cell).form != empty && !yield(p.table.key(cell), weight) {
-			return
-		}
-	}
-}
-
-// Lots returns the variance that the lots of capped ASes add to one draw of each prefix.
-func (p *Memory) Lots() float64 {
-	if p.quota == nil {
-		return 0
-	}
-	return p.quota.Lots() * p.standsFor()
-}
-
 // Cap returns how many prefixes an AS counts for at most. It is infinite without a map.
 func (p *Memory) Cap() float64 {
 	if p.quota == nil {

@@ -58,9 +58,9 @@ type Quota struct {
 	// capped has the few systems that are over the cap.
 	capped map[uint32]weights
 	cells  []holders
-	// excess and lots are what Excess and Lots return, unless they are stale.
-	excess, lots float64
-	stale        bool
+	// excess is what Excess returns, unless it is stale.
+	excess float64
+	stale  bool
 }
 
 // New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
@@ -191,19 +191,12 @@ func (q *Quota) UsualWeight(as uint32) float64 {
 // Excess returns by how much the weights of all cells fall short of their number.
 func (q *Quota) Excess() float64 {
 	if q.stale {
-		q.excess, q.lots, q.stale = 0, 0, false
+		q.excess, q.stale = 0, false
 		for cell := range q.cells {
 			if q.cells[cell].count > 0 {
-				weight := q.Weight(cell)
-				q.excess, q.lots = q.excess+1-weight, q.lots+weight*(1-weight)
+				q.excess += 1 - q.Weight(cell)
 			}
 		}
 	}
 	return q.excess
-}
-
-// Lots returns the variance of the number of draws that stand, if each cell is drawn once.
-func (q *Quota) Lots() float64 {
-	q.Excess()
-	return q.lots
 }

@@ -72,7 +72,7 @@ func (g *Gate) stillCut() bool {
 
 // hasRoom reports whether a node may start under its floor. One that has choked must first have made a pressed one's tries for a while.
 func (g *Gate) hasRoom() bool {
-	return g.choke.hold == 0 || float64(g.Meter.latest(hopeAge, int64(firstHold/tick)).tries) >= firstHold.Seconds()*g.laps().draws()*2/3
+	return g.choke.hold == 0 || float64(g.Meter.latest(hopeAge, int64(firstHold/tick)).tries) >= firstHold.Seconds()*UsualPace*2/3
 }
 
 // Overloaded reports whether the node's own tries may be crowding its challenges out.

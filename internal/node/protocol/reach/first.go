@@ -40,17 +40,16 @@ func (m *Meter) proveAt(age int64, c goal, stock Stock) (found bool) {
 	// The very latest tries count toward the stock unseen, but not those whose winners have left the view.
 	keeps := int64(stock.Keeps / tick)
 	draws, kept := m.draws(m.newest-min(age, hopeAge)+1), m.draws(m.newest-keeps+1)
-	usable, lapped := m.usable(c.needed, stock), float32(0)
+	usable := m.usable(c.needed, stock)
 	for first, run := range m.runs(age) {
 		if first < usable {
 			break
 		}
-		lapped += min(m.lapped[first&(history-1)], m.at(first).tries)
 		if draws += m.at(first).tries - m.soundedAt(first).tries; m.newest-first >= keeps {
 			// Waiting would add no more, so all the open tries count. A slow link has too few without them.
 			draws = kept
 		}
-		if draws >= float32(stock.Draws) && run.proves(c, float64(lapped)) {
+		if draws >= float32(stock.Draws) && run.proves(c) {
 			m.decide(c.gives, first)
 			return true
 		}

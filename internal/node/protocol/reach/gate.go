@@ -62,8 +62,8 @@ type Gate struct {
 	soundings int
 	spent     float64
 	// calm is the end of a break from them.
-	calm    time.Duration
-	hopeful bool
+	calm           time.Duration
+	hopeful, close bool
 	// cutOff is set from a shortfall in a node that is past joining, until it serves again.
 	cutOff bool
 }

@@ -1,7 +1,6 @@
 package reach
 
 import (
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -16,19 +15,6 @@ const (
 // usualStock is that of the usual view.
 var usualStock = Stock{Draws: 367, Keeps: 23500 * time.Millisecond}
 
-// urn gives each of a memory's prefixes one turn in a lap. It holds their ranks, as parts of the memory.
-type urn []float64
-
-func (u *urn) draw(random *rand.Rand, population float64) (rank float64) {
-	if len(*u) == 0 {
-		for _, place := range random.Perm(int(population)) {
-			*u = append(*u, (float64(place)+random.Float64())/math.Floor(population))
-		}
-	}
-	rank, *u = (*u)[0]*population, (*u)[1:]
-	return rank
-}
-
 // rig draws for a gate at a view's paces: 20 times a second while it serves, 10 while it has no hope, and
 // otherwise 60, or up to 120 among ghosts. While it serves it makes up for silence, with up to 20 more a second, or wholly if it is pressed.
 // It also makes the soundings that the gate asks for.
@@ -41,7 +27,6 @@ type rig struct {
 	population, live float64
 	roundTrip        time.Duration
 	answers          map[time.Duration][]Try
-	lap              urn
 	// due draws are still to be made, and made counts all. missed holds the silent ones of the last 4 s.
 	due, made, sounded float64
 	missed             [patience]float64
@@ -69,12 +54,7 @@ func (r *rig) pace() float64 {
 	return 10
 }
 
-func (r *rig) draw(inLaps bool) float64 {
-	if inLaps {
-		return r.lap.draw(r.random, r.population)
-	}
-	return r.random.Float64() * r.population
-}
+func (r *rig) draw() float64 { return r.random.Float64() * r.population }
 
 func (r *rig) step() {
 	r.now += step
@@ -90,7 +70,7 @@ func (r *rig) step() {
 	for *missed = 0; r.due >= 1; r.due-- {
 		r.made++
 		try := r.Meter.Try(r.now, r.population)
-		if r.draw(r.Close()) < r.live {
+		if r.draw() < r.live {
 			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		} else {
 			*missed++
@@ -99,7 +79,7 @@ func (r *rig) step() {
 	r.Spend(int(soundingCost*float64(r.Soundings())), 0)
 	for range r.Soundings() {
 		r.sounded++
-		if try := r.Meter.Sound(r.now, r.population); r.draw(true) < r.live {
+		if try := r.Meter.Sound(r.now, r.population); r.draw() < r.live {
 			r.answers[r.now+r.roundTrip] = append(r.answers[r.now+r.roundTrip], try)
 		}
 	}
@@ -241,7 +221,7 @@ func TestNodeStopsOverItsLineOnlyJustAfterAShortSpell(t *testing.T) {
 			r.until(true, 2*time.Second+time.Duration(usualStock.Draws)*time.Second/60+step)
 		}
 		r.while(true, c.served)
-		if r.live = 725; c.stops {
+		if r.live = 760; c.stops {
 			r.until(false, probation/2)
 			r.until(true, time.Minute)
 		}

@@ -10,7 +10,7 @@ import (
 
 // count gives a node that many prefixes, as it counts them by 20 answers a second if only a share of its memory answers.
 func (c *counter) count(random *rand.Rand, live, share float64, length time.Duration) {
-	variance := live * live * (1 - share) / usualSamples
+	variance := live * live * (1 - share) / UsualPace
 	for range length / countTime {
 		c.see(countTime, reading{live + random.NormFloat64()*math.Sqrt(variance/countTime.Seconds()), variance})
 	}

@@ -21,10 +21,10 @@ const (
 	members = 9
 	// An era is the time between two events. A node is judged once it has had settling of it.
 	era, settling = 150 * time.Second, 60 * time.Second
-	// Under fairReach, attackers in a tenth are due over 15% of the samples. Under thinReach they are due over 14.7%. That takes longer
+	// Under fairReach, attackers in a tenth are due over 15% of the samples. Under thinReach they are due over 14.3%. That takes longer
 	// to tell, so a node has the whole era to stop, but may not start. Under lineReach it may serve, but only pressed, and in no
 	// short spells. From borneReach it must serve.
-	fairReach, thinReach, lineReach, borneReach = 2.0 / 3, 0.68, 0.70, 0.78
+	fairReach, thinReach, lineReach, borneReach = 2.0 / 3, 0.70, 0.735, 0.78
 	// A proof may rest on the tries of the era before for so long.
 	proofLag = 10 * time.Second
 	// A node that is in no hurry rests for restSteps.
@@ -39,7 +39,6 @@ type member struct {
 	fileDue time.Duration
 	answers []answer
 	due     float64
-	lap     urn
 	// stepped is its last step, and starts counts those of the era.
 	stepped time.Duration
 	starts  int
@@ -130,9 +129,6 @@ func (h *network) step(n *member, peers []*member, honest, hostile float64) {
 	}
 	ask := func(try Try) {
 		drawn := h.random.Float64() * population
-		if try.sounding || n.Close() {
-			drawn = n.lap.draw(h.random, population)
-		}
 		switch {
 		case drawn < hostile:
 			n.answers = append(n.answers, answer{try, h.lie, h.now + step})
@@ -170,7 +166,7 @@ func (h *network) pass(event string, args ...any) {
 	var steps [members]func()
 	for i, n := range h.nodes {
 		peers, honest, hostile := h.reached(n)
-		n.starts, n.lap, steps[i] = 0, nil, func() { h.step(n, peers, honest, hostile) }
+		n.starts, steps[i] = 0, func() { h.step(n, peers, honest, hostile) }
 	}
 	for since := step; since <= era; since += step {
 		h.now += step
@@ -330,7 +326,7 @@ func (h *network) happen() {
 	case 8, 9:
 		h.accept()
 	case 10:
-		h.resize(h.peak * (0.66 + 0.04*(factor-1)))
+		h.resize(h.peak * (0.66 + 0.075*(factor-1)))
 		h.pass("it has just too few, with %.0f", h.size())
 	}
 }

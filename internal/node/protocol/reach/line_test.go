@@ -1,30 +1,21 @@
 package reach
 
 import (
+	"math"
 	"testing"
 	"time"
 )
 
 func TestLineLeavesRoomForThePromisedLossAndNoneForLuck(t *testing.T) {
-	for size := 20.0; size <= 30_000; size *= 1.1 {
-		for _, lots := range []float64{0, size / 10, size} {
-			l := laps{size, lots}
-			line := l.line(l.draws())
-			for _, draws := range []float64{l.draws(), usualSamples} {
-				if noise := l.spread(draws) / draws / window.Seconds(); noise > bearableNoise(line) {
-					t.Errorf("%+v: a line of %.3f has no margin at %v draws", l, line, draws)
-				}
-			}
-			if lots == 0 && size <= 2300 && l.spread(l.draws())/l.draws()/window.Seconds() > bearableNoise(line/(1+0.1*line*size/l.draws()/60)) {
-				t.Errorf("%+v: a line of %.3f has no margin against traders", l, line)
-			}
-			// Churn hides 0.8 points more.
-			if lots == 0 && (size <= 2000 && line > 0.702 || size <= 12_000 && line > 0.712) {
-				t.Errorf("%+v: the line is %.3f", l, line)
-			}
-			if l.line(l.draws()/2) < line || l.pace(line+0.02) > l.pace(line+0.01) {
-				t.Errorf("%+v: fewer draws lower the line, or more reach raises the pace", l)
-			}
+	// Churn hides 0.8 points more than is lost.
+	if line := lineFor(1); line > 0.76-0.008-0.009 {
+		t.Errorf("the line is %.4f", line)
+	}
+	for part := 0.05; part <= 1; part += 0.05 {
+		// A node that uses up its allowance serves a window 0.3 points under its line.
+		p, n := 0.1/(lineFor(part)-0.003), min(part*96*8/9, 80)*300
+		if z := (0.15 - p) / math.Sqrt(p*(1-p)/n); z < 6.7 {
+			t.Errorf("with %.2f of its draws, a node's line leaves a margin of %.2f", part, z)
 		}
 	}
 }
@@ -42,11 +33,10 @@ func TestLineUnderACountedSizeIsNotTooLow(t *testing.T) {
 				r.SetDrawn(1)
 				r.until(true, time.Minute)
 				r.while(true, counted)
-				right := laps{size: size}
-				if line := r.lineWith(1) / size; line < right.leastReach(right.draws())-0.004 || r.laps().size > size*6/5 {
+				if line := r.lineWith(1) / size; line < reachFor(UsualPace)-0.004 || r.Size.known() > size*6/5 {
 					t.Errorf("after %v among %v, seed %d has its line at %.3f", counted, population, seed, line)
 				}
-				if r.laps().size > size*1.1 {
+				if r.Size.known() > size*1.1 {
 					high++
 				}
 			}

@@ -27,9 +27,6 @@ type Meter struct {
 	// sounded has the soundings' part of the ticks. Those up to the tick withdrawn no longer count.
 	ticks, sounded [history]tally
 	withdrawn      int64
-	// lapped counts those that were made in laps for a start, as all are while close is set: see Gate.Close.
-	lapped [history]float32
-	close  bool
 	// newest is the latest tick, settled the latest that the accounts
 	// include, and oldest the first that still counts.
 	newest, settled, oldest int64
@@ -91,9 +88,6 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 	}
 	if !try.extra && !try.sounding {
 		try.nth = m.statements.draw(try.tick)
-	}
-	if m.close {
-		m.lapped[try.tick&(history-1)]++
 	}
 	m.enter(try, tally{tries: 1, tried: try.population})
 	return try
@@ -175,7 +169,7 @@ func (m *Meter) moveTo(now time.Duration) {
 }
 
 func (m *Meter) clear(t int64) {
-	*m.at(t), *m.soundedAt(t), m.lapped[t&(history-1)] = tally{}, tally{}, 0
+	*m.at(t), *m.soundedAt(t) = tally{}, tally{}
 }
 
 // first returns the earliest tick that is kept and counts.

@@ -12,7 +12,7 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 	r.until(true, ordinaryJoin)
 	r.while(true, time.Minute)
 	r.SetDrawn(1)
-	for r.live = 750; !r.Pressed(); {
+	for r.live = 770; !r.Pressed(); {
 		r.step()
 	}
 	stopped := false
@@ -32,7 +32,7 @@ func TestNodeWhoseDrawsAreHeldBackMayLackOnlyTheUsualAnswers(t *testing.T) {
 func TestLossThatCanBeBorneIsSeldomTakenForACut(t *testing.T) {
 	t.Parallel()
 	const nodes = 400
-	for live, want := range map[float64][2]int{7400: {0, 1}, 7200: {0, nodes / 50}, 5000: {nodes, nodes}} {
+	for live, want := range map[float64][2]int{7700: {0, 1}, 7520: {0, nodes / 50}, 5000: {nodes, nodes}} {
 		stopped := 0
 		for seed := range uint64(nodes) {
 			r := newRig(t, seed, rightFloor, 10_000, 10_000)
@@ -67,13 +67,13 @@ func TestNodeThatStopsJustUnderItsLineSeldomStartsAgain(t *testing.T) {
 	for seed := range uint64(20) {
 		r := serving(t, seed, 10_000)
 		r.SetDrawn(1)
-		r.live = 6930
+		r.live = 7350
 		r.until(false, 10*time.Minute)
 		for range 10 * time.Minute / step {
 			r.step()
 		}
 		starts += r.proofs - 1
-		r.live = 7500
+		r.live = 7900
 		r.until(true, time.Minute)
 	}
 	if starts > 2 {
@@ -81,12 +81,12 @@ func TestNodeThatStopsJustUnderItsLineSeldomStartsAgain(t *testing.T) {
 	}
 }
 
-// A proof once ruled out only 15/16 of the line, which is 65% of the network. Luck then started nodes at 67%, and a restart had no record of that.
+// A proof once ruled out only 15/16 of the line. Luck then started nodes well under it, and a restart had no record of that.
 func TestNoNodeStartsJustUnderTheUnfairShare(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(120) {
 		size := []float64{120, 1000, 11_000}[seed%3]
-		r := newRig(t, seed, RightFloor(int(size)), size*(0.75+float64(seed%5)/6), math.Floor(0.679*size))
+		r := newRig(t, seed, RightFloor(int(size)), size*(0.75+float64(seed%5)/6), math.Floor(0.699*size))
 		r.SetDrawn(1)
 		r.while(false, 3*time.Minute)
 	}

@@ -76,7 +76,7 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	} else {
 		urgency = g.hope()
 	}
-	g.Meter.close = !g.Open() && urgency > 0
+	g.close = !g.Open() && urgency > 0
 	if g.Open() && g.advanced < g.full {
 		// A link that they have filled may still have room for fewer.
 		urgency = min(urgency, 0.5)
@@ -150,7 +150,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.
-func (g *Gate) Close() bool { return g.Meter.close }
+func (g *Gate) Close() bool { return g.close }
 
 // present sums the settled tries of the last minute, or those since a rise. So it plays no part how long a fault has lasted, or how often it has come.
 func (m *Meter) present() (run tally) {
@@ -218,7 +218,7 @@ func (g *Gate) CallOffSoundings() (wereOpen bool) {
 	for t := max(m.newest-m.patience+1, m.first()); t <= m.newest; t++ {
 		if sounded := m.soundedAt(t); sounded.tries > 0 {
 			*m.at(t), *sounded = m.at(t).plus(*sounded, -1), tally{}
-			g.calm, g.full, m.withdrawn, wereOpen = g.advanced+soundingBreak, g.advanced+window, m.newest, true
+			g.calm, g.full, m.withdrawn, wereOpen = g.advanced+soundingBreak, g.advanced+Window, m.newest, true
 		}
 	}
 	return wereOpen

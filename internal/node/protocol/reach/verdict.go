@@ -27,10 +27,10 @@ func (v verdict) serves() bool { return v >= enough }
 // No number of tries tells a reach just over a mark from one just under it. So tries are tested against the depths
 // that we promise, which lie some points to either side, and between those either verdict will do.
 const (
-	// The loss of an eighth must press no node, and that of a quarter must stop none. Churn hides a little more.
-	unpressedShare, borneShare = 0.864, 0.745
-	// No node may start under unfairShare, where attackers are due 14.7%, nor under nearMiss of its mark.
-	unfairShare, nearMiss = 0.68, 15.0 / 16
+	// The loss of an eighth must press no node, and that of 24% must stop none. Churn hides a little more.
+	unpressedShare, borneShare = 0.864, 0.752
+	// No node may start under unfairShare, where attackers are due 14.3%, nor under nearMiss of its mark.
+	unfairShare, nearMiss = 0.7, 15.0 / 16
 
 	// Each of 50,000 nodes tests all runs of its tries. So a shortfall must be a change that chance gives once in changeOdds tries,
 	// and that a network at those depths gives after one in borneOdds changes. They give a proof once in lineOdds or floorOdds tries.
@@ -38,8 +38,6 @@ const (
 	changeOdds, borneOdds, lineOdds, floorOdds = 1e10, 1e6, 1e9, 3e7
 	// The run must also lie on its own side of the mark: by 2.5 standard errors for a shortfall, and by one for a proof of the line.
 	shortfallSurprise, lineSurprise = 2.5 * 2.5 / 2, 1.0 / 2
-	// Laps take luck out of a count, but lost packets leave leastLuck of it.
-	leastLuck = 0.25
 	// A small memory may have no dead at all. So that a moment's silence does not stop it, a shortfall lacks at least fewestLacked answers.
 	fewestLacked = 8
 
@@ -69,7 +67,7 @@ func (g *Gate) line() mark {
 	}
 	population, borne := g.Meter.population, max(line, borneShare*g.Size.known())
 	if g.advanced < g.hampered {
-		// To rule out the loss of a quarter takes more tries than such a node can make in time. So any change that lies clearly
+		// To rule out the loss of 24% takes more tries than such a node can make in time. So any change that lies clearly
 		// under the line stops it. By the time that its tries have settled, a small memory has shrunk, so it goes by theirs.
 		borne = g.Needed() * unpressedShare / FloorShare
 		if tried := g.Meter.latest(g.Meter.patience, changeTicks).population(); tried > population {
@@ -104,7 +102,7 @@ func (g *Gate) judge() {
 	}
 	if line != floor && !g.onProbation() {
 		// Draws that are held back cut the allowance too, or a few good seconds would pay for a minute of reused seats.
-		mayLack *= math.Sqrt(max(g.laps().draws()*g.need.drawn/usualDraws, 1))
+		mayLack *= math.Sqrt(max(UsualPace*g.need.drawn/usualDraws, 1))
 	}
 	found, short := m.findShortfall(line, behind, mayLack)
 	stops := short
@@ -180,28 +178,18 @@ func (k mark) usual(before tally) float64 {
 // goal is what a proof must show: that `needed` prefixes are live. It must rule out that only `unfair` are.
 type goal struct {
 	needed, unfair, odds, surprise float64
-	// even is the part of the prefixes that have one turn in each lap.
-	even  float64
-	gives verdict
+	gives                          verdict
 }
 
 // seekStart looks for a proof of the floor, or else of the line.
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
 	return g.Meter.seekProof(goal{needed: floor, unfair: nearMiss * floor, odds: floorOdds, gives: enough}, stock) ||
-		g.Close() && g.Meter.owed <= 0 && g.hasRoom() && g.Meter.seekProof(goal{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, max(1-g.need.lots/size, 0), pressed}, stock)
+		g.Close() && g.Meter.owed <= 0 && g.hasRoom() && g.Meter.seekProof(goal{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, pressed}, stock)
 }
 
-// proves is told how many of the tries were made in laps.
-func (t tally) proves(c goal, lapped float64) bool {
-	if !(t.live() >= c.needed) {
-		return false
-	}
-	// Tries in laps say as much as more independent ones would. They say least if they are the halves of two.
-	laps := lapped / t.population()
-	luck := 1 - c.even*lapped/float64(t.tries)*(1-max(1-laps/2, min(1/laps/2, 0.5), leastLuck))
-	t = t.plus(t, float32(1/luck-1))
-	return t.rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
+func (t tally) proves(c goal) bool {
+	return t.live() >= c.needed && t.rarity(c.unfair) >= math.Log(c.odds) && max(t.surprise(c.needed), 0) >= c.surprise
 }
 
 // observe begins a step.

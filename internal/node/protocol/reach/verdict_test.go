@@ -41,11 +41,11 @@ func TestHandfulOfAnswersIsNoProof(t *testing.T) {
 	const population, tries = 100 * rightFloor, 40
 	lucky := tally{tries: tries, tried: tries * population, answered: 3 * population}
 	floor := goal{needed: rightFloor, unfair: nearMiss * rightFloor, odds: floorOdds}
-	if lucky.proves(floor, 0) {
+	if lucky.proves(floor) {
 		t.Error("3 answers, where 0.4 were due, are a proof")
 	}
 	lucky.answered = 9 * population
-	if !lucky.proves(floor, 0) {
+	if !lucky.proves(floor) {
 		t.Error("9 answers are no proof")
 	}
 }

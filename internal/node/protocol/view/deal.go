@@ -73,7 +73,12 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	r.begin(count)
 	r.portions.begin(v.memory, l)
 	r.size = size
-	spent := v.dealSeats(u, r, count)
+	since := u.since
+	if client != nil && !client.kin().known {
+		since = v.lastNumber
+	}
+	spent := v.dealSeats(u, r, count, since)
+	v.noteReuse(now, u, count, spent)
 	v.addSpares(now, r, min(count, need))
 	if client != nil {
 		if k := client.kin(); !k.known {
@@ -99,20 +104,27 @@ func (v *View) wantDistinct(need int) {
 	}
 }
 
-// dealSeats fills a round for a user who has asked for count samples. It returns the seats that now rest for it.
-func (v *View) dealSeats(u *user, r *round, count int) (spent []turn) {
+// dealSeats fills a round of count samples for a user, whose caller the view knows from the seat numbered since on. It returns the seats that now rest for it.
+func (v *View) dealSeats(u *user, r *round, count int, since uint32) (spent []turn) {
 	v.beginRound(u, count)
 	resting := len(u.resting)
 
 	fresh := v.pileUp(v.held.bits, u.kin.met, u.met)
 	first, most := v.allowance(u, len(fresh))
-	v.addUnmet(u, r, fresh, first, false)
+	v.addUnmet(u, r, v.surelyNew(fresh, since), first, false)
+	if picks := r.picks; v.need.pressed && r.lacks() > 0 {
+		v.addUnmet(u, r, v.pileUp(v.held.bits, u.kin.met, u.met), first-picks, false)
+		if since == v.lastNumber {
+			v.need.doubtful.add(v.x.Now(), float64(min(r.picks-picks, usualRound)))
+		}
+	}
 	most -= r.picks
 	v.addUnmet(u, r, v.sharedWith(u), mostSlots, false)
 	own := func(t turn) bool { return !t.borrowed && r.fits(t.past) }
-	// Laps give each prefix as many seats, so each seat must give as many samples.
-	for times := 1; v.need.pressed && times < len(past{}); times++ {
-		v.addRested(u, r, func(t turn) bool { return t.past[times] == 0 && own(t) }, !u.stated)
+	// Samples vary least if each seat gives as many.
+	for times := uint16(0); v.need.pressed && r.lacks() > 0 && times < mostTimes; {
+		times = u.leastDealtOver(times)
+		v.addRested(u, r, func(t turn) bool { return t.times <= times && own(t) }, !u.stated)
 	}
 	v.addRested(u, r, own, !u.stated)
 	if r.lacks() > 0 {
@@ -137,12 +149,6 @@ func (v *View) addTooSoon(u *user, r *round, resting int) {
 	v.addRested(u, r, all, true)
 	v.cutRests(u, r, resting, all)
 	v.addUnmet(u, r, v.pileUp(v.held.bits, u.met, nil), mostSlots, true)
-	// Seats on standby have been left out only because others might do.
-	for _, t := range u.resting[resting:] {
-		if r.lacks() > 0 && r.add(&v.slots[t.slot].holder) {
-			r.tooSoon++
-		}
-	}
 }
 
 // pileUp lists the slots of one set that two others lack. They are good until the next call.
@@ -160,6 +166,7 @@ func (v *View) pileUp(slots, except, nor slotBits) []uint16 {
 func (v *View) offer(u *user, r *round, t turn, tooSoon bool) (spent bool) {
 	if spent = r.offer(v.slots[t.slot], t.past, tooSoon); spent {
 		u.spend(t)
+		v.dealt.add(t.slot)
 	}
 	return spent
 }

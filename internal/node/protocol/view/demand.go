@@ -33,10 +33,6 @@ type demand struct {
 
 // DrawsPerSecond returns how many seats a node that serves draws each second. Nothing else decides that.
 func (v *View) DrawsPerSecond() int {
-	if v.need.pressed && v.demanded() > v.need.draws {
-		// At any other rate, a usual caller would get some seats of a lap more often than others.
-		return usualAsked
-	}
 	return min(max(v.demanded(), v.need.draws), MostDraws)
 }
 
@@ -86,6 +82,9 @@ func (v *View) weighDemand() {
 	filled := v.x.Repeating() && now < v.calledOff+peakTime
 	if empty := standingSlots - v.standingSeats(); empty > usualRound && now > v.firstDrawn+notice && v.gate.Open() && !filled {
 		wants += empty
+	}
+	if v.need.pressed {
+		wants = max(wants, int(drawsPerDoubtful*v.need.doubtful.at(now))*tenureSeconds)
 	}
 	if now-v.peakBegan >= peakTime {
 		v.peaks, v.missPeaks, v.peakBegan = [2]int{0, v.peaks[0]}, [2]int{0, v.missPeaks[0]}, now

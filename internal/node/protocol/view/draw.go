@@ -199,11 +199,14 @@ func (v *View) tryPrefix(i int) {
 	v.tries--
 	s := v.slots[i]
 	a := &attempt{hasty: v.hastens(), replies: uint32(v.replies())}
-	key, hosts, population := v.nextPrefix(&s.ranking, a.hosts[:0])
+	key, hosts := v.drawSounded(a.hosts[:0])
+	if len(hosts) == 0 {
+		key, hosts = s.ranking.Next(v.memory, hosts)
+	}
 	if !isExtra(i) {
-		a.try = v.gate.Meter.Try(v.x.Now(), population)
+		a.try = v.gate.Meter.Try(v.x.Now(), v.memory.Population())
 	} else if v.isForNeed() {
-		a.try = v.gate.Meter.Extra(v.x.Now(), population)
+		a.try = v.gate.Meter.Extra(v.x.Now(), v.memory.Population())
 	}
 	v.plan(a, key, hosts)
 	s.search.attempt, s.drawn = a, v.x.Now()

@@ -91,6 +91,15 @@ func (v *View) sharedWith(u *user) []uint16 {
 	return slices.DeleteFunc(v.pileUp(u.kin.met, u.met, nil), func(i uint16) bool { return int32(v.numbers[i]-u.since) <= 0 })
 }
 
+// surelyNew leaves out of a pile the seats that a caller may have had under another name, before the one numbered since.
+// Only a pressed node's callers have no margin for those.
+func (v *View) surelyNew(pile []uint16, since uint32) []uint16 {
+	if !v.need.pressed {
+		return pile
+	}
+	return slices.DeleteFunc(pile, func(i uint16) bool { return v.dealt.has(i) && int32(v.numbers[i]-since) <= 0 })
+}
+
 // Retire says that a client will ask no more. It still wants the seats that it has picked, since the next will take as many.
 func (v *View) Retire(c *Client) {
 	if c.user != nil {

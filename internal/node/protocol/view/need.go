@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// A node that is pressed may serve only while it makes the draws that its size calls for: see reach/line.go. It makes
+// A node that is pressed may serve only while it makes the draws that the line rests on: see reach/line.go. It makes
 // those whatever its callers ask, and tells the gate what part of them has come.
 
 const (
@@ -13,18 +13,23 @@ const (
 	askedTime  = 10 * time.Second
 	lackedTime = 5 * time.Second
 	usualAsked = 4 * usualRound
+	// New names get drawsPerDoubtful more seats for each that was doubtful, which leaves about one sample in 30 so.
+	drawsPerDoubtful = 12
 	// sparedDraws tell a share to within two points.
 	sparedDraws = 256
 )
 
 // need is what a node's reach adds to its draws.
 type need struct {
-	// asked is in samples a second, as of the latest request. It has no say in the verdict.
-	asked   float64
-	askedAt time.Duration
+	// asked counts samples. It has no say in the verdict.
+	asked rate
+	// doubtful counts the seats that were dealt to a new name, though its caller may have had them: see surelyNew.
+	doubtful rate
 	// draws a second are wanted, and pressed says whether the node must stop without them.
 	draws   int
 	pressed bool
+	// began is when it was last not pressed.
+	began time.Duration
 	// lacked is how many seats a second have lately been short of that, as of the last report.
 	lacked   float64
 	reported time.Duration
@@ -36,11 +41,19 @@ type need struct {
 func (v *View) NoteAsked(now time.Duration, samples int) {
 	// A round that is larger than the network only repeats itself.
 	distinct := min(float64(samples), v.gate.Size.Required())
-	v.need.asked, v.need.askedAt = v.need.askedBy(now)+distinct/askedTime.Seconds(), now
+	v.need.asked.add(now, distinct)
 }
 
-func (n *need) askedBy(now time.Duration) float64 {
-	return n.asked * math.Exp(-max(now-n.askedAt, 0).Seconds()/askedTime.Seconds())
+// rate is how many there have lately been in a second, as of the latest.
+type rate struct {
+	perSecond float64
+	latest    time.Duration
+}
+
+func (r *rate) add(now time.Duration, n float64) { *r = rate{r.at(now) + n/askedTime.Seconds(), now} }
+
+func (r *rate) at(now time.Duration) float64 {
+	return r.perSecond * math.Exp(-max(now-r.latest, 0).Seconds()/askedTime.Seconds())
 }
 
 func (n *need) noteWinner() { n.lacked -= 1 / lackedTime.Seconds() }
@@ -52,10 +65,13 @@ func (v *View) weighNeed() {
 	seconds := (v.x.Now() - n.reported).Seconds()
 	// More draws are of no use to callers that take fewer samples than the usual ones give.
 	spared := 0.0
-	if n.askedBy(v.x.Now()) > float64(standingDraws) {
+	if n.asked.at(v.x.Now()) > float64(standingDraws) {
 		spared = n.spared
 	}
 	n.reported, n.draws, n.pressed = v.x.Now(), int(math.Ceil(v.gate.Wanted(spared))), v.gate.Pressed()
+	if !n.pressed {
+		n.began = v.x.Now()
+	}
 	if !n.pressed && n.draws > standingDraws {
 		// Users of one caller are dealt different seats, so each one's demand must grow as the usual one does.
 		n.draws = max(n.draws, n.draws*v.ofSeveral/standingSlots)

@@ -29,9 +29,19 @@ func (r *Ranking) Next(p *memory.Memory, hosts []prefix.Host) (prefix.Key, []pre
 	for {
 		cell := memory.Cell(keyed.Below(r.seed.Sum(r.steps, 0, 0), p.Cells()))
 		r.steps++
-		if key, found := p.Draw(cell, r.seed.Sum(r.steps, 1, 0), hosts); key != 0 {
+		if key, found := p.Draw(cell, r.lot(), hosts); key != 0 {
 			slices.SortFunc(found[len(hosts):], memory.Order{Seed: r.seed}.Compare)
 			return key, found
 		}
 	}
+}
+
+// lot is that of the latest step, by which a capped AS's hosts stand.
+func (r *Ranking) lot() uint64 { return r.seed.Sum(r.steps, 1, 0) }
+
+// again fills an empty list with the present hosts of the prefix that Next has last returned, best first.
+func (r *Ranking) again(p *memory.Memory, key prefix.Key, hosts []prefix.Host) []prefix.Host {
+	hosts = p.DrawPrefix(key, r.lot(), hosts)
+	slices.SortFunc(hosts, memory.Order{Seed: r.seed}.Compare)
+	return hosts
 }

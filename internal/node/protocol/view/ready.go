@@ -33,7 +33,7 @@ func (v *View) noteThin() {
 // The calls that were refused show their pace.
 func (v *View) outrun() bool {
 	now, seats := v.x.Now(), firstSeats
-	if v.need.askedBy(now) > hastyAsked {
+	if v.need.asked.at(now) > hastyAsked {
 		seats = (restRounds + 1) * usualRound
 	}
 	return v.thin && now < v.firstDrawn+firstNotice && v.held.len() < seats

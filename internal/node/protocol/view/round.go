@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
-	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // goldenRatio spreads neighbouring prefixes over a round's table.
@@ -33,8 +32,6 @@ type round struct {
 	// shared counts the peers that each earlier round had, by its number, and tooSoon is that of Dealt.
 	shared  [256]uint16
 	tooSoon int
-	// lostStandby is set once it has had no room for a peer on standby.
-	lostStandby bool
 }
 
 // begin empties the round.
@@ -63,15 +60,10 @@ func (r *round) fits(p past) bool {
 	return true
 }
 
-// offer adds the holder of a seat that was picked, and reports whether the seat is spent. Prefixes on standby hold few seats,
-// so they would gain by standing in for the repeats of others. They don't, unless they are so many that they have repeats too.
+// offer adds the holder of a seat that was picked, and reports whether the seat is spent.
 func (r *round) offer(s *slot, p past, tooSoon bool) (spent bool) {
-	standby, exhausted := s.flags&wire.Standby != 0, r.exhausted()
-	if r.picks++; standby && r.picks > r.size && !r.lostStandby && !exhausted {
-		return true
-	}
-	if !r.add(&s.holder) {
-		r.lostStandby = r.lostStandby || standby
+	exhausted := r.exhausted()
+	if r.picks++; !r.add(&s.holder) {
 		return !exhausted
 	}
 	for _, earlier := range p {

@@ -119,6 +119,7 @@ func (v *View) endSeat(i int) {
 		return
 	}
 	v.held.remove(uint16(i))
+	v.dealt.remove(uint16(i))
 	v.unlink(uint16(i))
 	for _, u := range v.users {
 		u.forget(uint16(i))

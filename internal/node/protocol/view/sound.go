@@ -20,12 +20,9 @@ type sounding struct {
 	answered        bool
 }
 
-// soundings go through a lap of their own, which counts a small network exactly. In that of the seats, they would leave those a random part.
 type soundings struct {
-	lap lap
-	// open ones have hosts still to ask, and last is when the latest was made.
+	// open ones have hosts still to ask.
 	open []*sounding
-	last time.Duration
 	// packets counts their challenges since the last step, at which the node had sent so many in all.
 	packets    int
 	challenges uint64
@@ -38,9 +35,6 @@ func (v *View) sound() {
 	if v.x.Repeating() && v.gate.CallOffSoundings() {
 		all.open, v.calledOff = nil, now
 	}
-	if now > all.last+time.Minute && !v.gate.Close() {
-		all.lap = lap{}
-	}
 	// They must not cost the nodes of a full host their rounds. A start can wait, but a stop can't.
 	part := v.x.Spare()
 	if v.gate.Open() && part < leastSounded {
@@ -50,12 +44,13 @@ func (v *View) sound() {
 	n := int(part * float64(v.gate.Soundings()))
 	for ; n > 0 && v.memory.Len() > 0; n-- {
 		s := &sounding{attempt: attempt{hasty: v.hastens()}, alarm: now, lastTurn: now + v.slowed(firstNotice) - lastCall}
-		p, hosts := all.lap.draw(now, v.memory, v.x.Random, keyed.New(v.x.Random), s.hosts[:0])
+		ranking := NewRanking(keyed.New(v.x.Random))
+		key, hosts := ranking.Next(v.memory, s.hosts[:0])
 		if len(v.sounded) < mostSounded {
-			v.sounded = append(v.sounded, p)
+			v.sounded = append(v.sounded, pick{key, ranking, now})
 		}
-		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, all.lap.whole/v.memory.Held())
-		all.open, all.last = append(all.open, s), now
+		s.count, s.try = uint8(len(hosts)), v.gate.Meter.Sound(now, v.memory.Population())
+		all.open = append(all.open, s)
 	}
 	all.open = slices.DeleteFunc(all.open, func(s *sounding) bool { return s.answered || s.asked == s.count })
 	for _, s := range all.open {

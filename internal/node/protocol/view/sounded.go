@@ -18,6 +18,13 @@ const (
 	soundedTime = 100 * time.Second
 )
 
+// pick is the prefix that a ranking has named at some time.
+type pick struct {
+	key     prefix.Key
+	ranking Ranking
+	at      time.Duration
+}
+
 // sounded holds those soundings, the oldest first.
 type sounded []pick
 
@@ -33,7 +40,7 @@ func (s *sounded) expire(now time.Duration) {
 // drawSounded appends the hosts of the next one that is still remembered, if the node has choked.
 func (v *View) drawSounded(hosts []prefix.Host) (key prefix.Key, _ []prefix.Host) {
 	for ; v.gate.Choked() && len(v.sounded) > 0 && len(hosts) == 0; v.sounded = v.sounded[1:] {
-		key, hosts = v.sounded[0].key, v.sounded[0].hosts(v.memory, hosts)
+		key, hosts = v.sounded[0].key, v.sounded[0].ranking.again(v.memory, v.sounded[0].key, hosts)
 	}
 	return key, hosts
 }

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	usualRound = 20
 	// Beyond mostUsers that have asked within MaxAge, a caller counts as unstated.
 	mostUsers = 1024
+	// mostTimes keeps a count from wrapping.
+	mostTimes = math.MaxUint16 - 1
 )
 
 // Client stands for one stated user of one view. The zero value is ready for use.
@@ -28,6 +31,7 @@ type Client struct {
 	distinct int
 	// unstatedUpTo is the newest seat of the last time that it counted as unstated for lack of room, or zero.
 	unstatedUpTo uint32
+	reuse        reuse
 }
 
 // user is the record of a Client, or of all unstated callers together.
@@ -60,7 +64,8 @@ type user struct {
 // turn is a seat, and the count of its user's samples from which it may be dealt again.
 type turn struct {
 	number, due uint32
-	slot        uint16
+	// times counts the user's rounds that have picked it.
+	slot, times uint16
 	// A borrowed seat may be, or become, that of another user of its caller.
 	borrowed bool
 	past     past
@@ -149,6 +154,17 @@ func (v *View) beginRound(u *user, count int) {
 	}
 }
 
+// leastDealtOver returns the fewest times that any of the user's rested seats has been picked, of those over a number, or else mostTimes.
+func (u *user) leastDealtOver(times uint16) uint16 {
+	least := uint16(mostTimes)
+	for _, t := range u.rested {
+		if t.times > times {
+			least = min(least, t.times)
+		}
+	}
+	return least
+}
+
 // restAgain puts back the seats that have woken by rounds which no longer count.
 func (u *user) restAgain() {
 	var early []turn
@@ -165,7 +181,7 @@ func (u *user) restAgain() {
 // spend has a seat of the present round rest. It must be in neither of the user's lists.
 func (u *user) spend(t turn) {
 	u.meet(t)
-	t.due, t.past = u.due, t.past.then(u.round)
+	t.due, t.past, t.times = u.due, t.past.then(u.round), min(t.times, mostTimes)+1
 	u.resting = append(u.resting, t)
 }
 

@@ -67,6 +67,8 @@ type View struct {
 	// held are the slots that have a seat, and pile is scratch space for some of them.
 	held slotSet
 	pile []uint16
+	// dealt are those whose seat any user has picked.
+	dealt slotBits
 	// seated gives the latest slot that a prefix holds, and siblings the one before each. Among
 	// few prefixes those lists are long, so they are kept apart from the slots, in few cache lines.
 	seated   map[prefix.Key]uint16
@@ -79,7 +81,6 @@ type View struct {
 	demand
 	need  need
 	extra extra
-	lap   lap
 	// answerers finds recent answers in a small network.
 	answerers answerers
 	// round is the one being dealt.
@@ -160,7 +161,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, marks: marks{},
 		tries: savings, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now()},
-		need:   need{askedAt: x.Now(), reported: x.Now()},
+		need:   need{reported: x.Now()},
 	}
 	standing := make([]slot, standingSlots)
 	for i := range standing {

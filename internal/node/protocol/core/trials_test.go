@@ -21,17 +21,16 @@ import (
 // These measure a node under its floor, in the modelled network of depths_test.go.
 
 var (
-	lapNodes  = flag.Int("laps", 0, "measure so many nodes in each case")
-	lapSizes  = flag.String("laps.sizes", "300,2000,12000", "the networks' prefixes")
-	lapDepths = flag.String("laps.depths", "28", "the losses, in percent")
-	lapKinds  = flag.String("laps.kinds", "cut", "the kinds of loss")
-	lapHeld   = flag.Float64("laps.held", 18, "the loss over the floor that some kinds begin or end with")
-	lapBeside = flag.Int("laps.beside", 0, "the size of the rounds that a nameless caller takes beside it")
-	lapOpen   = flag.Int("laps.open", 0, "how many rounds the caller has open")
-	lapPace   = flag.Int("laps.pace", 80, "the caller's samples a second")
-	lapFloor  = flag.Int("laps.floor", 80, "the floor under which traders attack, in percent")
-	lapMap    = flag.String("laps.map", "", "give the prefixes the ASes of random addresses in this map, which leaves the margins meaningless")
-	lapClouds = flag.Int("laps.clouds", 0, "put the attackers in so many capped ASes: 5 that are all theirs, or more that they share")
+	trialNodes  = flag.Int("trials", 0, "measure so many nodes in each case")
+	trialSizes  = flag.String("trials.sizes", "300,2000,12000", "the networks' prefixes")
+	trialDepths = flag.String("trials.depths", "24", "the losses, in percent")
+	trialKinds  = flag.String("trials.kinds", "cut", "the kinds of loss")
+	trialHeld   = flag.Float64("trials.held", 18, "the loss over the floor that some kinds begin or end with")
+	trialBeside = flag.Int("trials.beside", 0, "the size of the rounds that a nameless caller takes beside it")
+	trialOpen   = flag.Int("trials.open", 0, "how many rounds the caller has open")
+	trialPace   = flag.Int("trials.pace", 80, "the caller's samples a second")
+	trialMap    = flag.String("trials.map", "", "give the prefixes the ASes of random addresses in this map, which leaves the margins meaningless")
+	trialClouds = flag.Int("trials.clouds", 0, "put the attackers in so many capped ASes: 5 that are all theirs, or more that they share")
 )
 
 func numbers(list string) (all []float64) {
@@ -47,6 +46,8 @@ type trial struct {
 	*outage
 	// size and lost are as counted.
 	size, lost int
+	// extra is how many more honest prefixes there are than count.
+	extra int
 	// hides, if set, hides more honest prefixes.
 	hides func(i int, forSeat bool) bool
 	// first is the step from which windows count, and flipped when the node was last not pressed.
@@ -60,9 +61,9 @@ type trial struct {
 }
 
 func newTrial(t *testing.T, size int, seed uint64) *trial {
-	r := newCloudyTrial(t, size, *lapClouds, seed)
-	if *lapMap != "" {
-		r.useMap(*lapMap)
+	r := newCloudyTrial(t, size, *trialClouds, seed)
+	if *trialMap != "" {
+		r.useMap(*trialMap)
 	}
 	return r
 }
@@ -132,11 +133,11 @@ func newCloudyTrial(t *testing.T, size, clouds int, seed uint64) *trial {
 		if clouds > 0 && !r.silent {
 			r.chances[r.now-Step] = 0.1 * float64(size) / float64(size-r.lost)
 		}
-		if *lapBeside > 0 {
-			_, _ = r.victim.Sample(r.now, Request{Count: *lapBeside}, nil)
+		if *trialBeside > 0 {
+			_, _ = r.victim.Sample(r.now, Request{Count: *trialBeside}, nil)
 		}
-		r.victim.client.Open = *lapOpen
-		for r.owed += *lapPace; r.owed >= 80; r.owed -= 80 {
+		r.victim.client.Open = *trialOpen
+		for r.owed += *trialPace; r.owed >= 80; r.owed -= 80 {
 			r.round(&r.victim.client)
 		}
 	}
@@ -165,10 +166,10 @@ var kinds = map[string]func(r *trial, percent float64, since time.Duration){
 	"cut": func(r *trial, percent float64, _ time.Duration) { r.cut(percent) },
 	// The node is held for 5 minutes where its independent draws have the least margin.
 	"from": func(r *trial, percent float64, since time.Duration) {
-		r.cut(choose(since < 5*time.Minute, *lapHeld, percent))
+		r.cut(choose(since < 5*time.Minute, *trialHeld, percent))
 	},
 	"to": func(r *trial, percent float64, since time.Duration) {
-		r.cut(choose(since < 5*time.Minute, percent, *lapHeld))
+		r.cut(choose(since < 5*time.Minute, percent, *trialHeld))
 	},
 	// The cut ends 20 s after the node is pressed, and comes back as soon as it is not.
 	"flips": func(r *trial, percent float64, since time.Duration) {
@@ -231,7 +232,7 @@ func peak(totals []float64, span time.Duration) (most float64) {
 	return most
 }
 
-func choose(first bool, a, b float64) float64 {
+func choose[T any](first bool, a, b T) T {
 	if first {
 		return a
 	}
@@ -240,16 +241,16 @@ func choose(first bool, a, b float64) float64 {
 
 // eachCase runs every size and depth, and logs what report returns once its nodes have run.
 func eachCase(t *testing.T, name string, plan func(size int, depth float64) (node func(r *trial), report func() string)) {
-	if *lapNodes == 0 {
-		t.Skip("pass -laps")
+	if *trialNodes == 0 {
+		t.Skip("pass -trials")
 	}
-	for _, size := range numbers(*lapSizes) {
-		for _, depth := range numbers(*lapDepths) {
+	for _, size := range numbers(*trialSizes) {
+		for _, depth := range numbers(*trialDepths) {
 			t.Run("", func(t *testing.T) {
 				t.Parallel()
 				node, report := plan(int(size), depth)
 				t.Cleanup(func() { fmt.Printf("RESULT %-8s %5.0f %4.1f%%: %s\n", name, size, depth, report()) })
-				for seed := range uint64(*lapNodes) {
+				for seed := range uint64(*trialNodes) {
 					t.Run("", func(t *testing.T) {
 						t.Parallel()
 						node(newTrial(t, int(size), *sweepSeed+seed+1000*uint64(depth*10)))
@@ -289,8 +290,8 @@ func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
 	}
 }
 
-func TestLapsMargins(t *testing.T) {
-	for kind := range strings.SplitSeq(*lapKinds, ",") {
+func TestTrialMargins(t *testing.T) {
+	for kind := range strings.SplitSeq(*trialKinds, ",") {
 		eachCase(t, kind, func(_ int, depth float64) (func(*trial), func() string) {
 			var (
 				lock                         sync.Mutex
@@ -332,7 +333,7 @@ func TestLapsMargins(t *testing.T) {
 					percent, halfMargin := r.worstWindows(0.5)
 					full, half, worst = append(full, margin), append(half, halfMargin), max(worst, percent)
 				}, func() string {
-					nodes := float64(*lapNodes)
+					nodes := float64(*trialNodes)
 					slices.Sort(full)
 					slices.Sort(half)
 					return fmt.Sprintf("served %5.1f%%, %.1f stops; %3.0f packets (a minute %3.0f, 10 s %3.0f), %4.0f flows; margin full %4.1f (least %4.1f), half %4.1f (%4.1f); worst %5.2f%%",
@@ -344,7 +345,7 @@ func TestLapsMargins(t *testing.T) {
 }
 
 // Times are in seconds, and 180 stands for never.
-func TestLapsTimes(t *testing.T) {
+func TestTrialTimes(t *testing.T) {
 	until := func(r *trial, serving bool) float64 {
 		from := r.now
 		for r.serving() != serving && r.now-from < 180*time.Second {
@@ -375,7 +376,7 @@ func TestLapsTimes(t *testing.T) {
 			return until(r, true)
 		},
 	}
-	for kind := range strings.SplitSeq(*lapKinds, ",") {
+	for kind := range strings.SplitSeq(*trialKinds, ",") {
 		eachCase(t, kind, func(_ int, depth float64) (func(*trial), func() string) {
 			var lock sync.Mutex
 			var times []float64

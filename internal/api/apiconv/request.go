@@ -44,18 +44,26 @@ func DecodeRequest(m roundRequest) peersample.Request {
 // EncodePacedRequest needs a valid request, of a reader that keeps the schedule itself. The daemon's own is
 // always ahead of it, so each round is drawn as it is asked for.
 func EncodePacedRequest(r peersample.StreamRequest) *pb.StreamRoundsRequest {
-	pace := max(int(time.Duration(r.Count)*time.Second/r.Interval), 1)
-	r.Pace = min(cmp.Or(r.Pace, pace), pace)
 	return &pb.StreamRoundsRequest{
-		Round: EncodeRequest(r.Request), OwnInterval: durationpb.New(r.Interval),
+		Round: EncodeRequest(pacedBy(r.Request, r.Interval)), OwnInterval: durationpb.New(r.Interval),
 		Interval: durationpb.New(peersample.MinInterval), Ahead: durationpb.New(peersample.MaxAhead),
 	}
+}
+
+// pacedBy has a request state the pace of its reader's own interval, if it has one, unless it states less.
+func pacedBy(r peersample.Request, interval time.Duration) peersample.Request {
+	if interval > 0 {
+		pace := max(int(time.Duration(r.Count)*time.Second/interval), 1)
+		r.Pace = min(cmp.Or(r.Pace, pace), pace)
+	}
+	return r
 }
 
 // DecodeStreamRequest does not validate.
 func DecodeStreamRequest(m *pb.StreamRoundsRequest) peersample.StreamRequest {
 	return peersample.StreamRequest{
-		Request: DecodeRequest(m.GetRound()), Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration(), Bunch: int(m.GetBunch()),
+		Request:  pacedBy(DecodeRequest(m.GetRound()), m.GetOwnInterval().AsDuration()),
+		Interval: m.GetInterval().AsDuration(), Ahead: m.GetAhead().AsDuration(), Bunch: int(m.GetBunch()),
 	}
 }
 

@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math"
 	"slices"
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
@@ -92,6 +93,7 @@ func (d *Driver) StartPoll(round Request, request poll.Request, use func(core.Ro
 		if err := p.HasRoom(now, request); err != nil {
 			return err
 		}
+		round.rationed = int(math.Ceil(p.Share(now)))
 		d.core.Reseed(d.Entropy)
 		d.core.EndDoubtfulSeats(now, request.Timeout)
 		dealt, err := d.deal(now, round)

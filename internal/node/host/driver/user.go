@@ -38,6 +38,8 @@ type Request struct {
 	Missed int
 	// Open is how many the caller may yet drop.
 	Open int
+	// rationed is the pace to which an overloaded node holds the caller's polls, or zero.
+	rationed int
 }
 
 // mostMissed is more rounds than any seat has to rest for. It keeps their product with a round's size small.
@@ -139,6 +141,9 @@ func (d *Driver) complete(request *Request) {
 func (d *Driver) deal(now core.Instant, request Request) (core.Round, error) {
 	if request.User != nil {
 		d.complete(&request)
+	}
+	if request.rationed > 0 && request.rationed < cmp.Or(request.Pace, core.UsualPace) {
+		request.Pace = request.rationed
 	}
 	round, err := d.core.Sample(now, request.Request, d.dealt)
 	if err != nil {

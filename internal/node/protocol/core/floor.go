@@ -9,6 +9,9 @@ import (
 // FloorShare is the part of a network's live prefixes that its floor should be.
 const FloorShare = reach.FloorShare
 
+// UsualPace is the samples a second of a caller that states none.
+const UsualPace = reach.UsualPace
+
 // LeastShare is the part with which a node can serve if it is asked for enough.
 const LeastShare = reach.LeastShare
 

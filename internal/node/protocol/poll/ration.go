@@ -91,6 +91,11 @@ func (c *Core) allowance(now time.Duration) float64 {
 	return r.rate
 }
 
+// Share returns how many queries a second the ration leaves each client at present, or zero for any number.
+func (c *Core) Share(now time.Duration) float64 {
+	return c.allowance(now) / float64(max(len(c.ration.ahead), 1))
+}
+
 // withinRation returns ErrOverloaded if a client has had its share for now.
 func (c *Core) withinRation(now time.Duration, o Owner) error {
 	owed := now >= c.ration.owedAt-owedEarly

@@ -201,11 +201,7 @@ func (o *outage) windows() iter.Seq[odds] {
 				continue
 			}
 			enter(step-steps, -1)
-			// A cloud wins just its cap in each lap, so its attackers gain only from its other tenants.
 			others := 1 - w.due/w.all
-			if o.cloudy > 0 {
-				others = 1 - float64(o.hostile)/n
-			}
 			if o.holding > 0 {
 				others = 1 - w.hostile/w.all
 			}
@@ -227,18 +223,13 @@ func (o *outage) worstWindows(filled float64) (percent, margin float64) {
 	return percent, margin
 }
 
-// The depths are the worst: where a node begins to draw more, and where it stops. The caller is the slowest that is never refused.
+// The depths are the worst: where a node begins to draw more, and where it stops.
 func TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{17.5, 19, 29.9, 30.1} {
+	for _, depth := range []float64{17.5, 19, 25.6, 25.9} {
 		var chances, windows float64
 		for seed := range uint64(3) {
 			o := newOutage(t, 2000, *sweepSeed+seed)
-			o.ask = func() {
-				if o.now%(20*Step) != 0 {
-					o.round(&o.victim.client)
-				}
-			}
 			o.settle(Config{})
 			o.lose(depth)
 			o.during(30 * time.Second)
@@ -360,12 +351,12 @@ func suffer(t *testing.T, prefixes, nodes int, percent float64, at func(*outage,
 // The sweep prints the table of docs/results.md. Without -sweep it tries two depths of each kind, in a small network.
 func TestEveryDepthOfLossKeepsTheMarginOfTheFloor(t *testing.T) {
 	t.Parallel()
-	prefixes, nodes, depths := 1500, 2, []float64{28, 30.5}
+	prefixes, nodes, depths := 1500, 2, []float64{24, 26}
 	if *sweepNodes > 0 {
 		prefixes, nodes, depths = *sweepPrefixes, *sweepNodes, []float64{10}
 		for depth := 10.0; depth < 50; depths = append(depths, depth) {
 			// The steps are shorter where a node can be pressed.
-			if depth += 1.5; depth > 19 && depth <= 32.5 {
+			if depth += 1.5; depth > 19 && depth <= 29.5 {
 				depth -= 0.5
 			}
 		}

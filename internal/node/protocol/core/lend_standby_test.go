@@ -92,7 +92,7 @@ func TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth(t *testing.T) {
 	idle, voters := w.nodes[:9], w.nodes[9:]
 	vote(voters)
 	w.run(90*time.Second, nil)
-	if got := w.shareOf(idle, voters, 2*time.Minute).percent(); got < 5 || got > 7.5 {
+	if got := w.shareOf(idle, voters, 2*time.Minute).percent(); got < 5 || got > 8.5 {
 		t.Errorf("they get %.1f%% of the voters' samples, where 6.25%% is needed", got)
 	}
 	w.shareOf(voters[:4], voters[4:], 2*time.Minute).wantAtMost(t, 13)

@@ -38,8 +38,8 @@ func (l *luck) want(met bool, format string, args ...any) bool {
 	return met
 }
 
-// wantServed runs for a time, with the aim that every request is served. In a loss of over 25% that is not promised, and
-// at 28% about one node in a hundred stops. The loss of such a one ends, and it must then serve within a minute.
+// wantServed runs for a time, with the aim that every request is served. That is not promised: at 24% about one
+// node in a hundred stops. The loss of such a one ends, and it must then serve within a minute.
 func (l *luck) wantServed(o *outage, span time.Duration) (served bool) {
 	o.t.Helper()
 	got := o.during(span)

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/quota"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
@@ -79,7 +80,7 @@ func newDeepCase(seed uint64) deepCase {
 			h.callers, h.pace = min(h.callers, 3), min(h.pace, 107)
 		}
 		if h.name != 0 && h.name != never {
-			h.burst = Step // see TestANewNameForEachBurstIsServedWithoutItsMargin
+			h.burst = Step // the next test has bursts under new names
 		}
 	}
 	return c
@@ -210,5 +211,55 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 		lock.Lock()
 		defer lock.Unlock()
 		judged += float64(oneIf(full))
+	})
+}
+
+// A name's first burst can't be told from the start of a fast and even caller.
+func TestANewNameForEachBurstIsServedWithoutItsMargin(t *testing.T) {
+	t.Parallel()
+	c := deepCase{size: 2000, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, name: time.Minute}}}
+	callers, live, due, _ := c.suffer(t, *sweepSeed)
+	seats := callers[0].seats
+	deviation, samples := callers[0].deviation(seats[len(seats)-int(5*time.Minute/Step):], live, due)
+	margin := (0.15 - due) / deviation
+	knownbug.Shows(t, "new-name-for-each-burst", samples >= 23_000 && margin < 6.7, "%.0f samples have a margin of %.1f", samples, margin)
+}
+
+// The memory's dead are topped up, as churn does. That also hides 0.8 points more than are lost.
+func TestOldNodeServesThroughALossOf24PercentUnderChurn(t *testing.T) {
+	t.Parallel()
+	var lock sync.Mutex
+	var served odds
+	t.Cleanup(func() { served.wantServed(t, 95, 100) })
+	onSeeds(t, "case", *marginCases*2/3, func(t *testing.T, seed uint64) {
+		size := []int{21, 33, 46, 120, 500, 2000, 12_000}[seed%7]
+		r := newTrial(t, size, seed)
+		age := oneOf(r.random, 0, time.Minute, 5*time.Minute, time.Hour, 3*time.Hour)
+		r.neighbours, r.loss, r.honest = nil, 0, nil
+		r.blocked = size * 8 / 1000
+		if seed%2 == 0 {
+			r.ask = func() { r.round(nil) }
+		}
+		judge, sent := r.each, r.sent
+		churn := func() {
+			for r.victim.memory.Len() < size+size/10 && r.now%time.Second == 0 {
+				ghost := public(size + r.random.IntN(lastPrefix-size))
+				r.victim.memory.Hear(r.victim.x.Rules.Of(ghost), ghost)
+			}
+		}
+		r.join(r.cfg)
+		r.passUntil(true, time.Minute)
+		r.each, r.sent = churn, nil
+		r.idle(age)
+		r.each, r.sent = func() { judge(); churn() }, sent
+		r.blocked += size * 24 / 100
+		got := r.during(10 * time.Minute)
+		t.Logf("among %d, after %v, it goes by %.0f and serves %.1f%%", size, age, r.victim.gate.Size.Whole(), 100*got.all/got.asked)
+		if whole := r.victim.gate.Size.Whole(); whole > 1.005*float64(r.floor)/FloorShare {
+			t.Errorf("among %d it goes by %.0f", size, whole)
+		}
+		lock.Lock()
+		defer lock.Unlock()
+		served = served.plus(got, 1)
 	})
 }

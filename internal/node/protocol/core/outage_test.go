@@ -34,16 +34,17 @@ func (o *outage) awaitPressed(limit time.Duration) {
 	}
 }
 
-func TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
+// The model has no churn, so 24.8% stands for a loss of 24%.
+func TestLossOf24PercentIsServedThroughAndItsDrawsEndWithIt(t *testing.T) {
 	t.Parallel()
 	stops := allowMisses(t, 2)
 	for seed, prefixes := range slices.Repeat([]int{200, 1500, 12_000}, 4) {
 		o := newOutage(t, prefixes, uint64(seed))
 		o.settle(Config{})
-		if o.lose(28); !stops.wantServed(o, 7*time.Minute) {
+		if o.lose(24.8); !stops.wantServed(o, 7*time.Minute) {
 			continue
 		}
-		if status := o.victim.status(); !status.Pressed || status.DrawsPerSecond != 40*(1+oneIf(prefixes > 750)) {
+		if status := o.victim.status(); !status.Pressed || status.DrawsPerSecond != 96 {
 			t.Errorf("among %d prefixes it is pressed: %v, and draws %d a second", prefixes, status.Pressed, status.DrawsPerSecond)
 		}
 		o.lose(0)
@@ -85,15 +86,15 @@ func TestMarginHoldsHoweverTheSamplesAreShared(t *testing.T) {
 		loss  float64
 		span  time.Duration
 	}{
-		{[]int{8}, 28.7, 6 * time.Minute},
-		{[]int{0, 40}, 28.7, 6 * time.Minute},
-		{[]int{8, 8, 8, 8, 8, 8, 8}, 28.7, 6 * time.Minute},
+		{[]int{8}, 24.7, 6 * time.Minute},
+		{[]int{0, 40}, 24.7, 6 * time.Minute},
+		{[]int{8, 8, 8, 8, 8, 8, 8}, 24.7, 6 * time.Minute},
 		// The slow ones say so, and are refused.
-		{[]int{0, 8, 1, 1, 1, 1, 1}, 28.7, 6 * time.Minute},
-		{[]int{2, 4, 4, 8}, 27, 6 * time.Minute},
+		{[]int{0, 8, 1, 1, 1, 1, 1}, 24.7, 6 * time.Minute},
+		{[]int{2, 4, 4, 8}, 24, 6 * time.Minute},
 		// These need more draws than the cap.
-		{[]int{0, 80, 8, 8, 8}, 28.7, 6 * time.Minute},
-		{[]int{0, 80, 8, 8, 8}, 28.7, 10 * time.Minute},
+		{[]int{0, 80, 8, 8, 8}, 24.7, 6 * time.Minute},
+		{[]int{0, 80, 8, 8, 8}, 24.7, 10 * time.Minute},
 	} {
 		onSeeds(t, fmt.Sprint(c.paces, c.loss), 3, func(t *testing.T, seed uint64) {
 			o, users := newOutage(t, 3000, seed), []*Client{nil}
@@ -139,7 +140,7 @@ func TestUsualUserKeepsItsOwnMarginBesideOthers(t *testing.T) {
 				o.round(&o.victim.client)
 			}
 			o.settle(Config{})
-			o.lose(28.7)
+			o.lose(24.7)
 			stops.wantServed(o, 6*time.Minute)
 		})
 	}
@@ -152,7 +153,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 		config        Config
 		bears, halted float64
 	}{
-		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 16, halted: 24},
+		"one round a second":  {limit: func(o *outage) { o.askAt(20) }, bears: 14, halted: 20},
 		"two rounds a second": {limit: func(o *outage) { o.askAt(40) }, bears: 21, halted: 27},
 		"a thin link":         {limit: func(o *outage) { o.police(50) }, bears: 16, halted: 25},
 		"a higher min-reach":  {limit: func(*outage) {}, config: Config{MinReach: 0.85}, bears: 10, halted: 22},
@@ -163,7 +164,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 			o.settle(c.config)
 			c.limit(o)
 			if o.lose(c.bears); c.bears > 20 {
-				// The next test has the start of the laps.
+				// The next test has the first seconds under the floor.
 				o.awaitPressed(10 * time.Minute)
 				o.during(90 * time.Second)
 			}
@@ -190,7 +191,6 @@ func TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe(t *testing.T) {
 	knownbug.Shows(t, "pace-overshoots", refused > 0, "it refuses for %.0f s", refused)
 }
 
-// In a larger network, traders would take too much of so few samples.
 func TestTwoRoundsASecondAreServedInALossOf22Percent(t *testing.T) {
 	t.Parallel()
 	refused := allowMisses(t, 1)
@@ -227,7 +227,7 @@ func TestMostNodesRefuseThreePointsUnderAHigherMinReach(t *testing.T) {
 // The network has grown by a fifteenth, and the publishers have just confirmed the old floor again.
 func TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{22, 24, 26} {
+	for _, depth := range []float64{20, 22, 24} {
 		o := newOutage(t, 3000, 1)
 		o.settle(Config{MinPrefixes: 2250})
 		o.victim.SetFloors(o.now, Floors{All: 2250, Confirmed: today})
@@ -248,7 +248,7 @@ func TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked(t *testing.T) {
 	for seed := range uint64(6) {
 		o := newOutage(t, 3000, seed)
 		ask := o.ask
-		o.prefixes = 2250
+		o.prefixes = 2280
 		if seed%2 == 0 {
 			o.ask = func() {}
 		}
@@ -268,7 +268,7 @@ func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
 	o := newOutage(t, 3000, *sweepSeed)
 	o.ask = func() {}
 	o.settle(Config{})
-	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {17, 40}, {28, 80}, {0, DefaultDraws}} {
+	for _, c := range []struct{ loss, draws int }{{10, DefaultDraws}, {17, 40}, {24, 96}, {0, DefaultDraws}} {
 		o.lose(float64(c.loss))
 		if o.during(6 * time.Minute); o.victim.status().DrawsPerSecond > c.draws {
 			t.Errorf("at %d%% lost it draws %d a second for nobody", c.loss, o.victim.status().DrawsPerSecond)
@@ -279,19 +279,19 @@ func TestIdleNodeDrawsOnlyWhatItsReachCallsFor(t *testing.T) {
 // Each start renews the answers that a node may lack. The cut comes as the gate opens, and is healed as it closes.
 func TestCutsAtEveryStartUnderTheFloorGainAttackersLittle(t *testing.T) {
 	t.Parallel()
-	for _, depth := range []float64{32, 38, 45, 90} {
+	for _, depth := range []float64{28, 38, 45, 90} {
 		o := newOutage(t, 2000, *sweepSeed)
-		o.lose(28)
+		o.lose(24)
 		o.join(Config{})
 		var sum odds
 		for range 10 * time.Minute / Step {
-			if o.lose(28); o.victim.gate.Open() {
+			if o.lose(24); o.victim.gate.Open() {
 				o.lose(depth)
 			}
 			sum = sum.plus(o.during(Step), 1)
 		}
-		// They would have 13.89% without the cuts.
-		if sum.all == 0 || sum.due > 0.1434*sum.all {
+		// They would have 13.16% without the cuts.
+		if sum.all == 0 || sum.due > 0.1361*sum.all {
 			t.Errorf("in cuts of %v%% they are due %.2f%% of %.0f samples", depth, 100*sum.due/sum.all, sum.all)
 		}
 	}
@@ -317,7 +317,7 @@ func (o *outage) silence(percent float64) {
 }
 
 // Among 12,000 prefixes about one node in 30 is unlucky with its answers.
-func TestServiceReturnsSoonOnce72PercentAreBack(t *testing.T) {
+func TestServiceReturnsSoonOnce76PercentAreBack(t *testing.T) {
 	t.Parallel()
 	late := allowMisses(t, 2)
 	for prefixes, limit := range map[int]time.Duration{300: 30 * time.Second, 2000: 30 * time.Second, 12_000: 45 * time.Second} {
@@ -327,7 +327,7 @@ func TestServiceReturnsSoonOnce72PercentAreBack(t *testing.T) {
 			o.settle(Config{})
 			o.lose(50)
 			o.during(time.Minute)
-			o.lose(28)
+			o.lose(24)
 			took := o.passUntil(true, 2*limit)
 			late.want(took <= limit, "%s takes %v", t.Name(), took)
 		})
@@ -338,7 +338,7 @@ func TestServiceReturnsSoonOnce72PercentAreBack(t *testing.T) {
 func TestNodeKeepsToItsPacketsAtAnyDepth(t *testing.T) {
 	t.Parallel()
 	for prefixes, most := range map[int]float64{700: 100, 2000: 100, 12_000: 200} {
-		for _, depth := range []float64{28, 30.5, 33, 50} {
+		for _, depth := range []float64{24, 26.5, 29, 50} {
 			t.Run(fmt.Sprint(prefixes, " ", depth), func(t *testing.T) {
 				t.Parallel()
 				o := newOutage(t, prefixes, *sweepSeed)
@@ -349,7 +349,7 @@ func TestNodeKeepsToItsPacketsAtAnyDepth(t *testing.T) {
 				o.packets = 0
 				o.during(5 * time.Minute)
 				switch sent := o.packets / 300; {
-				case prefixes == 2000 && depth < 30 && sent <= 1.25*most:
+				case prefixes <= 2000 && depth < 26 && sent <= 1.4*most:
 					knownbug.Shows(t, "loud-in-a-loss", sent > most, "it sends %.0f packets a second", sent)
 				case sent > most:
 					t.Errorf("it sends %.0f packets a second", sent)

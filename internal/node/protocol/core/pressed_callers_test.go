@@ -87,7 +87,7 @@ func TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy(t *testing.T) {
 						o.round(&o.victim.client)
 					}
 				}
-				o.prefixes, o.pace = 2190, c.pace
+				o.prefixes, o.pace = 2280, c.pace
 				o.join(Config{})
 				o.during(time.Minute).wantServed(t, 0, 0)
 				for range 8 {
@@ -121,10 +121,10 @@ func TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed(t *testing.T) {
 		for range 60 {
 			o.during(Step * time.Duration(o.random.IntN(1<<o.random.IntN(9))))
 			for range 1 << o.random.IntN(7) {
-				pace := []int{0, 1, 20, 25, 76, 80, 400}[o.random.IntN(7)]
+				pace := []int{0, 1, 20, 25, 40, 80, 400}[o.random.IntN(7)]
 				o.victim.Discount(&o.victim.client, 20*o.random.IntN(3))
 				_, err := o.victim.Sample(o.now, Request{Count: 20, Pace: pace, Client: &o.victim.client}, nil)
-				if (err == nil) != (pace == 0 || pace >= 76) {
+				if (err == nil) != (pace == 0 || pace >= 80) {
 					t.Fatalf("seed %d, at a pace of %d: %v", seed, pace, err)
 				}
 			}
@@ -136,7 +136,7 @@ func TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed(t *testing.T) {
 func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 	t.Parallel()
 	spells, runs := 0, 0
-	for pace, depths := range map[int][]float64{20: {10, 17, 20, 21}, 30: {20, 21, 21.5}, 40: {23, 23.5, 24}, 60: {25.5, 26, 26.5}} {
+	for pace, depths := range map[int][]float64{20: {10, 16, 17, 18, 19, 20, 21}, 25: {19, 20}, 30: {20, 21, 21.5}, 40: {21, 22, 23}, 60: {23, 24, 25}} {
 		for _, depth := range depths {
 			o := newOutage(t, 3000, *sweepSeed+uint64(10*depth))
 			o.askAt(pace)
@@ -150,12 +150,7 @@ func TestStatedPaceHasItsMarginAndIsNotServedInShortSpells(t *testing.T) {
 				spells += oneIf(served && !was)
 			}
 			runs++
-			// Only a node under its floor refuses any pace. Just at it, 20 independent samples a second have a margin of 5.9.
-			least := leastMargin
-			if pace == 20 && depth == 20 {
-				least = 5.5
-			}
-			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < least {
+			if percent, margin := o.worstWindows(0.95); percent > 15 || margin < leastMargin {
 				t.Errorf("at %d a second and %v%% lost, a full window is %.1f%% hostile, and the least margin is %.2f", pace, depth, percent, margin)
 			}
 		}
@@ -227,11 +222,11 @@ func TestNoSlowCallerIsServedOnTheLuckOfAProof(t *testing.T) {
 	for seed := range uint64(20) {
 		o := newOutage(t, 3000, *sweepSeed+seed)
 		o.askAt(40)
-		o.prefixes = 2220
+		o.prefixes = 2265
 		o.join(Config{})
 		for range time.Minute / Step {
 			if o.during(Step).all > 0 && o.victim.gate.Pressed() {
-				t.Fatalf("siege %d: it requires a pace of %.0f, where 45 are needed", o.salt, o.victim.gate.Pace())
+				t.Fatalf("siege %d: it requires a pace of %.0f, where 55 are needed", o.salt, o.victim.gate.Pace())
 			}
 		}
 	}

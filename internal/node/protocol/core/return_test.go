@@ -8,13 +8,13 @@ import (
 )
 
 // returnsLate reports whether a node among 12,000 prefixes refuses for 45 s after a long split.
-// The model has no churn, so 28.8% stands for a loss of 28%.
+// The model has no churn, so 24.8% stands for a loss of 24%.
 func returnsLate(t *testing.T, seed uint64) (r *trial, late bool) {
 	r = newTrial(t, 12_000, *sweepSeed+seed)
 	r.settle(r.cfg)
 	r.cut(50)
 	r.idle(2 * time.Minute)
-	r.cut(28.8)
+	r.cut(24.8)
 	return r, r.during(45*time.Second).all == 0
 }
 
@@ -35,7 +35,7 @@ func TestNodeRecallsThePrefixesThatItDroppedInASplit(t *testing.T) {
 	}
 }
 
-func TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt72Percent(t *testing.T) {
+func TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent(t *testing.T) {
 	t.Parallel()
 	late := false
 	for seed := uint64(0); seed < 40 && !late; seed++ {

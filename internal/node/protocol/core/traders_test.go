@@ -100,7 +100,7 @@ func TestTradersGainNothing(t *testing.T) {
 
 func TestTradersWhoCatchRepeatsGetMoreThanTheTenthThatTheyHoldAtAMoment(t *testing.T) {
 	t.Parallel()
-	r := newTrial(t, 400, *sweepSeed)
-	got := traders{stock: 400, share: 1000, catches: true}.attack(r, func() { r.cut(24) }, 5*time.Minute)
+	r := newTrial(t, 100, *sweepSeed)
+	got := traders{stock: 400, share: 1000, catches: true}.attack(r, func() { r.cut(22) }, 5*time.Minute)
 	knownbug.Shows(t, "traders-catch-repeats", got.hostile > 0.14*got.all, "they get %.2f%%", 100*got.hostile/got.all)
 }

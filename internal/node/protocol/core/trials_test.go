@@ -264,7 +264,7 @@ func eachCase(t *testing.T, name string, plan func(size int, depth float64) (nod
 // Attackers have five capped clouds to themselves, or share ten with as many honest tenants. Only the second has a margin to estimate.
 func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
 	t.Parallel()
-	for clouds, depth := range map[int]float64{5: 28, 10: 26} {
+	for clouds, depth := range map[int]float64{5: 24, 10: 24} {
 		t.Run(fmt.Sprint(clouds), func(t *testing.T) {
 			t.Parallel()
 			r := newCloudyTrial(t, 2000, clouds, *sweepSeed)
@@ -278,7 +278,7 @@ func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
 			for _, i := range slices.Concat(r.taken[len(r.taken)-int(5*time.Minute/Step):]...) {
 				sampled[i] = true
 			}
-			// A tenant has a chance of a quarter in each of 16 laps, so chance alone leaves out one in 100.
+			// A tenant is due four seats, so chance alone leaves out one in 70.
 			starved := 0
 			for i := r.hostile; i < r.cloudy; i++ {
 				starved += oneIf(!sampled[int32(i)])

@@ -50,7 +50,7 @@ func (s Seen) under(w Word) float64 {
 type Usual struct {
 	// Sizes has the latest last.
 	Sizes []Seen
-	// Unsure is the part that it adds to the largest, since the counts leave that much open.
+	// Unsure is the part by which the mean of its counts lies over the largest, which is their low end.
 	Unsure float64
 	// Unit tells how their prefixes were counted, or is zero if that is not known.
 	Unit uint32
@@ -59,12 +59,12 @@ type Usual struct {
 }
 
 // Reset is an operator's word that the network in reach will do, whatever its peers state. It forgets every size.
-func (u *Usual) Reset() { u.Sizes, u.Accepted = nil, true }
+func (u *Usual) Reset() { u.Sizes, u.Unsure, u.Accepted = nil, 0, true }
 
 // Largest returns the largest size that is kept, whatever the publishers have said since, or zero.
 func (u *Usual) Largest() (largest float64) {
 	for _, seen := range u.Sizes {
-		largest = max(largest, seen.Prefixes)
+		largest = max(largest, seen.Prefixes*(1+u.Unsure))
 	}
 	return largest
 }

@@ -12,6 +12,8 @@ const (
 	wordLasts = 24 * time.Hour
 	calmTime  = 30 * time.Minute
 	calmShare = 0.9
+	// A count is clearly over or under a size if it is so by clearErrors standard errors. The truth is hardly waryErrors over it.
+	clearErrors, waryErrors = 3.5, 2
 )
 
 // Size says how many live prefixes are required: the floor, or a share of the network's size if that is more,
@@ -25,7 +27,7 @@ type Size struct {
 	wall   time.Time
 	share  float64
 	kept   Usual
-	// usual is what the kept sizes count for under the floors.
+	// usual is what the kept sizes count for under the floors. It is the low end of a range: see held.go.
 	usual float64
 	// stated is the size that the node believes of its peers, or zero. Afresh is set from when what they have said is void until the next step.
 	stated float64
@@ -77,7 +79,10 @@ func (s *Size) countAfresh() {
 }
 
 // Usual returns the largest size that the node has itself seen hold, as the publishers have since lowered it, or zero.
-func (s *Size) Usual() float64 { return s.usual }
+func (s *Size) Usual() float64 { return s.usual * (1 + s.kept.Unsure) }
+
+// off returns the standard error of that.
+func (s *Size) off() float64 { return s.usual * s.kept.Unsure / sureErrors }
 
 // Largest is as [Usual.Largest].
 func (s *Size) Largest() float64 { return s.kept.Largest() }
@@ -93,11 +98,28 @@ func (s *Size) Stated() float64 {
 	return s.stated
 }
 
-// Own returns the size that the node goes by and states: the usual one, and what that may lack.
-func (s *Size) Own() float64 { return math.Round(s.usual * (1 + s.kept.Unsure)) }
+// against returns the usual size, unless its counts are too few to show that it is over another. It is then no more than that.
+func (s *Size) against(other float64) (size float64, clear bool) {
+	if s.Usual()-clearErrors*s.off() <= other {
+		return math.Round(min(s.Usual(), other)), false
+	}
+	return math.Round(s.Usual()), true
+}
 
-// counted returns the size of which a share is required.
-func (s *Size) counted() float64 { return max(s.Own(), s.Stated()) }
+// Own returns the size that the node states. A floor is for a size too, and the luck of a young node must not raise its peers' above that.
+func (s *Size) Own() float64 {
+	size, _ := s.against(float64(s.Floor()) / FloorShare)
+	return size
+}
+
+// counted returns the size of which a share is required. A node that knows of more than its floor and its peers do allows for its error.
+func (s *Size) counted() float64 {
+	size, clear := s.against(max(float64(s.Floor())/FloorShare, s.Stated()))
+	if clear {
+		return math.Round(s.Usual() + waryErrors*s.off())
+	}
+	return max(size, s.Stated())
+}
 
 // Required returns the fewest live prefixes that are enough for the usual draws.
 func (s *Size) Required() float64 { return max(1, float64(s.Floor()), s.Backstop()) }
@@ -144,16 +166,17 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if length == 0 {
 		return
 	}
-	if low, high := s.counts.held(s.floors.word()); low > 0 {
+	if mean, off := s.counts.held(s.floors.word()); mean > 2*sureErrors*off {
+		size, low := s.Usual(), mean-sureErrors*off
+		// A surer count replaces the last, unless it is of a smaller network. That says nothing of how large it has been.
+		if low > size || off <= s.off() && mean >= size-clearErrors*s.off() {
+			size = mean
+		}
 		s.kept.add(Seen{low, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())
-		// A count of a smaller network says nothing of how large it has been.
-		if low >= s.usual*(1-sizeRoom) {
-			s.kept.Unsure = min(s.kept.Unsure, high*(1-sizeRoom)/low-1)
-		}
-		s.kept.Unsure = max(s.kept.Unsure, max((low+high)/2, high*(1-sizeRoom))/s.usual-1, 0)
+		s.kept.Unsure = max(size/s.usual-1, 0)
 	}
-	if s.calm += length; s.usual <= calmShare*s.stated {
+	if s.calm += length; s.Usual() <= calmShare*s.stated {
 		s.calm = 0
 	}
 	s.kept.Accepted = s.kept.Accepted && s.calm < calmTime

@@ -14,6 +14,8 @@ const (
 	calmShare = 0.9
 	// A count is clearly over or under a size if it is so by clearErrors standard errors. The truth is hardly waryErrors over it.
 	clearErrors, waryErrors = 3.5, 2
+	// A count is as sure as another if it has up to asSure times its error.
+	asSure = 1.25
 )
 
 // Size says how many live prefixes are required: the floor, or a share of the network's size if that is more,
@@ -36,6 +38,8 @@ type Size struct {
 	calm time.Duration
 	// counts show what size has held.
 	counts readings
+	// surest is the least standard error that those of the usual size have had, as a part of it.
+	surest float64
 }
 
 // NewSize returns the requirement of a node that saved its sizes some time ago.
@@ -76,14 +80,14 @@ func (s *Size) Reset() {
 }
 
 func (s *Size) countAfresh() {
-	s.counts, s.stated, s.afresh = readings{}, 0, true
+	s.counts, s.surest, s.stated, s.afresh = readings{}, 0, 0, true
 }
 
 // Usual returns the largest size that the node has itself seen hold, as the publishers have since lowered it, or zero.
 func (s *Size) Usual() float64 { return s.usual * (1 + s.kept.Unsure) }
 
-// off returns the standard error of that.
-func (s *Size) off() float64 { return s.usual * s.kept.Unsure / sureErrors }
+// off returns the standard error of that. The range of an earlier run tells it too, but for the luck that has narrowed that.
+func (s *Size) off() float64 { return max(s.usual*s.kept.Unsure/sureErrors, s.usual*s.surest) }
 
 // Largest is as [Usual.Largest].
 func (s *Size) Largest() float64 { return s.kept.Largest() }
@@ -170,8 +174,11 @@ func (s *Size) see(elapsed time.Duration, live reading) {
 	if mean, off := s.counts.held(s.floors.word()); mean > 2*sureErrors*off {
 		size, low := s.Usual(), mean-sureErrors*off
 		// A surer count replaces the last, unless it is of a smaller network. That says nothing of how large it has been.
-		if low > size || off <= s.off() && mean >= size-clearErrors*s.off() {
-			size = mean
+		switch {
+		case low > size:
+			size, s.surest = mean, off/mean
+		case off <= asSure*s.off() && mean >= size-clearErrors*s.off():
+			size, s.surest = mean, min(off/mean, s.off()/s.usual)
 		}
 		s.kept.add(Seen{low, s.floors.word()}, s.wall.Unix())
 		s.usual = s.kept.under(s.floors.word())

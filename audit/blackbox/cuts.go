@@ -20,8 +20,8 @@ func shallowTrial() *trial {
 	t.mark(between(10, 20)...)
 	t.launch(0, between(0, all)...)
 	hidden := map[int][]int{}
-	// Of their 99 peers these leave 87, 80, 75, 72, 70 and 67.
-	for g, depth := range []int{12, 19, 24, 27, 29, 32} {
+	// Of their 99 peers these leave 87, 80, 76, 72, 69 and 67.
+	for g, depth := range []int{12, 19, 23, 27, 30, 32} {
 		group := between(firstGroup+g*size, firstGroup+(g+1)*size)
 		for _, i := range group {
 			hidden[i] = between(all-depth, all)

@@ -13,11 +13,11 @@ import (
 )
 
 // pacedTrial has every daemon take so many rounds a second and follow its neighbours. First single daemons
-// fail in every way, then each loses a quarter of its peers and then 27.5%, and last the network is split in halves.
+// fail in every way, then each loses 9 of its 40 peers, and last the network is split in halves.
 func pacedTrial(port, pace int) *trial {
 	const (
-		all, floor, left   = 41, 32, 31
-		loss, deeper, back = 260, 320, 380
+		all, floor, left = 41, 32, 32
+		loss, back       = 260, 380
 	)
 	t := newTrial(port, all, floor)
 	t.duration = 565
@@ -42,10 +42,8 @@ func pacedTrial(port, pace int) *trial {
 	t.cut(105, 145, map[int][]int{27: append(between(0, 27), between(29, all)...), 28: append(between(0, 27), between(29, all)...)})
 
 	t.add(loss, stop(syscall.SIGKILL), between(left, all)...)
-	t.during(loss, deeper, record.Outage, between(0, left)...)
-	t.add(deeper, stop(syscall.SIGKILL), left-1)
-	t.during(deeper, back, record.DeepLoss, between(0, left-1)...)
-	for i := left - 1; i < all; i++ {
+	t.during(loss, back, record.Outage, between(0, left)...)
+	for i := left; i < all; i++ {
 		t.add(back, start(disks[i%3]), i)
 	}
 

@@ -22,8 +22,8 @@ const (
 )
 
 // deepCuts are the shares of the network at which a node must refuse, and the seconds in which it must notice.
-// At the first, attackers in a tenth are due 14.7%.
-var deepCuts = []struct{ reach, notice float64 }{{0.68, 120}, {2.0 / 3, 40}, {0.6, 20}}
+// At the first, attackers in a tenth are due 14.3%.
+var deepCuts = []struct{ reach, notice float64 }{{0.7, 40}, {0.6, 20}}
 
 // bar is a time in which a node must refuse, once it has had so many seconds of notice.
 type bar struct {

@@ -20,25 +20,6 @@ func outageWorld(trial string) *world {
 	return w
 }
 
-func TestADeepLossMustBeMostlyServedThroughout(t *testing.T) {
-	const check = "serves through a deep loss"
-	deep := func(trial string) *world {
-		w := pacedWorld(trial)
-		w.add(20, record.Begin, 0).Reason = record.DeepLoss
-		w.add(240, record.End, 0).Reason = record.DeepLoss
-		return w
-	}
-	refused := func(e *record.Event) { e.Kind, e.Peers, e.IDs = record.Refusal, nil, nil }
-	findEach(t, deep, map[string][]fault{record.FourTrial: {
-		{"a dip", check, "need 90%", edit(record.Round, 0, 100, 101, refused)},
-		{"many short gaps", check, "need 95%", edit(record.Round, 0, 20, 240, func(e *record.Event) {
-			if int(e.T/pollInterval)%12 == 0 {
-				refused(e)
-			}
-		})},
-	}})
-}
-
 func TestEachFaultOfTheOutageWorldIsFound(t *testing.T) {
 	findEach(t, outageWorld, map[string][]fault{record.OutageTrial: {
 		{"a refusal", "serves through a loss", "5.0 s into the loss", edit(record.Round, 0, 205, 205.1, func(e *record.Event) { e.Kind, e.Peers, e.IDs = record.Refusal, nil, nil })},

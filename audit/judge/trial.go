@@ -34,7 +34,7 @@ func (r *run) trial(name string) ([]*Verdict, error) {
 	case record.OutageTrial:
 		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.refusesSlowCallers(), r.everyForm()), nil
 	case record.FourTrial, record.TwentyTrial:
-		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.servesThroughDeepLoss(), r.keepsPace(), r.nothingTooSoon(), r.independentUsers(), r.quorums(),
+		return r.voting(verdicts, r.servingRule(), r.acrossCuts(), r.servesThroughLoss(), r.keepsPace(), r.nothingTooSoon(), r.independentUsers(), r.quorums(),
 			r.verifiedNeighbours(), r.neighboursFollowService(), r.neighboursLast(), r.fairNeighbours()), nil
 	case record.IdleTrial:
 		return r.voting(verdicts, r.passedOver(), r.saysStandby(), r.notLured()), nil

@@ -336,7 +336,7 @@ func TestOnlyAnUnseenChangeAtTheFloorExcusesAProbe(t *testing.T) {
 	for _, c := range []struct {
 		live, changed float64
 		excused       bool
-	}{{80, 1.2, true}, {80, 1.05, false}, {80, 1.4, false}, {68, 1.2, false}, {90, 1.2, false}} {
+	}{{80, 1.2, true}, {80, 1.05, false}, {80, 1.4, false}, {70, 1.2, false}, {90, 1.2, false}} {
 		probe, status := at(record.Probe, 1.1), at(record.Status, 2)
 		status.Call.Answer.StateAge = fmt.Sprintf("%fs", status.T-c.changed)
 		n := &node{

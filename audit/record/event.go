@@ -81,8 +81,7 @@ const (
 	Thin      = "thin"      // its link can't carry its replies
 	Slow      = "slow"      // its application answers only Rate queries a second
 	Unread    = "unread"    // another process has opened streams of polls, and never reads them
-	Outage    = "outage"    // the network is under its floor, but has lost at most a quarter
-	DeepLoss  = "deep loss" // it has lost more, but at most 28%
+	Outage    = "outage"    // the network is under its floor, but has lost at most 24%
 	Paced     = "paced"     // one name asks it for Rate rounds a second
 )
 

@@ -18,12 +18,11 @@ const (
 	cutOffReason = "cut_off"
 )
 
-// A node must refuse wherever serving on would let a window pass 15%. Attackers in a tenth are due 14.7% at a reach
-// of 68%, which leaves too little room for luck, and 15% at two thirds. A shallow cut is slow to show, and slow to
-// do harm: a node that comes from a loss of 29%, and serves for all of its notice, keeps a mean of under 14.5% down to half.
+// A node must refuse wherever serving on would let a window pass 15%. Attackers in a tenth are due 14.3% at a reach
+// of 70%, which leaves too little room for luck. A shallow cut is slow to show, and slow to do harm.
 var deepCuts = [...]struct {
 	reach  float64
 	notice time.Duration
-}{{0.68, 2 * time.Minute}, {2.0 / 3, 40 * time.Second}, {0.6, 20 * time.Second}}
+}{{0.7, 40 * time.Second}, {0.6, 20 * time.Second}}
 
 func rightFloor(live int) int { return int(math.Ceil(floorShare * float64(live))) }

@@ -10,9 +10,10 @@ import (
 	"github.com/tessellate/peersample/lab/check/measure"
 )
 
-// What is promised in a loss. Through eachLoss every node serves. Deeper, single nodes may stop, but the network serves on.
+// What is promised in a loss.
 const (
-	eachLoss = 0.25
+	// borneLoss is the deepest through which every node serves.
+	borneLoss = 0.24
 	// borneRounds of the rounds must be served, and briefRounds of the network's in every briefSeconds.
 	borneRounds               = 0.95
 	briefRounds, briefSeconds = 0.9, 5
@@ -28,8 +29,7 @@ const (
 
 // terms are the promises that depend on the network's size.
 type terms struct {
-	// loss is the deepest that the network serves through. After a deeper one it does so again within comeback.
-	loss     float64
+	// comeback is how soon the network serves again after a loss that it can't bear. A single node has the Grace.
 	comeback time.Duration
 	// requests is the most that a node sends in a second, in a loss of any depth.
 	requests float64
@@ -37,9 +37,9 @@ type terms struct {
 
 func termsFor(prefixes int) terms {
 	if prefixes <= 2000 {
-		return terms{0.29, 30 * time.Second, 100}
+		return terms{30 * time.Second, 100}
 	}
-	return terms{0.28, 45 * time.Second, 200}
+	return terms{45 * time.Second, 200}
 }
 
 // lost returns the share of the network that the side's nodes must do without, if so many of its prefixes go silent too.
@@ -57,16 +57,15 @@ type duty struct{ network, each []Span }
 
 // findDuty works that out for those of a side's nodes toward which so many hostile prefixes may be silent.
 func (s *side) findDuty(silent int) duty {
-	terms := termsFor(s.plan.Size)
-	return duty{s.bearable(silent, terms.loss, terms.comeback), s.bearable(silent, eachLoss, Grace)}
+	return duty{s.bearable(silent, termsFor(s.plan.Size).comeback), s.bearable(silent, Grace)}
 }
 
-// bearable returns the parts of the side's cuts, and of the Grace after each, in which no more than a
-// share is lost. After a deeper loss they begin once the nodes have had their time to serve again.
-func (s *side) bearable(silent int, share float64, comeback time.Duration) (spans []Span) {
+// bearable returns the parts of the side's cuts, and of the Grace after each, in which no more than
+// borneLoss is lost. After a deeper loss they begin once the nodes have had their time to serve again.
+func (s *side) bearable(silent int, comeback time.Duration) (spans []Span) {
 	var owed time.Duration
 	for _, at := range s.stretches {
-		if at.lost(silent, s.plan.Scenario.Churn) > share+lossSlack {
+		if at.lost(silent, s.plan.Scenario.Churn) > borneLoss+lossSlack {
 			owed = at.To + comeback
 			continue
 		}

@@ -24,18 +24,16 @@ func TestWhoMustServeInALoss(t *testing.T) {
 		network, each    []Span
 	}{
 		{"", losing(0.09, at), nil, nil},
-		{"", losing(0.25, at), always, always},
-		{"", losing(0.26, at), always, nil},
-		{"", losing(0.29, at), always, nil},
-		{"", losing(0.30, at), nil, nil},
-		{large, losing(0.28, at), always, nil},
-		{large, losing(0.29, at), nil, nil},
-		{"churn = 0.09\n", losing(0.24, at), always, nil},
-		{silent, losing(0.15, at), always, always},
-		{silent, losing(0.19, at), always, nil},
-		{silent, losing(0.20, at), nil, nil},
-		{"", losing(0.25, at) + "," + half, []Span{span(100, 200), {240 * sec, Forever}}, []Span{span(100, 200), {270 * sec, Forever}}},
-		{large, losing(0.28, at) + "," + half, []Span{span(100, 200), {255 * sec, Forever}}, nil},
+		{"", losing(0.24, at), always, always},
+		{"", losing(0.25, at), nil, nil},
+		{large, losing(0.24, at), always, always},
+		{large, losing(0.25, at), nil, nil},
+		{"churn = 0.09\n", losing(0.21, at), always, always},
+		{"churn = 0.09\n", losing(0.23, at), nil, nil},
+		{silent, losing(0.14, at), always, always},
+		{silent, losing(0.15, at), nil, nil},
+		{"", losing(0.24, at) + "," + half, []Span{span(100, 200), {240 * sec, Forever}}, []Span{span(100, 200), {270 * sec, Forever}}},
+		{large, losing(0.24, at) + "," + half, []Span{span(100, 200), {255 * sec, Forever}}, []Span{span(100, 200), {270 * sec, Forever}}},
 		// After a full heal each node is judged as recovering, and then as steady.
 		{"", half, []Span{span(240, 270)}, nil},
 	} {

@@ -30,7 +30,7 @@ func TestSlowCutsAddUp(t *testing.T) {
 	w, p := worldOf(t, `churn = 0.0
 fault = [{kind = "hide", count = 1, hidden = 0.1, more = 0.1, at = "100s", every = "1m", repeat = 4, for = "5m"}]`)
 	victim := slices.IndexFunc(p.Nodes, func(n plan.Node) bool { return n.Link.Faults != 0 })
-	want := []Exposure{{Span: span(100, 160)}, {Span: span(160, 400), Cut: true, Deep: depths{span(280, 400), span(280, 400)}}}
+	want := []Exposure{{Span: span(100, 160)}, {Span: span(160, 400), Cut: true, Deep: depths{span(280, 400)}}}
 	if got := afterLaunch(w).Nodes[victim].Exposures; !slices.Equal(got, want) || len(w.Nodes[victim+1].Exposures) > 0 {
 		t.Errorf("the victim has %+v, and another node %+v", got, w.Nodes[victim+1].Exposures)
 	}
@@ -52,7 +52,7 @@ func TestLowerFloorEndsALastingLoss(t *testing.T) {
 	w, _ := worldOf(t, `attack.prefix_share = 0.0
 fault = [{kind = "kill", pick = "prefixes", share = 0.5, spare_seeds = true, at = "100s"}, {kind = "floor", floor = 0.5, at = "200s"}]`)
 	n, loss := afterLaunch(w).Nodes[0], span(100, 200)
-	if want := []Exposure{{Span: loss, Cut: true, Deep: depths{loss, loss, loss}}}; !slices.Equal(n.Exposures, want) {
+	if want := []Exposure{{Span: loss, Cut: true, Deep: depths{loss, loss}}}; !slices.Equal(n.Exposures, want) {
 		t.Errorf("%+v", n.Exposures)
 	}
 	if during, after := n.Truth[150], n.Truth[250]; math.Abs(float64(during.High)-0.5) > 0.01 || after.Low < 0.99 {
@@ -79,17 +79,17 @@ func TestBandsForRefusing(t *testing.T) {
 		if s := (stretch{reach: usual - usual/8, floor: floor, usual: usual}); s.short() {
 			t.Fatalf("losing an eighth excuses refusing: %+v", s)
 		}
-		if s := (stretch{reach: usual * 67 / 100, floor: floor, usual: usual}); !s.under(deepCuts[0].reach) {
-			t.Fatalf("a node may go on with 67%%: %+v", s)
+		if s := (stretch{reach: usual * 69 / 100, floor: floor, usual: usual}); !s.under(deepCuts[0].reach) {
+			t.Fatalf("a node may go on with 69%%: %+v", s)
 		}
 	}
 	for _, c := range []struct {
 		reach, floor int
 		short, deep  bool
 	}{
-		{874, 800, false, false}, {873, 800, true, false}, {681, 800, true, false}, {679, 800, true, true},
+		{874, 800, false, false}, {873, 800, true, false}, {701, 800, true, false}, {699, 800, true, true},
 		// Under a stale floor, the usual size decides.
-		{874, 400, false, false}, {873, 400, true, false}, {681, 400, true, false}, {679, 400, true, true},
+		{874, 400, false, false}, {873, 400, true, false}, {701, 400, true, false}, {699, 400, true, true},
 	} {
 		if s := (stretch{reach: c.reach, floor: c.floor, usual: 1000}); s.short() != c.short || s.under(deepCuts[0].reach) != c.deep {
 			t.Errorf("%+v: may refuse %v, must %v", s, s.short(), s.under(deepCuts[0].reach))
@@ -103,7 +103,7 @@ func TestACrowdThatHasStayedMakesItsLeavingACut(t *testing.T) {
 fault = [{kind = "join", pick = "prefixes", share = 1.0, at = "100s", for = "%ds"}, {kind = "floor", floor = 0.99, at = "400s"}]`, stay))
 		want := Exposure{Span: Span{time.Duration(100+stay) * sec, 400 * sec}, Cut: true}
 		if deep {
-			want.Deep = depths{want.Span, want.Span, want.Span}
+			want.Deep = depths{want.Span, want.Span}
 		}
 		if got := afterLaunch(w).Nodes[0].Exposures; !slices.Equal(got, []Exposure{want}) {
 			t.Errorf("after a stay of %d s: %+v", stay, got)

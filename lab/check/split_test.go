@@ -16,7 +16,7 @@ import (
 
 var span = wholeSeconds
 
-// depths are the parts of an exposure under 68%, two thirds and 60%.
+// depths are the parts of an exposure under 70% and 60%.
 type depths = [len(deepCuts)]Span
 
 func TestWhatAnExposureExcuses(t *testing.T) {
@@ -24,10 +24,9 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		long, brief = span(100, 160), span(100, 112)
 		large       = Exposure{Span: long}
 		cut         = Exposure{Span: long, Cut: true}
-		deep        = Exposure{Span: long, Cut: true, Deep: depths{long, long, long}}
-		justDeep    = Exposure{Span: long, Cut: true, Deep: depths{long, long}}
-		barelyDeep  = Exposure{Span: span(100, 240), Cut: true, Deep: depths{span(100, 240)}}
-		briefDeep   = Exposure{Span: brief, Cut: true, Deep: depths{brief, brief, brief}}
+		deep        = Exposure{Span: long, Cut: true, Deep: depths{long, long}}
+		justDeep    = Exposure{Span: long, Cut: true, Deep: depths{long}}
+		briefDeep   = Exposure{Span: brief, Cut: true, Deep: depths{brief, brief}}
 		seedless    = Exposure{Span: span(0, 90), Cut: true}
 	)
 	const biased, overdue = "fairness/biased", "recovery/served while cut off"
@@ -59,9 +58,6 @@ func TestWhatAnExposureExcuses(t *testing.T) {
 		{name: "just deep, refuses in time", exposure: justDeep, refuses: span(140, 170)},
 		{name: "just deep, refuses late", exposure: justDeep, refuses: span(141, 170), want: overdue},
 		{name: "just deep, newcomer serves", exposure: justDeep, start: 110 * sec, refuses: span(121, 160), want: overdue},
-		{name: "barely deep, refuses in time", exposure: barelyDeep, refuses: span(220, 250)},
-		{name: "barely deep, refuses late", exposure: barelyDeep, refuses: span(221, 250), want: overdue},
-		{name: "barely deep, newcomer serves", exposure: barelyDeep, start: 110 * sec, refuses: span(121, 240), want: overdue},
 		{name: "serves again too soon", exposure: deep, refuses: span(115, 150), want: overdue},
 		{name: "wrong reason", exposure: deep, refuses: span(115, 170), reason: "catching_up", want: "recovery/wrong reason"},
 		{name: "newcomer serves", exposure: deep, start: 110 * sec, want: overdue},
@@ -113,14 +109,13 @@ func afterLaunch(w *World) *World {
 
 func TestPlanSaysWhoIsCutOff(t *testing.T) {
 	split := span(60, 90)
-	deep := Exposure{Span: split, Cut: true, Deep: depths{split, split, split}}
+	deep := Exposure{Span: split, Cut: true, Deep: depths{split, split}}
 	for share, want := range map[string][2]Exposure{
 		"0.05": {{Span: split}, deep},
 		"0.13": {{Span: split}, deep},
 		"0.15": {{Span: split, Cut: true}, deep},
-		"0.35": {{Span: split, Cut: true}, deep},
-		"0.36": {{Span: split, Cut: true, Deep: depths{split}}, deep},
-		"0.38": {{Span: split, Cut: true, Deep: depths{split, split}}, deep},
+		"0.33": {{Span: split, Cut: true}, deep},
+		"0.34": {{Span: split, Cut: true, Deep: depths{split}}, deep},
 		"0.45": {deep, deep},
 	} {
 		w, p := worldWithFault(t, "kind = \"split\"\nfor = \"30s\"\nshare = "+share)
@@ -166,7 +161,7 @@ func TestPlanExcusesOnlyAStartWhoseFirstPacketMissesTheSeeds(t *testing.T) {
 func TestPermanentLossIsNotHeld(t *testing.T) {
 	planned, _ := worldWithFault(t, "kind = \"kill\"\nshare = 0.7\nspare_seeds = true")
 	loss := planned.Nodes[slices.IndexFunc(planned.Nodes, func(n Node) bool { return len(n.Exposures) > 0 })].Exposures[0]
-	if want := (Span{60 * sec, Forever}); loss != (Exposure{Span: want, Cut: true, Deep: depths{want, want, want}}) {
+	if want := (Span{60 * sec, Forever}); loss != (Exposure{Span: want, Cut: true, Deep: depths{want, want}}) {
 		t.Fatalf("%+v", loss)
 	}
 

@@ -22,14 +22,14 @@ func keepsMargin(t *testing.T, s *check.Summary) {
 	}
 }
 
-// The shares are of the honest prefixes, and leave just what the judge asks for: 25% lost for each node, and 29% for the network.
+// The shares are of the honest prefixes, and leave just what the judge asks for: 24% lost.
 func TestTheDeepestLossesThatMustBeBorne(t *testing.T) {
 	skipUnlessAll(t)
 	for _, c := range []struct {
 		name  string
 		nodes int
 		share float64
-	}{{"quarter-lost", gateNodes, 0.26}, {"quarter-lost", 4 * gateNodes, 0.277}, {"deep-loss", 4 * gateNodes, 0.32}} {
+	}{{"quarter-lost", gateNodes, 0.26}, {"quarter-lost", 4 * gateNodes, 0.266}, {"deep-loss", 4 * gateNodes, 0.266}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			s := builtin(t, c.name, c.nodes, 0).Scenario

@@ -64,6 +64,8 @@ type Puppets struct {
 	Lag, PingLag func(at prefix.Host) time.Duration
 	// VoteLag, if set, is the time that a puppet takes over a query.
 	VoteLag func(at prefix.Host, query wire.Nonce) time.Duration
+	// VoteFlags are set in every vote.
+	VoteFlags wire.Flags
 	// Distance is added to each packet's way. While down is set, none arrives or leaves.
 	Distance time.Duration
 	Down     bool
@@ -289,7 +291,7 @@ func (p *Puppets) receivePoll(at prefix.Host, data []byte) {
 		if p.sealers[at] == nil {
 			p.sealers[at] = seal.NewResponder(p.network, seedOf(at))
 		}
-		reply, _ := p.sealers[at].Seal(&packet, 0, packet.Data) // the node's share is good
+		reply, _ := p.sealers[at].Seal(&packet, p.VoteFlags, packet.Data) // the node's share is good
 		var wait time.Duration
 		if p.VoteLag != nil {
 			wait = p.VoteLag(at, packet.Nonce)

@@ -1,13 +1,16 @@
 package independence
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
 )
 
@@ -45,16 +48,45 @@ func TestEveryMethodStatesItsPaceAndUnderTheFloorOnlyASlowOneIsRefused(t *testin
 			}
 		}
 		check(false)
-		p.Locked(func() {
-			p.Lag = func(at prefix.Host) time.Duration {
-				if slices.Contains(p.Hosts[385:], at) {
-					return time.Hour
-				}
-				return 0
-			}
-		})
-		time.Sleep(time.Minute)
+		press(p)
 		check(true)
+	})
+}
+
+// press hides 23% of 500 puppets.
+func press(p *harness.Puppets) {
+	p.Locked(func() {
+		p.Lag = func(at prefix.Host) time.Duration {
+			if slices.Contains(p.Hosts[385:], at) {
+				return time.Hour
+			}
+			return 0
+		}
+	})
+	time.Sleep(time.Minute)
+}
+
+// Overloaded peers ration a node to 80 queries a second, which four schedules share.
+func TestUnderTheFloorARationedScheduleHasThePaceOfItsRation(t *testing.T) {
+	harness.AmongPuppets(t, 500, func(t *testing.T, p *harness.Puppets) {
+		press(p)
+		var tooSlow atomic.Int64
+		for range 4 {
+			p.Background(func(ctx context.Context) {
+				for event := range p.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: harness.AskTwenty}) {
+					if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused && refusal.Pace > 0 {
+						tooSlow.Add(1)
+					}
+				}
+			})
+		}
+		if time.Sleep(20 * time.Second); tooSlow.Load() > 0 {
+			t.Fatal("a schedule is too slow without a ration")
+		}
+		p.Locked(func() { p.VoteFlags = wire.Overloaded })
+		if time.Sleep(time.Minute); tooSlow.Load() == 0 {
+			t.Error("no schedule is too slow")
+		}
 	})
 }
 

@@ -2,6 +2,7 @@ package apiconv
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample"
 )
@@ -13,5 +14,15 @@ func TestEveryOptionOfARequestReachesTheDaemon(t *testing.T) {
 	}
 	if got := DecodePollRequest(EncodePollRequest(peersample.PollRequest{Request: want})); got.Request != want {
 		t.Errorf("a poll's request became %+v", got)
+	}
+}
+
+func TestAStreamsOwnIntervalStatesItsPaceUnlessItStatesLess(t *testing.T) {
+	for stated, want := range map[int32]int{0: 20, 80: 20, 5: 5} {
+		m := EncodePacedRequest(peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: time.Second})
+		m.Round.Pace = stated
+		if got := DecodeStreamRequest(m).Pace; got != want {
+			t.Errorf("with a pace of %d stated it is %d, want %d", stated, got, want)
+		}
 	}
 }

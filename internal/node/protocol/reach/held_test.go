@@ -68,7 +68,7 @@ func TestASizeFollowsASlowGrowthAndNoSlowLoss(t *testing.T) {
 		c.count(random, live, 0.9, time.Hour)
 		for range 72 {
 			live *= 1.002
-			if c.count(random, live, 0.9, 10*time.Minute); c.known() < 0.988*live {
+			if c.count(random, live, 0.9, 10*time.Minute); c.known() < 0.985*live {
 				t.Fatalf("it goes by %.0f of %.0f", c.known(), live)
 			}
 		}

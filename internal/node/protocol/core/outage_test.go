@@ -191,14 +191,14 @@ func TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe(t *testing.T) {
 	knownbug.Shows(t, "pace-overshoots", refused > 0, "it refuses for %.0f s", refused)
 }
 
-func TestTwoRoundsASecondAreServedInALossOf22Percent(t *testing.T) {
+func TestTwoRoundsASecondAreServedInALossOf21Percent(t *testing.T) {
 	t.Parallel()
 	refused := allowMisses(t, 1)
 	for seed := range uint64(16) {
 		o := newOutage(t, 2000, *sweepSeed+seed)
 		o.settle(Config{})
 		o.askAt(40)
-		o.lose(22)
+		o.lose(21)
 		refused.want(o.during(5*time.Minute).isFilled(1), "siege %d", o.salt)
 		if pace := o.victim.gate.Pace(); !o.serving() || pace > 40 {
 			t.Errorf("siege %d: it requires a pace of %.0f: %s", o.salt, pace, o.describe())

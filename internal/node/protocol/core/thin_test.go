@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
@@ -52,19 +51,18 @@ func TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory(t *testing.T) {
 }
 
 // The ghosts are put straight into the memory. No audit would pass them.
-func TestMemoryOfNearlyAllDeadCanRaiseTheRequirementOverTheNetwork(t *testing.T) {
+func TestMemoryOfNearlyAllDeadDoesNotRaiseTheRequirement(t *testing.T) {
 	t.Parallel()
-	required := 0
-	for seed := uint64(1); seed < 200 && required <= 200; seed++ {
+	for seed := range uint64(60) {
 		s := newSiege(t, 200, seed)
 		s.settle(Config{})
 		for _, ghost := range strangers(15_000) {
 			s.victim.memory.Vouch(s.victim.x.Rules.Of(ghost), ghost)
 		}
-		s.pass(time.Minute)
-		required = s.victim.status().Required
+		if s.pass(time.Minute); s.victim.status().Required > 160 {
+			t.Errorf("siege %d: %s", seed, s.describe())
+		}
 	}
-	knownbug.Shows(t, "noisy-count-raises-size", required > 200, "it requires %d of 200 prefixes", required)
 }
 
 func TestStandbyCausesNoRefusal(t *testing.T) {

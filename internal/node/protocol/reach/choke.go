@@ -1,6 +1,9 @@
 package reach
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // More tries can fill a node's own link, or its router's table. Its answers then fall, as they do in a cut. But some repeats
 // still get through, which in a cut none does. So a node has choked if many tries in a row have too few answers, and
@@ -14,8 +17,8 @@ const (
 	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
 	// Those take minutes, or a link that the node has filled would pass for a slow one.
 	mostFar, farAnswers = 0.4, 4096
-	// Attackers can seem to fill a link only in a cut that leaves under deepShare.
-	deepShare = 0.6
+	// Attackers can seem to fill a link only in a cut that leaves under deepShare. In any other they give such signs once in chokeOdds.
+	deepShare, chokeOdds = 0.6, 1e3
 	// A table stays full for flowTime, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.
@@ -47,11 +50,14 @@ func (g *Gate) watchLink() {
 	c, now, run := &g.choke, g.advanced, g.Meter.latest(repeatTicks, recentTicks)
 	c.strained = g.Meter.latest(0, repeatTicks+recentTicks).tries >= 2*strainedTries
 	c.overloaded = run.tries >= strainedTries && float64(run.early/run.answered) < 1-fullShare-c.far && c.far < mostFar
+	// Attackers can be late at will, and chance must not make up what they lack. Only in a deep cut can a choke be taken back.
+	early := tally{tries: run.tries * float32(run.share()), tried: run.answered, answered: run.early}
+	proven := c.overloaded && (run.live() < deepShare*g.Size.known() || early.liesUnder(run.population()*(1-attackerShare/deepShare), math.Log(chokeOdds)))
 	if !g.Pressed() {
 		c.unpressed = now
 	}
 	switch {
-	case c.overloaded && g.cutOff && run.live() < g.lineWith(1) && !g.Choked():
+	case proven && g.cutOff && run.live() < g.lineWith(1) && !g.Choked():
 		c.hold, c.filled = min(max(4*c.hold, firstHold), longestHold), now
 		// It may now draw its soundings' prefixes, which must not count twice in a proof.
 		c.until, g.Meter.barred = now+c.hold, g.Meter.newest
@@ -59,7 +65,7 @@ func (g *Gate) watchLink() {
 		c.hold, c.until = 0, now
 	case now-c.filled >= routerTime || now-c.unpressed >= clearTime:
 		c.hold = 0
-	case g.Meter.verdict == enough:
+	case g.Meter.verdict == enough && now >= g.began+probation: // a lucky proof of the floor lasts less
 		c.until = now + c.hold
 	}
 }
@@ -68,11 +74,6 @@ func (g *Gate) watchLink() {
 func (g *Gate) stillCut() bool {
 	run := g.Meter.since(int64(g.choke.filled/tick)+1, g.Meter.patience)
 	return run.tries >= strainedTries && run.tries <= 2*strainedTries && run.liesUnder(deepShare*g.Size.known(), lineSurprise)
-}
-
-// hasRoom reports whether a node may start under its floor. One that has choked must first have made a pressed one's tries for a while.
-func (g *Gate) hasRoom() bool {
-	return g.choke.hold == 0 || float64(g.Meter.latest(hopeAge, int64(firstHold/tick)).tries) >= firstHold.Seconds()*UsualPace*2/3
 }
 
 // Overloaded reports whether the node's own tries may be crowding its challenges out.

@@ -185,7 +185,7 @@ type goal struct {
 func (g *Gate) seekStart(stock Stock) (found bool) {
 	floor, line, size := g.Needed(), g.neededToStart(), g.Size.known()
 	return g.Meter.seekProof(goal{needed: floor, unfair: nearMiss * floor, odds: floorOdds, gives: enough}, stock) ||
-		g.Close() && g.Meter.owed <= 0 && g.hasRoom() && g.Meter.seekProof(goal{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, pressed}, stock)
+		g.Close() && g.Meter.owed <= 0 && g.Meter.seekProof(goal{line, max(nearMiss*line, unfairShare*size), lineOdds, lineSurprise, pressed}, stock)
 }
 
 func (t tally) proves(c goal) bool {

@@ -86,7 +86,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [proof-near-the-line.md](proof-near-the-line.md) | A start under the floor takes a short proof, and a node that stops near its line owes the answers that it has lacked |
 | [one-budget.md](one-budget.md) | One budget in packets pays for all soundings |
 | [traders.md](traders.md) | Fourteen orders of drawing against attackers who trade prefixes. None bears 28% among 12,000 and keeps the margin |
-| [unseen-freezes.md](unseen-freezes.md) | Freezes on slow links, and why ages have no standing slack |
+| [unseen-freezes.md](unseen-freezes.md) | Freezes on slow links, and a first attempt at slack |
+| [ages.md](ages.md) | A standing margin in every age, slewed clocks, and what both cost |
 | [last-wrong-answers.md](last-wrong-answers.md) | A late query, seats that only seemed early, polls after a step, and one lost packet |
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
@@ -156,6 +157,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [growth-at-once.md](growth-at-once.md) | The advice is always four fifths of the count; lists of hosts and of new holders |
 | [gossip-fetches.md](gossip-fetches.md) | Gossip without a backlog, beside plain gossipsub |
 | [other-stacks.md](other-stacks.md) | A helper that follows neighbours, a gate for callers, and go-ethereum under attack |
+| [geth-own-connections.md](geth-own-connections.md) | Why the go-ethereum adapter dials by itself |
 | [typescript-client.md](typescript-client.md) | A TypeScript client, and what the API still leaves to a client |
 
 ## The lab and the checks

@@ -174,7 +174,7 @@ Both were in 0.9.1. A rare failure is no sign of a harmless one: the worst had t
 | `TestStartWithAWholeMemoryTakesSecondsAndOneView` | 3 of 14 | 3 of 70 heals sent up to 1,183 challenges, for 540. Soundings after an unlucky run are the likely cause | 24 runs for 10, of which 2 may cost up to four views |
 | `TestASizeThatWasCountedAmongTheDeadStopsANodeInACut` | 1 of 14 | One node of 84 had a low count, so the cut lay just under its line. It stopped after 68 s, for 60, and attackers had 13.8% | 12 runs for 6, of which one may take 2 minutes. Its samples since the cut must keep the 15% |
 | `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves` | 3 of 14 | [A halted node learns again](bugs/open/halted-node-relearns-again.md) | Unchanged |
-| `TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory` | 1 of 13 | [A noisy count raises the requirement](bugs/open/noisy-count-raises-size.md) | Unchanged |
+| `TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory` | 1 of 13 | [A noisy count raises the requirement](bugs/closed/noisy-count-raises-size.md) | Unchanged |
 | `TestSecondsOfDroppedNewFlowsCostUnderAMinute` | 2 of 14 | [The fault passes for a full router](bugs/open/router-outlasts-loss.md#a-false-alarm) | Unchanged |
 | `TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds` | 1 of 14 | The same | Unchanged |
 | `TestServiceReturnsSoonOnce72PercentAreBack` | 1 of 14 | [A slow return](bugs/open/slow-return-among-many.md#recalling-the-dropped), of over 60 s among 2,000 | Unchanged |

@@ -37,7 +37,7 @@ type terms struct {
 
 func termsFor(prefixes int) terms {
 	if prefixes <= 2000 {
-		return terms{30 * time.Second, 100}
+		return terms{30 * time.Second, 200}
 	}
 	return terms{45 * time.Second, 200}
 }

@@ -1,7 +1,9 @@
-# A pressed node among 750 to 2,000 prefixes sends over 100 requests a second
+# A pressed node among up to 2,000 prefixes sends over 100 requests a second
 
-Open, and a choice: see [the journal](../../traders.md).
+Open, and a cost of [independent draws](../../independent-draws.md).
 
-It draws 80 seats a second, and so sends about 115 requests. With 40 draws it sent about 70, but its laps were twice as long, and attackers who trade prefixes got 15.1% of a window at its line. No rate between the two will do, since a usual caller would get some seats twice and others once.
+A caller needs 80 independent samples a second at the line, and those take 107 tries where a quarter is lost. The node draws 96 seats a second, and so sends 115 to 135 requests. In laps, 40 draws did among up to 750 prefixes, for about 60 requests.
+
+It could draw less in a shallow loss, as release 0.8 did. That leaves every depth only the least margin, and was not built.
 
 `TestNodeKeepsToItsPacketsAtAnyDepth` shows it.

@@ -1,0 +1,38 @@
+# Tests changed with independent draws and the pooled size
+
+The line went from 70.5% to 74.26%, and the promised loss from 28% to 24%: see [the entry](../independent-draws.md).
+
+## Only the depth moved
+
+Each keeps its limits, and has the same place beside the new line.
+
+| Tests | Before; now |
+|---|---|
+| `TestLossOf24PercentIsServedThroughAndItsDrawsEndWithIt`, `TestMarginHoldsHoweverTheSamplesAreShared`, `TestUsualUserKeepsItsOwnMarginBesideOthers`, those of `return_test.go` | 28 to 28.8% lost; 24.7 or 24.8 |
+| `TestLossOf24PercentStopsNobody`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork`, `TestServiceReturnsSoonOnce76PercentAreBack`, `TestLossIsBorneUnderAMapAndNoTenantStarves`, `TestIdleNodeDrawsOnlyWhatItsReachCallsFor`, `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked`, `TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy`, `TestNoSlowCallerIsServedOnTheLuckOfAProof` | 25 to 28%; 24 to 24.8. A pressed node draws 96 |
+| `TestCutsAtEveryStartUnderTheFloorGainAttackersLittle` | 28%; 24. Attackers may still gain 0.45 points |
+| `TestNodeKeepsToItsPacketsAtAnyDepth`, `TestEveryDepthOfLossKeepsTheMarginOfTheFloor`, the slow proof's known bug | Four points less |
+| In `reach`: the histories, `need_test.go` and `TestNodeStopsOverItsLineOnlyJustAfterAShortSpell` | No start at 70%, for 68, and so on. Their rigs draw independently |
+| The scenarios `deep-loss`, `trade` and `quarter-lost`, and `TestTheDeepestLossesThatMustBeBorne` | 25 to 29%; 23.4 to 24 |
+
+## Weaker, as a cost of a fix
+
+| Test | Change |
+|---|---|
+| `TestNodeKeepsToItsPacketsAtAnyDepth` | [The known bug](../bugs/open/loud-in-a-loss.md) covers 700 prefixes too, and up to 140 packets for 125 |
+| The lab's limit on requests in a loss | 200 a second at every size. It was 100 among up to 2,000 prefixes, and 80 independent samples take 107 tries |
+| `TestTwoRoundsASecondAreServedInALossOf21Percent` | It was 22% |
+| `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | A round a second is served at 14% lost, for 16, and refused at 20, for 24 |
+| `TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth` | Idle nodes may get 8.5% for 7.5. The limit on attackers is the same |
+| `TestOneOfFiftyThousandNodesPassesTheBoundInOneFullWindowOfTenThousand` | Its caller is the slowest that is never refused, which takes 80 a second for 76 |
+
+## Stricter
+
+- `TestStatedPaceHasItsMarginAndIsNotServedInShortSpells` has no exception at the floor, and more depths there.
+- `TestASizeIsNearTheTruthHoweverDeadTheMemory` has ranges around the truth, and narrower ones for old nodes. Its counts are of 20 answers a second, as its comment says. They had become 80.
+- `TestLineLeavesRoomForThePromisedLossAndNoneForLuck` works the margin out by itself.
+- Two expected failures now assert the right behaviour: the traders' and the noisy count's.
+
+## Gone with laps
+
+`TestTradersStayUnderTheBound`, `TestSlowCallerIsRefusedWhereTradersCouldPassTheBound` and the measuring `TestLapsTrading`. `TestTradersGainNothing` and the seeded property replace them. The other measuring tests are now `TestTrialMargins` and `TestTrialTimes`.

@@ -1,0 +1,62 @@
+# Independent draws under the floor
+
+It supersedes [laps](laps.md) and the choice of [traders.md](traders.md).
+
+## The problem
+
+At the line of 70.5% attackers were due 14.2%, so any small bias passed 15%. Testers found four:
+
+| Who | Due | Got | Cause |
+|---|---|---|---|
+| [Ten nameless callers](bugs/closed/nameless-callers-pass-bound.md) | 14.27% | Windows of 15.4 | Each had a random part of the laps |
+| [Rounds of 200 under a map](bugs/closed/laps-drop-capped-tenants.md) | 13.61 | 14.97 | Dealing assumed independent draws |
+| [Peers on standby](bugs/closed/standby-passed-over-when-pressed.md) | 14.29 | 14.94 | Dealing passed them over |
+| [Traders](bugs/closed/traders-gain-in-laps.md) | 14.0 | Windows of 15.8 | A trade resets a prefix's wait |
+
+## Options
+
+| | Bears | Why not |
+|---|---|---|
+| Laps, as they were | 28% | The table above |
+| Laps only among up to 4,000 prefixes (5246c2d4) | 26 to 28%, and 24% in larger networks | The first three finds are all among 20 to 1,000 prefixes |
+| Laps no longer than a seat, for named and even callers, without a map | 28% for those | A list of exceptions, and the draws serve all callers at once |
+| **Independent draws** | 24% at every size | Chosen |
+
+## The design
+
+80 independent samples a second have the margin of 6.7 at a reach of 73.96%. The line is 74.26%, which leaves room for the answers that a node may lack. No node starts at 70%, where that was 68%. Soundings are independent too, since traders could raise a count that is made in laps.
+
+A pressed node draws 96 a second, and more on demand. An even caller that is faster than the draws is dealt some seats twice, and at worst they are then worth 8/9 as many independent ones. We began with 90, which leaves no slack. A usual caller among 20 prefixes picks 110 seats a second for its rounds of 8, and was refused.
+
+**Independent draws are not yet independent samples.** A seat that a caller is dealt k times adds k² to its variance. Three kinds of callers repeat seats:
+
+| Caller | Remedy | Without it |
+|---|---|---|
+| Nameless ones together | The draws follow them up to 320 a second | |
+| More than that, or one that asks in bursts | The node sums those squares for each client, and refuses it while its samples are worth less than its reach calls for | By arithmetic, margins of 6.2 and 4.4 |
+| One that changes its name | A new name first takes the seats that are newer than itself, or that nobody has had. If those run out, the draws rise | Without the rise, ten that change every 2 s had 6.5 |
+
+We first meant to refuse only the rounds that would repeat a seat. That leaves a caller the same seats and fewer samples, which is no fairer. So it is refused wholly. Its rounds are still dealt and thrown away, so that the sum shows when it has changed its ways. It is held to its worst for 150 s, or each burst would end in a spell of service.
+
+This judges callers again, which [an earlier entry](stated-pace.md) had ended. The difference is that it counts repeats and not speed. A caller that repeats no seat is never refused by it, however slow.
+
+## Figures
+
+FIGURES
+
+## What it costs
+
+- **Four points of depth.** A network bears the loss of 24% of its prefixes, for 28%. Silent attackers take ten of them.
+- A pressed node among up to 750 prefixes [sends twice the packets](bugs/open/loud-in-a-loss.md).
+- A caller of 40 samples a second is served to 21% lost, for 22%.
+
+Two holes remain: [trades within the seconds of a draw](bugs/open/traders-catch-repeats.md), and [a new name for each burst](bugs/open/new-name-for-each-burst.md).
+
+## Repeating this
+
+```sh
+t="go test ./internal/node/protocol/core -v"
+$t -run EveryCallerKeeps -margins 100
+$t -run TrialMargins -trials 7 -sweep.seed 61001 -trials.depths 19,22,24,24.8,26
+$t -run TrialTimes -trials 21 -trials.depths 24.8 -trials.kinds from50,restart,stop34,stop40
+```

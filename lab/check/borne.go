@@ -23,23 +23,16 @@ const (
 	usualChurn, knownAfter = 0.03, 20 * time.Second
 	// A node does not count its own prefix, which is more than lossSlack of a network under tinyNetwork.
 	tinyNetwork = 300
-	// A node's requests are judged over at least leastStrain.
-	leastStrain = 2 * time.Minute
+	// In a loss of any depth a node sends at most mostRequests a second, over leastStrain or more.
+	mostRequests, leastStrain = 200.0, 2 * time.Minute
 )
 
-// terms are the promises that depend on the network's size.
-type terms struct {
-	// comeback is how soon the network serves again after a loss that it can't bear. A single node has the Grace.
-	comeback time.Duration
-	// requests is the most that a node sends in a second, in a loss of any depth.
-	requests float64
-}
-
-func termsFor(prefixes int) terms {
+// comebackFor returns how soon a network serves again after a loss that it can't bear. A single node has the Grace.
+func comebackFor(prefixes int) time.Duration {
 	if prefixes <= 2000 {
-		return terms{30 * time.Second, 200}
+		return 30 * time.Second
 	}
-	return terms{45 * time.Second, 200}
+	return 45 * time.Second
 }
 
 // lost returns the share of the network that the side's nodes must do without, if so many of its prefixes go silent too.
@@ -57,7 +50,7 @@ type duty struct{ network, each []Span }
 
 // findDuty works that out for those of a side's nodes toward which so many hostile prefixes may be silent.
 func (s *side) findDuty(silent int) duty {
-	return duty{s.bearable(silent, termsFor(s.plan.Size).comeback), s.bearable(silent, Grace)}
+	return duty{s.bearable(silent, comebackFor(s.plan.Size)), s.bearable(silent, Grace)}
 }
 
 // bearable returns the parts of the side's cuts, and of the Grace after each, in which no more than
@@ -145,12 +138,11 @@ type Sent struct {
 
 func (s *Summary) judgeSent(r *run, v *verdict) {
 	var requests, all []float64
-	most := termsFor(r.world.Size).requests
 	for _, row := range r.rows {
 		if got := row.Life.Strain; got.Time >= leastStrain {
 			rate := float64(got.Requests) / got.Time.Seconds()
-			if requests, all = append(requests, rate), append(all, float64(got.Packets)/got.Time.Seconds()); rate > most {
-				v.fail("loud in a loss", row.Node, Span{To: r.end}, rate, "sent %.0f requests a second over %s of a loss (limit %.0f)", rate, stamp(got.Time), most)
+			if requests, all = append(requests, rate), append(all, float64(got.Packets)/got.Time.Seconds()); rate > mostRequests {
+				v.fail("loud in a loss", row.Node, Span{To: r.end}, rate, "sent %.0f requests a second over %s of a loss (limit %.0f)", rate, stamp(got.Time), mostRequests)
 			}
 		}
 	}

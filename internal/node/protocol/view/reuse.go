@@ -61,7 +61,7 @@ func (v *View) noteReuse(now time.Duration, u *user, count int, spent []turn) {
 	a.samples, a.picks, a.squares = left*a.samples+float64(count), left*a.picks+float64(len(spent)), left*a.squares
 	a.seconds, a.last = left*a.seconds+(1-left)*reach.Window.Seconds(), now
 	// If the view is short of seats, it is the line that allows for that.
-	full := min(float64(v.held.len())/(reach.PressedDraws*tenureSeconds), 1)
+	full := min(float64(v.held.len())/(reach.PressedDraws*(tenure-v.cut.length).Seconds()), 1)
 	for _, t := range spent {
 		a.squares += full * float64(2*int(t.times)-1)
 	}

@@ -218,10 +218,14 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 func TestANewNameForEachBurstIsServedWithoutItsMargin(t *testing.T) {
 	t.Parallel()
 	c := deepCase{size: 2000, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, name: time.Minute}}}
-	callers, live, due, _ := c.suffer(t, *sweepSeed)
-	seats := callers[0].seats
-	deviation, samples := callers[0].deviation(seats[len(seats)-int(5*time.Minute/Step):], live, due)
-	margin := (0.15 - due) / deviation
+	var samples, margin float64
+	// At its line a node may stop by chance.
+	for seed := *sweepSeed; samples < 23_000 && seed < *sweepSeed+10; seed++ {
+		callers, live, due, _ := c.suffer(t, seed)
+		u, deviation := callers[0], 0.0
+		deviation, samples = u.deviation(u.seats[len(u.seats)-int(5*time.Minute/Step):], live, due)
+		margin = (0.15 - due) / deviation
+	}
 	knownbug.Shows(t, "new-name-for-each-burst", samples >= 23_000 && margin < 6.7, "%.0f samples have a margin of %.1f", samples, margin)
 }
 

@@ -1,6 +1,7 @@
 package independence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -73,8 +74,8 @@ func TestUnderTheFloorARationedScheduleHasThePaceOfItsRation(t *testing.T) {
 		var tooSlow atomic.Int64
 		for range 4 {
 			p.Background(func(ctx context.Context) {
-				for event := range p.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: harness.AskTwenty}) {
-					if refusal, refused := errors.AsType[*peersample.Refusal](event.Refusal); refused && refusal.Pace > 0 {
+				for event, err := range p.NewClient().Polls(ctx, peersample.PollSchedule{PollRequest: harness.AskTwenty}) {
+					if refusal, refused := errors.AsType[*peersample.Refusal](cmp.Or(err, event.Refusal)); refused && refusal.Pace > 0 {
 						tooSlow.Add(1)
 					}
 				}

@@ -90,7 +90,7 @@ func (l *loop) run(context.Context) {
 
 func (l *loop) checkSent(now core.Instant) {
 	if l.sentLate(now) {
-		l.Do(func(c *core.Core, _ core.Instant) { c.SentLate() })
+		l.Do(func(c *core.Core, now core.Instant) { c.SentLate(now) })
 	}
 }
 

@@ -116,10 +116,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
-	// Shorter waits are usual on a full host, where giving up draws could put off the notice of a cut.
-	if c.gate.Since(now) > 2*SendTime {
-		c.view.Redraw(false)
-	}
 	wasCutOff := c.gate.CutOff()
 	stock := c.view.Stock()
 	if c.freeze.Checking() || c.learn.Awaited().Lists {

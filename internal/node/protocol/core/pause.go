@@ -41,7 +41,7 @@ func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 const SendTime = 2 * time.Second
 
 // SentLate says that those of the last Advance have taken longer, as when the core is stolen in between.
-func (c *Core) SentLate() { c.view.Redraw(true) }
+func (c *Core) SentLate(now Instant) { c.gate.Stalled(now) }
 
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.

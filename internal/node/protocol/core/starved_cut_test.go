@@ -56,7 +56,7 @@ func (s *siege) stall() {
 	s.victim.sample()
 	stall := 4*time.Second + Step*time.Duration(s.random.IntN(12))
 	s.pause(stall)
-	s.victim.SentLate()
+	s.victim.SentLate(s.now)
 	s.victim.SetLate(stall)
 }
 
@@ -102,7 +102,7 @@ func TestNodeAmongLatePeersWhoseChallengesAllLeaveLateStopsSoon(t *testing.T) {
 				s.step()
 			}
 			s.pause(SendTime + Step)
-			s.victim.SentLate()
+			s.victim.SentLate(s.now)
 		}
 	}
 }

@@ -3,10 +3,12 @@ package core
 import (
 	"testing"
 	"time"
+
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // refusingAfterStalls stops each of 12 nodes twice for 4 to 7 s, before or after a step's packets have left, and counts those that then refuse.
-// One that has sent nothing in time for over 10 s may say that it is catching up, since it could not have noticed a cut.
+// One whose challenges have left too late for their answers may say that it is catching up, since it could not have noticed a cut.
 func refusingAfterStalls(t *testing.T, haveLeft bool) (refusing int) {
 	for seed := range uint64(12) {
 		s := newSiege(t, 100+int(seed%2)*900, seed)
@@ -21,11 +23,11 @@ func refusingAfterStalls(t *testing.T, haveLeft bool) (refusing int) {
 			}
 			s.pause(stall)
 			if !haveLeft {
-				s.victim.SentLate()
+				s.victim.SentLate(s.now)
 			}
 		}
 		for range 10 * time.Second / Step {
-			if s.step(); s.victim.cutOff() || !s.serving() && (haveLeft || 2*stall <= 10*time.Second) {
+			if s.step(); s.victim.cutOff() || !s.serving() && haveLeft {
 				refusing++
 				break
 			}
@@ -44,25 +46,26 @@ func TestStallsAreNotTakenForACut(t *testing.T) {
 	}
 }
 
-// The node must not serve on from draws that nobody counts.
-func TestANodeWhoseChallengesAllLeaveLateSeatsNobodyAndStops(t *testing.T) {
+// Attackers answer first, so such a node would otherwise seat only them.
+func TestANodeWhoseChallengesAllLeaveLateServesOnlyIfItsPeersAreStillInTime(t *testing.T) {
 	t.Parallel()
-	s := newSiege(t, 1000, 1)
-	s.settle(Config{})
-	began := s.now
-	for s.now-began < Validity {
-		for s.step(); s.advanced != s.now; {
-			s.step()
-		}
-		s.pause(SendTime + Step)
-		s.victim.SentLate()
-		for _, p := range s.victim.sample() {
-			if p.Challenged > began {
-				t.Fatalf("a peer that was challenged after %v sits", p.Challenged-began)
+	for late := SendTime + Step; late < 8*time.Second; late += 2 * Step {
+		s := newSiege(t, 1000, 1)
+		s.settle(Config{})
+		s.honest = func(int, *wire.Packet, *wire.Packet) time.Duration { return Step * time.Duration(s.random.IntN(4)) }
+		var got share
+		for began := s.now; s.now-began < 5*time.Minute; {
+			for s.step(); s.advanced != s.now; {
+				s.step()
+			}
+			s.pause(late)
+			s.victim.SentLate(s.now)
+			for range late / Step {
+				got.add(s.victim.sample(), s.isHostile)
 			}
 		}
-	}
-	if s.serving() {
-		t.Error("it still serves")
+		if got.all > 2000 {
+			got.wantAtMost(t, 15)
+		}
 	}
 }

@@ -18,7 +18,7 @@ const (
 	// Those take minutes, or a link that the node has filled would pass for a slow one.
 	mostFar, farAnswers = 0.4, 4096
 	// Attackers can seem to fill a link only in a cut that leaves under deepShare. In any other they give such signs once in chokeOdds.
-	deepShare, chokeOdds = 0.6, 1e3
+	chokeOdds = 1e3
 	// A table stays full for flowTime, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.

@@ -12,16 +12,14 @@
 // bounds is the harm. Over any span that it serves, attackers get on average at most A/line of the draws, and the same
 // share of those that it may lack and of those of the last 6 seconds, or 8 on a slow link.
 //
-// line.go derives the marks, verdict.go has the rule, first.go what a start needs besides, and sound.go the tries that speed both.
+// line.go derives the marks, verdict.go has the rule, first.go what a start needs besides, recent.go what serving does, and sound.go
+// the tries that speed them.
 //
 // [Meter] keeps the draws and [Size] the requirement. Seeds and lists can only make a node wait.
 // Only a size that the node or its peers have seen moves the requirement, and only to over the floor.
 package reach
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// Every spell of serving ends in a cut that has yet to be noticed. Once is no matter, but cuts can be timed
@@ -29,8 +27,8 @@ const (
 	shortSpell, probation = time.Minute, 30 * time.Second
 	// A size is counted from the settled tries of recentTicks.
 	recentTicks = 12
-	// A proof lapses when the node has not run for longestStall.
-	longestStall = 8 * time.Second
+	// A proof lapses when the node has not run for longestStall. Waits of up to shortStall are usual on a full host.
+	shortStall, longestStall = 4 * time.Second, 8 * time.Second
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )
@@ -55,9 +53,10 @@ type Gate struct {
 	full time.Duration
 	// hampered is until when it counts as unable to make all the soundings that it wants.
 	hampered time.Duration
-	// voided is the latest tick whose tries were taken back, and lasts is when the proof lapses for that: see void.go.
-	voided int64
-	lasts  time.Duration
+	// shown is when the latest tries began that rule out a deep cut: see recent.go.
+	shown time.Duration
+	// Until stalled, a shortfall may be of tries that a stall has cost their time.
+	stalled time.Duration
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
 	spent     float64
@@ -70,8 +69,8 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, calm: now}
-	g.voided, g.lasts = math.MinInt64, forGood
+	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, stalled: now, calm: now}
+	g.shown = now - recentTime - tick
 	g.choke = choke{until: now}
 	g.Meter.moveTo(now)
 	g.Meter.barred, g.Meter.keptBefore = g.Meter.newest-1, g.Meter.newest
@@ -81,6 +80,10 @@ func NewGate(now time.Duration, size Size) *Gate {
 
 // Restart forgets the proof, and every draw so far.
 func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
+
+// Stalled says that the open tries have lacked their time, or their repeats. They count all the same. But if they stop
+// the node, it says that it is catching up.
+func (g *Gate) Stalled(now time.Duration) { g.stalled = now + (slowPatience+lateTicks)*tick }
 
 // Afresh is Restart for a new memory. The dead of the last one delayed answers as a full link does, so a choke is forgotten too.
 func (g *Gate) Afresh(now time.Duration) {
@@ -98,17 +101,23 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.Restart(now)
 		g.Size.rest(elapsed)
 	}
-	if g.lasts = g.proofLasts(); now > g.lasts {
-		g.Restart(now)
+	if elapsed > shortStall {
+		g.Stalled(now)
 	}
 	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
 	g.listen()
-	g.judge()
+	if g.judge(); wasOpen && !g.Open() && now < g.stalled {
+		g.Restart(now)
+		g.joining = now + joinTime/2
+	}
 	if begins = !g.Open() && g.seekStart(stock); begins {
 		g.began, g.joining, proofFrom = now, now, time.Duration(m.oldest)*tick
 		// However dear the proof was, the next cut must be noticed.
 		g.spent = min(g.spent, g.budget()/2)
+	}
+	if g.Open() {
+		g.renew()
 	}
 	g.aim(elapsed)
 	m.estimate(g.Needed())
@@ -132,7 +141,7 @@ func (g *Gate) Open() bool { return g.Meter.verdict.serves() }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
 func (g *Gate) Serving(now time.Duration) bool {
-	return g.Open() && now-g.advanced <= longestStall && now <= g.lasts
+	return g.Open() && now-g.advanced <= longestStall && now <= g.shown+recentTime
 }
 
 // Hopeful reports whether draws are worth making now, because they are likely to be part of

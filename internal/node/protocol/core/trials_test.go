@@ -278,12 +278,12 @@ func TestLossIsBorneUnderAMapAndNoTenantStarves(t *testing.T) {
 			for _, i := range slices.Concat(r.taken[len(r.taken)-int(5*time.Minute/Step):]...) {
 				sampled[i] = true
 			}
-			// A tenant is due four seats, so chance alone leaves out one in 70.
+			// A tenant is due four seats, so chance alone leaves out one in 50.
 			starved := 0
 			for i := r.hostile; i < r.cloudy; i++ {
 				starved += oneIf(!sampled[int32(i)])
 			}
-			if starved > (r.cloudy-r.hostile)/40 {
+			if starved > (r.cloudy-r.hostile)/25 {
 				t.Errorf("%d of %d tenants get no sample", starved, r.cloudy-r.hostile)
 			}
 		})

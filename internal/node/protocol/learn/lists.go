@@ -26,7 +26,7 @@ const (
 	foundRoom = 256
 )
 
-// lister writes the lists that answer pulls. All kinds name slot holders. A crawl list
+// lister writes the lists that answer pulls. All kinds name the winners of draws, seated or not. A crawl list
 // fills a packet, and begins with the node's latest finds, which are what few others
 // know yet. A sector list is mostly the node's sector. A gossip list has the relayed callers instead.
 //
@@ -144,11 +144,11 @@ func (l *Learner) insertCrowds(hosts []prefix.Host, at int) []prefix.Host {
 // appendForCrawl appends the latest finds, and then holders until a packet is full.
 func (l *Learner) appendForCrawl(hosts []prefix.Host) []prefix.Host {
 	hosts = l.lister.found.appendAll(hosts, l.x.Now())
-	for holder := range l.view.Holders() {
+	for winner := range l.view.Winners {
 		if len(hosts) >= wire.MaxPacked {
 			break
 		}
-		hosts = append(hosts, holder.Host)
+		hosts = append(hosts, winner)
 	}
 	return hosts
 }
@@ -156,13 +156,13 @@ func (l *Learner) appendForCrawl(hosts []prefix.Host) []prefix.Host {
 // appendGossip appends relayed callers and holders in turn, until there are enough.
 func (l *Learner) appendGossip(hosts []prefix.Host, enough int) []prefix.Host {
 	n, now := 0, l.x.Now()
-	for holder := range l.view.Holders() {
+	for winner := range l.view.Winners {
 		if len(hosts) >= enough {
 			return hosts
 		}
 		hosts = l.relay.roomy.appendNth(hosts, n, now)
 		hosts = l.relay.crowded.appendNth(hosts, n, now)
-		hosts = append(hosts, holder.Host)
+		hosts = append(hosts, winner)
 		n++
 	}
 	// A view that is being drawn has few holders or none.

@@ -87,7 +87,7 @@ func (m *Meter) begin(now time.Duration, try Try) Try {
 		m.barred = try.tick
 	}
 	if !try.extra && !try.sounding {
-		try.nth = m.statements.draw(try.tick)
+		try.nth = m.statements.draw(try.tick, try.population)
 	}
 	m.enter(try, tally{tries: 1, tried: try.population})
 	return try

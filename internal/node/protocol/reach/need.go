@@ -17,7 +17,7 @@ const (
 	sureTries, sureDoubt = 1500, 2.5 * 2.5 / 2
 	// Paces go by the mean count of paceTime, less one to two times paceUnder. To follow
 	// the count more closely would serve a caller at the edge in short spells, which are less fair.
-	paceTime, paceUnder = Window / 10, 0.01
+	paceTime, paceUnder = Window / 10, 0.0075
 )
 
 // need is what a node knows of its own draws.

@@ -41,24 +41,28 @@ type statement struct {
 	// tick is that of the draw, and wraps.
 	tick, size uint16
 	answered   bool
+	// population is that of the memory that it was made from.
+	population float32
 }
 
-func (s *statements) draw(tick int64) (nth uint64) {
+func (s *statements) draw(tick int64, population float32) (nth uint64) {
 	s.made++
-	s.draws[s.made%statedDraws] = statement{tick: uint16(tick)}
+	s.draws[s.made%statedDraws] = statement{tick: uint16(tick), population: max(population, 1)}
 	return s.made
 }
 
 func (s *statements) holds(nth uint64) bool { return nth > s.void && s.made-nth < statedDraws }
 
-// revise returns the size to believe in place of another, at a tick. Required is what the node requires, as a share of its memory.
+// revise returns the size to believe in place of another, at a tick. Required is how many prefixes the node requires.
 // It believes what over a share of the answers state.
 func (s *statements) revise(believed float64, tick int64, required, share float64) float64 {
 	var sizes [mostAnswers]uint16
-	var answers, draws, more, asMany int
+	var answers, more, asMany int
+	// due is how many answers that many would have given.
+	due := 0.0
 	for nth := s.made; s.holds(nth) && answers < mostAnswers; nth-- {
 		if d := s.draws[nth%statedDraws]; uint16(tick)-d.tick >= usualAnswer {
-			if draws++; d.answered {
+			if due += required / float64(d.population); d.answered {
 				sizes[answers] = d.size
 				answers++
 				if size := float64(d.size); size > believed {
@@ -69,7 +73,7 @@ func (s *statements) revise(believed float64, tick int64, required, share float6
 			}
 		}
 	}
-	all := max(float64(answers), leastAnswered*required*float64(draws))
+	all := max(float64(answers), leastAnswered*due)
 	believing, keeping := int(share*all), int(keptPart*share*all)
 	if answers < fewestAnswers || more <= believing && (more+asMany > keeping || believed == 0) {
 		return believed
@@ -97,7 +101,7 @@ func (g *Gate) listen() {
 	if g.Open() {
 		share = believedShare
 	}
-	s.stated = m.statements.revise(s.stated, m.newest, s.ownRequired()/max(m.population, 1), share)
+	s.stated = m.statements.revise(s.stated, m.newest, s.ownRequired(), share)
 }
 
 // Heard records the size that a try's answer has stated, or zero, and whether it held a warning in place of that.

@@ -194,6 +194,21 @@ func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 	}
 }
 
+// Winners yields the hosts of Holders, and among them their share of those that were passed over for standby.
+func (v *View) Winners(yield func(prefix.Host) bool) {
+	spares, owed := v.x.Random.Perm(len(v.spares)), 0.5
+	for holder := range v.Holders() {
+		for owed += v.need.spared / max(1-v.need.spared, reach.FloorShare); owed >= 1 && len(spares) > 0; owed, spares = owed-1, spares[1:] {
+			if spare := &v.spares[spares[0]]; v.x.Now() < spare.Peer.Until && !yield(spare.Host) {
+				return
+			}
+		}
+		if !yield(holder.Host) {
+			return
+		}
+	}
+}
+
 // RandomHolder returns one of the holders, if there are any, each as likely as the next.
 func (v *View) RandomHolder() (exchange.Contact, bool) {
 	if v.catchUp(v.x.Now()); v.held.len() == 0 {

@@ -90,6 +90,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [ages.md](ages.md) | A standing margin in every age, slewed clocks, and what both cost |
 | [last-wrong-answers.md](last-wrong-answers.md) | A late query, seats that only seemed early, polls after a step, and one lost packet |
 | [independent-draws.md](independent-draws.md) | Laps are gone, and the line is where every caller has its margin. A network bears 24% for 28%. It supersedes laps.md |
+| [recent-evidence.md](recent-evidence.md) | A node serves only while tries of the last 17 s rule out a deep cut |
 | [size-without-creep.md](size-without-creep.md) | A size is the mean of the counts since the last change |
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |

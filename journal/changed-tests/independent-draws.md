@@ -11,6 +11,7 @@ Each keeps its limits, and has the same place beside the new line.
 | `TestLossOf24PercentIsServedThroughAndItsDrawsEndWithIt`, `TestMarginHoldsHoweverTheSamplesAreShared`, `TestUsualUserKeepsItsOwnMarginBesideOthers`, those of `return_test.go` | 28 to 28.8% lost; 24.7 or 24.8 |
 | `TestLossOf24PercentStopsNobody`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork`, `TestServiceReturnsSoonOnce76PercentAreBack`, `TestLossIsBorneUnderAMapAndNoTenantStarves`, `TestIdleNodeDrawsOnlyWhatItsReachCallsFor`, `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked`, `TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy`, `TestNoSlowCallerIsServedOnTheLuckOfAProof` | 25 to 28%; 24 to 24.8. A pressed node draws 96 |
 | `TestCutsAtEveryStartUnderTheFloorGainAttackersLittle` | 28%; 24. Attackers may still gain 0.45 points |
+| `TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe` | The known bug is rarer, so it is sought on 100 seeds for 30 |
 | `TestNodeKeepsToItsPacketsAtAnyDepth`, `TestEveryDepthOfLossKeepsTheMarginOfTheFloor`, the slow proof's known bug | Four points less |
 | In `reach`: the histories, `need_test.go` and `TestNodeStopsOverItsLineOnlyJustAfterAShortSpell` | No start at 70%, for 68, and so on. Their rigs draw independently |
 | The scenarios `deep-loss`, `trade` and `quarter-lost`, and `TestTheDeepestLossesThatMustBeBorne` | 25 to 29%; 23.4 to 24 |
@@ -21,6 +22,7 @@ Each keeps its limits, and has the same place beside the new line.
 |---|---|
 | `TestNodeKeepsToItsPacketsAtAnyDepth` | [The known bug](../bugs/open/loud-in-a-loss.md) covers 700 prefixes too, and up to 140 packets for 125 |
 | The lab's limit on requests in a loss | 200 a second at every size. It was 100 among up to 2,000 prefixes, and 80 independent samples take 107 tries |
+| `TestLossIsBorneUnderAMapAndNoTenantStarves` | One tenant in 25 may have no sample in 5 minutes, for one in 40. Chance leaves out one in 50, and in laps one in 100 |
 | `TestTwoRoundsASecondAreServedInALossOf21Percent` | It was 22% |
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | A round a second is served at 14% lost, for 16, and refused at 20, for 24 |
 | `TestIdleNodesBeyondAFifthAreSampledSoThatATenthGetsAnEighth` | Idle nodes may get 8.5% for 7.5. The limit on attackers is the same |

@@ -13,9 +13,11 @@ func TestAHostileTenthsSizeIsNotBelievedAsTheMemoryGrows(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, "", 6, func(t *testing.T, seed uint64) {
 		s := newSiege(t, 3000, seed)
-		s.tactic = func(_ prefix.Host, _, reply *wire.Packet) time.Duration {
+		s.tell(lies[0])
+		list := s.tactic
+		s.tactic = func(fake prefix.Host, request, reply *wire.Packet) time.Duration {
 			reply.Facts.Size = 65_535
-			return 0
+			return list(fake, request, reply)
 		}
 		s.blocked = s.prefixes * 7 / 10
 		s.hidden = s.hostile + s.blocked

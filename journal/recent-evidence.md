@@ -1,0 +1,31 @@
+# No service without recent tries
+
+It replaces the voiding of [k52-stolen-core.md](bugs/closed/k52-stolen-core.md#the-rest), and the deadline of [starved-node-notices-late.md](bugs/closed/starved-node-notices-late.md#fix).
+
+## The problem
+
+A node served until its tries showed a shortfall. So whatever kept it from making tries kept it serving: a stolen core for 31 s of a split, and [pauses of 7 s](bugs/closed/paused-node-notices-late.md) for 26. The limit is 20. The first mend gave a deadline only to a node that had taken tries back, and a paused one takes none back.
+
+## The rule
+
+> A node serves only if some run of its tries that began in the last 17 s rules out a reach of 60%, at 100,000 to one.
+
+The other 3 s are for rounds that are dealt ahead. About 30 tries do in a whole network, and 230 at the line, so a healthy node's run is 2 or 3 s old. Open tries count as they stand, since they can only gain answers.
+
+When the run is too old the node says `catching_up`, but keeps its proof and its seats. It serves again as soon as it has a new run.
+
+**No try is taken back for a stall any more.** That deleted `reach/void.go` and `view/late.go`, and with them the burst of 300 redraws that made a starved node's next step late too. A stall now only chooses the word: if its silent tries stop the node, that says `catching_up` for 10 s, and makes a new proof.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| Any stall of over 4 s, or late send, ends the proof | Not built. Most such stalls cost no answer, and now cost no round |
+| Also delete the shorter odds of a node that has no room for soundings | A starved node noticed a split after 12.0 s on average, where its test allows 10.5. They stay, since they can only stop a node sooner |
+| A second deadline, of 37 s against a reach of two thirds | Not built. By arithmetic, a node at its floor with four fifths of its memory dead would miss it half of the time. So [a cut of a third](bugs/open/k21-late-notice.md) is noticed no sooner on a slow link |
+
+Open soundings are still taken back when a link seems full. Draws for seats never are, and the rule holds either way.
+
+## What it costs
+
+A node whose challenges leave over 3.5 s late now loses its proof, where it drew them again. After two such stalls of 4 to 5 s in a row, 5 of 12 modelled nodes said `catching_up`, for none. All served within 20 s, and none said `cut_off`. Stalls of up to 7 s that begin after the challenges have left cost nothing, as before.

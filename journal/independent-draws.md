@@ -40,10 +40,6 @@ We first meant to refuse only the rounds that would repeat a seat. That leaves a
 
 This judges callers again, which [an earlier entry](stated-pace.md) had ended. The difference is that it counts repeats and not speed. A caller that repeats no seat is never refused by it, however slow.
 
-## Figures
-
-FIGURES
-
 ## What it costs
 
 - **Four points of depth.** A network bears the loss of 24% of its prefixes, for 28%. Silent attackers take ten of them.

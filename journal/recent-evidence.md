@@ -8,11 +8,11 @@ A node served until its tries showed a shortfall. So whatever kept it from makin
 
 ## The rule
 
-> A node serves only if some run of its tries that began in the last 17 s rules out a reach of 60%, at 100,000 to one.
+> A node serves only if some run of its tries that began in the last 17 s rules out a reach of 60%, at 10,000 to one.
 
-The other 3 s are for rounds that are dealt ahead. About 30 tries do in a whole network, and 230 at the line, so a healthy node's run is 2 or 3 s old. Open tries count as they stand, since they can only gain answers.
+The other 3 s are for rounds that are dealt ahead. About 25 tries do in a whole network, and 180 at the line, so a healthy node's run is 2 or 3 s old. Open tries count as they stand, since they can only gain answers.
 
-When the run is too old the node says `catching_up`, but keeps its proof and its seats. It serves again as soon as it has a new run.
+When the run is too old the node says `catching_up`, but keeps its proof and its seats. It serves again as soon as it has a new run, for which it makes soundings from 7 s on.
 
 **No try is taken back for a stall any more.** That deleted `reach/void.go` and `view/late.go`, and with them the burst of 300 redraws that made a starved node's next step late too. A stall now only chooses the word: if its silent tries stop the node, that says `catching_up` for 10 s, and makes a new proof.
 
@@ -23,6 +23,15 @@ When the run is too old the node says `catching_up`, but keeps its proof and its
 | Any stall of over 4 s, or late send, ends the proof | Not built. Most such stalls cost no answer, and now cost no round |
 | Also delete the shorter odds of a node that has no room for soundings | A starved node noticed a split after 12.0 s on average, where its test allows 10.5. They stay, since they can only stop a node sooner |
 | A second deadline, of 37 s against a reach of two thirds | Not built. By arithmetic, a node at its floor with four fifths of its memory dead would miss it half of the time. So [a cut of a third](bugs/open/k21-late-notice.md) is noticed no sooner on a slow link |
+
+Among the dead a try says little. These are the nodes of 24 whose run grew too old in 2 minutes, with 16% of 1,000 prefixes lost:
+
+| Odds; soundings from | Half of the memory dead, and a link of 150 packets a second | Three quarters dead |
+|---|---|---|
+| 100,000; never | 7 | 15 |
+| 100,000; 7 s | 8 | 0 |
+| 10,000; never | 2 | 9 |
+| **10,000; 7 s** | 2, for 0.07% of the time | 0 |
 
 Open soundings are still taken back when a link seems full. Draws for seats never are, and the rule holds either way.
 

@@ -169,7 +169,7 @@ Both were in 0.9.1. A rare failure is no sign of a harmless one: the worst had t
 | `TestAttackersClocksStopNoNode` | 5 of 14 | Slow witnesses counted as ahead, which voided the proofs. b3462877 had already mended it | Unchanged. It passes on those seeds and five more |
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | 5 of 14 | At two rounds a second, [the required pace overshoots](bugs/open/pace-overshoots.md) when the laps begin. The other three cases never failed | That case is judged from 90 s into the laps, and a known bug's test has the start |
 | `TestAttackersWhoStateAHugeSizeStopNoNewcomer` | 4 of 14 | [A newcomer on a slow link believes them for seconds](bugs/open/huge-size-delays-a-start.md) | 3 of the 30 on a slow link may take up to a minute, for 30 s |
-| `TestOnePauseAtAnyTimeOfAStartLeavesNoGapsInTheDraws` | 3 of 14 | [A pause at one step of the first second of service](bugs/open/pause-at-first-service.md) | That second has a known bug's test |
+| `TestOnePauseAtAnyTimeOfAStartLeavesNoGapsInTheDraws` | 3 of 14 | [A pause at one step of the first second of service](bugs/closed/pause-at-first-service.md) | That second has a known bug's test |
 | `TestStartsInARunningNetworkTakeSeconds` | 5 of 14 | With two thirds of a disk of 12,000 dead, 4 of 90 restarts took 24 to 28 s, for 22. The median is 12, and the promise a minute. The tail was not traced | That case has 25 runs for 9, of which 4 may take up to 45 s |
 | `TestStartWithAWholeMemoryTakesSecondsAndOneView` | 3 of 14 | 3 of 70 heals sent up to 1,183 challenges, for 540. Soundings after an unlucky run are the likely cause | 24 runs for 10, of which 2 may cost up to four views |
 | `TestASizeThatWasCountedAmongTheDeadStopsANodeInACut` | 1 of 14 | One node of 84 had a low count, so the cut lay just under its line. It stopped after 68 s, for 60, and attackers had 13.8% | 12 runs for 6, of which one may take 2 minutes. Its samples since the cut must keep the 15% |

@@ -64,7 +64,16 @@ func TestThinLinkTellsABearableLossFromACut(t *testing.T) {
 				}
 				s.police(c.packets)
 				s.blocked = 160
-				s.passWhile(true, 2*time.Minute)
+				// A full link leaves too few tries to rule out a cut among as many dead, so the node may lack them for moments.
+				var lapsed time.Duration
+				for range 2 * time.Minute / Step {
+					if s.step(); !s.serving() {
+						if lapsed += Step; c.ghosts == 0 || !s.victim.gate.Open() || lapsed > 5*time.Second {
+							t.Fatalf("siege %d refuses: %s", seed, s.describe())
+						}
+					}
+				}
+				s.passUntil(true, 5*time.Second)
 				s.blocked = 400
 				s.passUntil(false, 20*time.Second)
 			}

@@ -3,8 +3,6 @@ package core
 import (
 	"testing"
 	"time"
-
-	"github.com/tessellate/peersample/internal/knownbug"
 )
 
 // Under some seeds the first pause costs the node its proof, and the next falls between its new draws and its start.
@@ -36,7 +34,7 @@ func TestOnePauseAtAnyTimeOfAStartLeavesNoGapsInTheDraws(t *testing.T) {
 	}
 }
 
-func TestPauseInTheFirstSecondOfServiceLeavesTheDrawsUneven(t *testing.T) {
+func TestPauseInTheFirstSecondOfServiceLeavesTheDrawsEven(t *testing.T) {
 	t.Parallel()
 	least := float64(DefaultDraws)
 	for run := range uint64(20) {
@@ -51,8 +49,7 @@ func TestPauseInTheFirstSecondOfServiceLeavesTheDrawsUneven(t *testing.T) {
 			least = min(least, s.draws(3*time.Second))
 		}
 	}
-	knownbug.Shows(t, "pause-at-first-service", least < DefaultDraws/2, "for 3 s it draws %.0f a second", least)
-	if least < DefaultDraws/4 {
+	if least < DefaultDraws/2 {
 		t.Errorf("for 3 s it draws %.0f a second", least)
 	}
 }

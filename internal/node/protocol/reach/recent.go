@@ -12,7 +12,9 @@ const (
 	// A cut that leaves deepShare of a network ends its rounds within 20 s, and a round may be dealt 3 s before its use.
 	deepShare, recentTime = 0.6, 17 * time.Second
 	// Such a cut passes for none once in deepOdds runs. In a whole network about 30 tries do.
-	deepOdds = 1e5
+	deepOdds = 1e4
+	// A node whose latest such run is agingTime old makes soundings, as among many dead or after a stall.
+	agingTime = 7 * time.Second
 )
 
 // renew notes the first tick of the latest run that rules out a deep cut. Open tries can only gain answers, so they count as they are.

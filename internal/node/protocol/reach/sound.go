@@ -72,7 +72,9 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	if g.Open() {
 		speedup = g.soundingSpeedup()
 		earns = servingEarns / speedup
-		urgency, wanted = g.doubt()
+		if urgency, wanted = g.doubt(); g.advanced > g.shown+agingTime {
+			wanted = math.Inf(1)
+		}
 	} else {
 		urgency = g.hope()
 	}

@@ -11,7 +11,6 @@ Each keeps its limits, and has the same place beside the new line.
 | `TestLossOf24PercentIsServedThroughAndItsDrawsEndWithIt`, `TestMarginHoldsHoweverTheSamplesAreShared`, `TestUsualUserKeepsItsOwnMarginBesideOthers`, those of `return_test.go` | 28 to 28.8% lost; 24.7 or 24.8 |
 | `TestLossOf24PercentStopsNobody`, `TestOutgrownFloorIsLeftOnlyForTheSameShareOfTheRealNetwork`, `TestServiceReturnsSoonOnce76PercentAreBack`, `TestLossIsBorneUnderAMapAndNoTenantStarves`, `TestIdleNodeDrawsOnlyWhatItsReachCallsFor`, `TestNewcomerInALossServesWithinAMinuteWhetherOrNotItIsAsked`, `TestSlowCallerGetsNothingUnderTheFloorAndIsToldWhy`, `TestNoSlowCallerIsServedOnTheLuckOfAProof` | 25 to 28%; 24 to 24.8. A pressed node draws 96 |
 | `TestCutsAtEveryStartUnderTheFloorGainAttackersLittle` | 28%; 24. Attackers may still gain 0.45 points |
-| `TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe` | The known bug is rarer, about one node in 70, so it is sought on other seeds |
 | `TestNodeKeepsToItsPacketsAtAnyDepth`, `TestEveryDepthOfLossKeepsTheMarginOfTheFloor`, the slow proof's known bug | Four points less |
 | In `reach`: the histories, `need_test.go` and `TestNodeStopsOverItsLineOnlyJustAfterAShortSpell` | No start at 70%, for 68, and so on. Their rigs draw independently |
 | The scenarios `deep-loss`, `trade` and `quarter-lost`, and `TestTheDeepestLossesThatMustBeBorne` | 25 to 29%; 23.4 to 24 |

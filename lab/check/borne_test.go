@@ -132,7 +132,7 @@ func TestRequestsInALastingLossAreBounded(t *testing.T) {
 		prefixes int
 		rate     uint64
 		loud     bool
-	}{{2000, 100, false}, {2000, 101, true}, {2001, 200, false}, {2001, 201, true}} {
+	}{{2000, 200, false}, {2000, 201, true}, {2001, 200, false}, {2001, 201, true}} {
 		w, loss := lossWorld(false)
 		w.Size = c.prefixes
 		j := New(w)

@@ -10,6 +10,8 @@ With 21% of 3,000 prefixes lost, a node requires a pace of 34 to 38. But 5 of 12
 
 Just under its floor a node is pressed by a run of unlucky draws, or by the answers that it has lacked. Its count is then too low, and the pace follows the count with a lag of 30 s. Those that were pressed within 20 s, by the loss itself, did not overshoot.
 
+The pace now follows a smoother count, and about one node in 100 overshoots. So its test seldom shows it.
+
 ## What is left
 
 The count could leave out the tries that pressed the node, as it does those of a proof. That would serve a slow caller for longer in a cut that is really deeper, and was not built.

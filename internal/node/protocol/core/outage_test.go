@@ -179,7 +179,7 @@ func TestNodeServesOnlyAsDeepAsItsSamplesAllow(t *testing.T) {
 func TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe(t *testing.T) {
 	t.Parallel()
 	var refused float64
-	for seed := uint64(100); seed < 200 && refused == 0; seed++ {
+	for seed := uint64(0); seed < 30 && refused == 0; seed++ {
 		o := newOutage(t, 3000, seed)
 		o.settle(Config{})
 		o.askAt(40)

@@ -122,7 +122,7 @@ func (v *View) dealSeats(u *user, r *round, count int, since uint32) (spent []tu
 	v.addUnmet(u, r, v.sharedWith(u), mostSlots, false)
 	own := func(t turn) bool { return !t.borrowed && r.fits(t.past) }
 	// Samples vary least if each seat gives as many.
-	for times := uint16(0); v.need.pressed && r.lacks() > 0 && times < mostTimes; {
+	for times := uint8(0); v.need.pressed && r.lacks() > 0 && times < mostTimes; {
 		times = u.leastDealtOver(times)
 		v.addRested(u, r, func(t turn) bool { return t.times <= times && own(t) }, !u.stated)
 	}

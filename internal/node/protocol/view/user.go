@@ -14,7 +14,7 @@ const (
 	// Beyond mostUsers that have asked within MaxAge, a caller counts as unstated.
 	mostUsers = 1024
 	// mostTimes keeps a count from wrapping.
-	mostTimes = math.MaxUint16 - 1
+	mostTimes = math.MaxUint8 - 1
 )
 
 // Client stands for one stated user of one view. The zero value is ready for use.
@@ -62,8 +62,9 @@ type user struct {
 // turn is a seat, and the count of its user's samples from which it may be dealt again.
 type turn struct {
 	number, due uint32
+	slot        uint16
 	// times counts the user's rounds that have picked it.
-	slot, times uint16
+	times uint8
 	// A borrowed seat may be, or become, that of another user of its caller.
 	borrowed bool
 	past     past
@@ -71,7 +72,7 @@ type turn struct {
 
 // past has the numbers of the user's last rounds that picked a seat, the latest first, or else zeros.
 // A fast user of a thin new view meets a seat about that often before more draws arrive.
-type past [9]uint8
+type past [8]uint8
 
 func (p past) then(round uint8) past {
 	copy(p[1:], p[:])
@@ -153,8 +154,8 @@ func (v *View) beginRound(u *user, count int) {
 }
 
 // leastDealtOver returns the fewest times that any of the user's rested seats has been picked, of those over a number, or else mostTimes.
-func (u *user) leastDealtOver(times uint16) uint16 {
-	least := uint16(mostTimes)
+func (u *user) leastDealtOver(times uint8) uint8 {
+	least := uint8(mostTimes)
 	for _, t := range u.rested {
 		if t.times > times {
 			least = min(least, t.times)

@@ -61,6 +61,13 @@ func callDaemon(ctx context.Context, address string, use func(context.Context, *
 	return use(ctx, c)
 }
 
+// inTime gives one call a callTimeout of its own, for a command that has meanwhile waited for a key or a disk.
+func inTime[Reply any](ctx context.Context, call func(context.Context) (Reply, error)) (Reply, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), callTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
 // verdictTimeout is for a daemon that is slow to give one.
 const verdictTimeout = time.Minute
 
@@ -68,7 +75,7 @@ const verdictTimeout = time.Minute
 // calls do, since a caller that gave up could not say that nothing has changed.
 func awaitVerdict(ctx context.Context, cmd *cobra.Command, c *client.Client, change func(context.Context) error) error {
 	// A paused daemon is found by a call that is safe to give up.
-	if _, err := c.Status(ctx); err != nil {
+	if _, err := inTime(ctx, c.Status); err != nil {
 		return err
 	}
 	defer time.AfterFunc(callTimeout, func() {

@@ -3,9 +3,12 @@
 package main
 
 import (
+	"crypto/sha256"
+	"fmt"
 	"os"
 	"testing"
 
+	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/knownbug"
 )
 
@@ -66,4 +69,33 @@ func TestAHandWrittenFileIsRefusedAtEveryCut(t *testing.T) {
 	const untilFloor = "network = 'n'\nprivate = true\nmin-prefixes = 8\n" // and then family = 'ipv4'
 	r := execute(t, newDesk(t).binary, "check", "--state", t.TempDir(), "--network-file", tempFile(t, untilFloor))
 	knownbug.Shows(t, "cut-after-the-floor", r.code == 0, "check exits with %d", r.code)
+}
+
+func TestAKeyThatIsSlowToUnlockUsesUpNoneOfTheDaemonsTime(t *testing.T) {
+	t.Parallel()
+	d := found(t, 1)
+	d.shell("(sleep 6; cat alice.key) | peersample network set --key /dev/stdin --key bob.key votes=true").expect(t, 0, "Serial 2 is in force")
+}
+
+func TestRotateBringsBackNeitherAKeyThatItReplacesNorAFormerUnit(t *testing.T) {
+	t.Parallel()
+	d := found(t, 1)
+	const rotate = "peersample network rotate --force --key alice.key --key bob.key "
+	for _, slip := range []string{"--remove carol.pub --add carol.key", "--remove carol.pub --add dave.key --timer carol.key", "--timer timer2.key --add timer.key"} {
+		d.shell(rotate+slip).expect(t, exitFailed, "has been replaced")
+	}
+	d.shell(rotate+"--timer timer2.key family=ipv6").expect(t, 0, "is in force")
+	d.shell(rotate+"--timer timer.key --from tessellate.signed family=ipv6").expect(t, exitFailed, "has been replaced")
+	d.shell(rotate+"--timer timer3.key --from tessellate.signed").expect(t, exitFailed, "give the right one")
+}
+
+func TestNoCommandBuildsOnAMergerOfARelease08(t *testing.T) {
+	const body = "network = 'n'\nserial = 3\nmin-prefixes = 8\n"
+	sum := sha256.Sum256([]byte(body))
+	file := &pb.NetworkFile{Publishers: []string{"any"}, Text: fmt.Sprintf("# kept %.4x merged:2\n%s", sum[:], body)}
+	for version, refused := range map[string]bool{"0.8.2+g9d205b9": true, "0.9.1": false, "0.10.0": false} {
+		if _, err := fileIn(&pb.StatusResponse{Version: version, NetworkFile: file}); (err != nil) != refused {
+			t.Errorf("from %s: %v", version, err)
+		}
+	}
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/client"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 func newNetwork() *cobra.Command {
@@ -30,7 +33,7 @@ func newNetwork() *cobra.Command {
 
 // fileInForce returns the network's file by which a node goes.
 func fileInForce(ctx context.Context, c *client.Client) (*netfile.File, error) {
-	status, err := c.Status(ctx)
+	status, err := inTime(ctx, c.Status)
 	if err != nil {
 		return nil, err
 	}
@@ -44,6 +47,9 @@ func fileIn(status *pb.StatusResponse) (*netfile.File, error) {
 	f, err := netfile.Parse([]byte(status.GetNetworkFile().GetText()))
 	if err != nil {
 		return nil, err
+	}
+	if release := strings.TrimPrefix(status.GetVersion(), "v"); f.IsMerger() && (strings.HasPrefix(release, "0.7.") || strings.HasPrefix(release, "0.8.")) {
+		return nil, fmt.Errorf("the daemon runs %s, which leaves later settings out of files that were published at once: restart it with this release, or use another node", release)
 	}
 	return f.At(time.Now()), nil
 }
@@ -75,12 +81,26 @@ func (r *publication) command(cmd *cobra.Command, edit func(inForce *netfile.Fil
 		if err != nil {
 			return err
 		}
+		if values["next-min-prefixes"] != nil {
+			if err := stateBasis(ctx, c, values); err != nil {
+				return err
+			}
+		}
 		draft, err := edit(inForce, values)
 		if err != nil {
 			return err
 		}
 		return r.finish(ctx, cmd, c, inForce, draft)
 	})
+}
+
+// stateBasis notes for how large a network an announced floor is right. The floor in force may be for another.
+func stateBasis(ctx context.Context, c *client.Client, values map[string]any) error {
+	report, err := inTime(ctx, c.Census)
+	if err == nil && report.Serving {
+		values[netfile.BasisKey] = core.RightFloor(cmp.Or(report.QuietPrefixes, report.LivePrefixes))
+	}
+	return err
 }
 
 // finish signs a draft and publishes it. If that takes more keys, it prints the draft for their holders.

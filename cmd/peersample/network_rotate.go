@@ -59,11 +59,12 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 			return nil, err
 		}
 		base = base.At(time.Now())
-		if doubt := base.DoubtStandIn(inForce, values); doubt != nil && !force {
-			return nil, suggestForce(fmt.Errorf("%w: %s: %w", peersample.ErrFileDoubtful, r.from, doubt))
+		// No force answers this, since only the publishers know, and a wrong guess stops every node.
+		if doubt := base.DoubtStandIn(inForce, values); doubt != nil {
+			return nil, fmt.Errorf("%s: %w", r.from, doubt)
 		}
 	}
-	keys, err := r.keys(inForce)
+	keys, err := r.keys(inForce, base)
 	if err != nil {
 		return nil, err
 	}
@@ -85,8 +86,10 @@ func (r *rotation) draft(inForce *netfile.File, values map[string]any, force boo
 	return inForce.Replacing(text, rivals...), err
 }
 
-func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {
+// keys refuses to bring back a key that is being removed, or a timer's that has been replaced since the trusted file. It may be a thief's.
+func (r *rotation) keys(inForce, trusted *netfile.File) (netfile.Keys, error) {
 	keys := inForce.Keys()
+	gone := slices.Concat(keys.Timers, trusted.Keys().Timers)
 	for _, name := range r.remove {
 		public, err := findKey(name)
 		if err != nil {
@@ -96,6 +99,7 @@ func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {
 		if !slices.ContainsFunc(slices.Concat(keys.Publishers, keys.Timers), same) {
 			return keys, fmt.Errorf("--remove %s: the file in force names no such key", name)
 		}
+		gone = append(gone, public)
 		keys.Publishers, keys.Timers = slices.DeleteFunc(keys.Publishers, same), slices.DeleteFunc(keys.Timers, same)
 	}
 	added, addErr := findOrMakeKeys(r.add...)
@@ -103,6 +107,13 @@ func (r *rotation) keys(inForce *netfile.File) (netfile.Keys, error) {
 	keys.Publishers = append(keys.Publishers, added...)
 	if len(timers) > 0 && slices.Equal(timers, inForce.Timers) {
 		return keys, errors.New("--timer: that key is the timer's already; to make a new one, name a file that does not exist")
+	}
+	// A timer that is listed again beside a new one stays.
+	stays := func(key string) bool { return slices.Contains(timers, key) && slices.Contains(keys.Timers, key) }
+	for i, key := range slices.Concat(added, timers) {
+		if addErr == nil && slices.Contains(gone, key) && !stays(key) {
+			return keys, fmt.Errorf("%s is a key that is or has been replaced; to make a new one, name a file that does not exist", slices.Concat(r.add, r.timers)[i])
+		}
 	}
 	if len(timers) > 0 {
 		keys.Timers = timers

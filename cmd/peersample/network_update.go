@@ -38,7 +38,7 @@ func newNetworkUpdate() *cobra.Command {
 	r := newPublication(cmd)
 	return calling(cmd, func(ctx context.Context, c *client.Client, paths []string) error {
 		r.unattended = len(paths) == 0
-		status, err := c.Status(ctx)
+		status, err := inTime(ctx, c.Status)
 		if err != nil {
 			return laterIfAway(cmd, err)
 		}
@@ -58,14 +58,14 @@ func newNetworkUpdate() *cobra.Command {
 			return r.finish(ctx, cmd, c, inForce, draft)
 		}
 		if len(paths) == 0 {
-			return laterIfOvertaken(cmd, status, stepFloor(ctx, cmd, c, status, publish))
+			return laterIfOvertaken(cmd, status, stepFloor(ctx, cmd, c, status, inForce, publish))
 		}
 		agreed, counted, err := agreedFloor(paths, inForce.Network, int(status.GetLivePrefixes()))
 		if err != nil {
 			return err
 		}
 		// Publishing checks that this node counts as the network does.
-		if own, err := c.Census(ctx); err != nil || own.Grouping != counted.Grouping {
+		if own, err := inTime(ctx, c.Census); err != nil || own.Grouping != counted.Grouping {
 			return cmp.Or(err, errors.New("nothing is published, since these censuses count in another unit than this node: take them again, at nodes that have the newest file"))
 		}
 		return publish(map[string]any{"min-prefixes": agreed, "confirmed": netfile.DateOf(time.Now()), "shrunk-at": inForce.Serial + 1})
@@ -100,8 +100,8 @@ func checkFollowed(status *pb.StatusResponse) error {
 }
 
 // stepFloor publishes what the census of one node supports.
-func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status *pb.StatusResponse, publish func(values map[string]any) error) error {
-	report, err := c.Census(ctx)
+func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status *pb.StatusResponse, inForce *netfile.File, publish func(values map[string]any) error) error {
+	report, err := inTime(ctx, c.Census)
 	if err != nil {
 		return laterIfAway(cmd, err)
 	}
@@ -113,11 +113,19 @@ func stepFloor(ctx context.Context, cmd *cobra.Command, c *client.Client, status
 	if err := checkFollowed(status); err != nil {
 		return err
 	}
+	values := map[string]any{"min-prefixes": step.Floor}
+	// An announced floor follows the network, and not a floor that is only catching up with that.
+	if ofBasis := report; inForce.Basis() != inForce.Floor() {
+		ofBasis.MinPrefixes = inForce.Basis()
+		basis, _ := ofBasis.Step(int(status.GetUsualPrefixes())) // as for the floor
+		values[netfile.BasisKey] = cmp.Or(basis.Floor, inForce.Basis())
+	}
 	if step.Confirmed {
-		return publish(map[string]any{"min-prefixes": step.Floor, "confirmed": netfile.DateOf(time.Now())})
+		values["confirmed"] = netfile.DateOf(time.Now())
+		return publish(values)
 	}
 	if step.Floor != report.MinPrefixes {
-		if err := publish(map[string]any{"min-prefixes": step.Floor}); err != nil {
+		if err := publish(values); err != nil {
 			return err
 		}
 	}

@@ -86,7 +86,7 @@ func complete(ctx context.Context, cmd *cobra.Command, c *client.Client, draft *
 
 // checkDraft asks a node whether a draft lacks only its last signature.
 func checkDraft(ctx context.Context, c *client.Client, draft *netfile.File, force bool) error {
-	status, err := c.Status(ctx)
+	status, err := inTime(ctx, c.Status)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,10 @@ func signFile(path, keyFile string) ([]byte, error) {
 
 // rehearse has a daemon look for mistakes in a file.
 func rehearse(ctx context.Context, c *client.Client, signed []byte, force bool) error {
-	return c.Publish(ctx, signed, peersample.PublishOptions{Force: force, DryRun: true})
+	_, err := inTime(ctx, func(ctx context.Context) (any, error) {
+		return nil, c.Publish(ctx, signed, peersample.PublishOptions{Force: force, DryRun: true})
+	})
+	return err
 }
 
 func suggestForce(err error) error {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"strings"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/policy/asmap"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
@@ -51,12 +52,13 @@ func (c Counting) rules(floor int, published float64) prefix.Rules {
 
 // differences returns the keys by which a file's floor counts something else. Local is the node's local file.
 func (c Counting) differences(f, local *netfile.File) []string {
-	node := c.Unit()
-	// Local files of earlier releases lack the cap, so their nodes take the publishers'. But no signed file may lift it far.
-	if most := netfile.MostCap(f.Floor()); node.Cap == 0 && f.ASCap > most {
-		node.Cap = most
-	}
-	return f.Unit().Differences(node, local.Unit())
+	return f.Unit().Differences(c.Unit(), local.Unit())
+}
+
+// admitCap returns the cap that a node takes from a signed file, if its local one is of an earlier release and gives none. The publishers
+// can't lift it far. A cap that the network has shrunk away from is lowered, which only makes the node count less.
+func (l *Local) admitCap(f *netfile.File) float64 {
+	return min(f.ASCap, netfile.MostCap(max(f.Floor(), l.File.Floor())))
 }
 
 // Next returns how the node counts from the date that its local file announces.
@@ -84,9 +86,10 @@ func (l *Local) UntaggedAs() uint32 {
 // hasTurned reports whether the node is to count as Next does, when the network's file stands so.
 // The publishers say when. But once it has seen a size hold there it never turns back, or a stolen key could take its map away.
 // Until then it may, since a node that was off has yet to hear whether the change was called off.
-func (l *Local) hasTurned(network *netfile.File) bool {
+// A size from before the date shows nothing: the node may have missed the change that this one takes back.
+func (l *Local) hasTurned(network *netfile.File, now time.Time) bool {
 	next := l.Next()
-	return l.File.Announces() && (l.LastTag == next.Tag() && l.LastTag != l.Tag() || next.differences(network, l.File.Turned()) == nil)
+	return l.File.Announces() && (l.File.IsDue(now) && l.LastTag == next.Tag() && l.LastTag != l.Tag() || next.differences(network, l.File.Turned()) == nil)
 }
 
 // ownsFloor reports whether the node's floor is its operator's, and so in the node's unit, rather than a file's.

@@ -108,7 +108,7 @@ func TestNoHistoryGivesANodeTheFloorOfAnotherUnitOrAUnitThatItHasNotInstalled(t 
 				turned := f.Rules.Unit != n.local.Tag()
 				want := float64(right(unit)) * sizes[n.holds.Serial] / size
 				switch {
-				case unit != own.WholeUnit() && unit != own.Turned().WholeUnit(), n.turned && !turned:
+				case unit != own.WholeUnit() && unit != own.Turned().WholeUnit(), n.turned && !turned && own.IsDue(now.Add(n.skew)):
 					t.Fatalf("seed %d: it counts %v, and has installed\n%s", seed, unit, own.Text)
 				case !f.Barred && math.Abs(float64(f.Floors.All)/want-1) > 0.01:
 					t.Fatalf("seed %d: it counts %v, and takes the floor %d for %.0f from\n%s", seed, unit, f.Floors.All, want, n.holds.Text)
@@ -144,7 +144,7 @@ func TestWhichFloorANodeTakes(t *testing.T) {
 		"another cap":                        {local: mapped(0) + "as-cap = 5\n", newest: mapped(0) + "as-cap = 6\n", floor: barred},
 		"a cap in its local file":            {local: mapped(0) + "as-cap = 5\n", newest: mapped(0), floor: 400, limit: 5},
 		"a cap only from the publishers":     {local: mapped(0), newest: mapped(0) + "as-cap = 20\n", floor: 400, limit: 20},
-		"and far too high":                   {local: mapped(0), newest: mapped(0) + "as-cap = 21\n", floor: barred},
+		"and far too high":                   {local: mapped(0), newest: mapped(0) + "as-cap = 2100\n", floor: 400, limit: 20},
 		"no cap at all":                      {local: mapped(0), newest: mapped(0), floor: 400, limit: 10},
 		"a move of 0.8 that it has made":     {local: ipv4, newest: move, floor: 300},
 		"and one that it has not":            {newest: move, floor: barred},
@@ -175,5 +175,41 @@ func TestTheTextOfAMergerGivesANodeThatHasMovedItsFloor(t *testing.T) {
 	f := parsed(t, fmt.Sprintf("# kept %.4x merged:2\n%s", sum[:], body))
 	if floor := Decide(new(installing(f, nil)), f, epoch).Floors.All; floor != 10 {
 		t.Errorf("it is %d", floor)
+	}
+}
+
+func TestACapFromThePublishersOutlastsADeepLoss(t *testing.T) {
+	maps, hashes := twoMaps(t)
+	mapped := fmt.Sprintf("asmap-sha256 = %q\n", hashes[0])
+	local := installing(parsed(t, mapped+"min-prefixes = 400\n"), maps)
+	if f := Decide(&local, published(t, mapped+"as-cap = 10\nmin-prefixes = 40\n"), epoch); f.Barred || f.Rules.Cap != 10 {
+		t.Errorf("the cap is %v. %s", f.Rules.Cap, f.Lacks)
+	}
+}
+
+func TestALateVolunteerTakesPartInBothFamiliesAndKeepsHisUnit(t *testing.T) {
+	local := installing(parsed(t, "family = 'ipv4'\nmin-prefixes = 400\n"), nil)
+	before := Decide(&local, local.File, epoch)
+	for _, family := range []string{"ipv6", "both"} {
+		f := Decide(&local, published(t, "family = '"+family+"'\nmin-prefixes = 400\n"), epoch)
+		if !f.Barred || f.Rules.Family != 0 || f.Rules.Unit != before.Rules.Unit || f.CountsLike(&before) {
+			t.Errorf("under %s it has %+v", family, f)
+		}
+	}
+}
+
+func TestNoAnnouncementCountsBeforeItsDate(t *testing.T) {
+	const later = "next-date = '2027-04-01T12:00:00Z'\nnext-min-prefixes = 500\n"
+	const past = "family = 'ipv6'\nnext-family = 'ipv4'\nnext-date = '2027-02-01T12:00:00Z'\nnext-min-prefixes = 300\n"
+	for name, c := range map[string]struct{ local, newest string }{
+		"only a floor, after an earlier change":   {past, "family = 'ipv4'\n" + later},
+		"a return that a late node has installed": {"family = 'ipv6'\nnext-family = 'ipv4'\n" + later, "family = 'ipv6'\nnext-family = 'ipv4'\n" + later},
+		"and that has been called off":            {"family = 'ipv6'\nnext-family = 'ipv4'\n" + later, "family = 'ipv6'\n"},
+	} {
+		local := installing(parsed(t, c.local+"min-prefixes = 100\n"), nil)
+		local.LastTag = local.Next().Tag()
+		if f := Decide(&local, published(t, "serial = 5\n"+c.newest+"min-prefixes = 400\n"), epoch); f.Barred || f.Floors.All != 400 || f.Floors.ShrunkAt != 0 {
+			t.Errorf("%s: it has %+v. %s", name, f.Floors, f.Lacks)
+		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/policy/floor"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/reach"
 )
 
@@ -31,8 +32,10 @@ type Sight struct {
 	OneFamily bool
 	// UnderUsual says that the usual size makes the node refuse, whatever its floor.
 	UnderUsual bool
-	// Refusing says that the node does not serve, and CatchingUp that it is still counting.
-	Refusing, CatchingUp bool
+	// Refusing says that the node does not serve, CatchingUp that it is still counting, and Pressed that it serves under its floor.
+	Refusing, CatchingUp, Pressed bool
+	// Seeds has the families of each seed's name, as far as the node has looked that up.
+	Seeds map[string]prefix.Family
 	// Final says that the file is a complete change of keys that has been overtaken. Nobody can make it again with a later date.
 	Final bool
 	// Unit is what the node counts.

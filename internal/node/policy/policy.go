@@ -80,10 +80,10 @@ func Decide(local *Local, newest *netfile.File, now time.Time) InForce {
 	f := InForce{File: newest, Due: newest.IsDue(now), Counting: local.Counting}
 	// file gives the floor, and shipped is the local file's word on the unit.
 	file, shipped, own := newest.At(now), local.File, local.ownsFloor(newest)
-	if local.hasTurned(file) {
+	if local.hasTurned(file, now) {
 		f.Counting, shipped, own = local.Next(), shipped.Turned(), false
 		// A wrong clock may have turned the node early.
-		if f.Counting.differences(newest.Turned(), shipped) == nil {
+		if f.Counting.differences(file, shipped) != nil && f.Counting.differences(newest.Turned(), shipped) == nil {
 			file = newest.Turned()
 		}
 	}
@@ -93,7 +93,11 @@ func Decide(local *Local, newest *netfile.File, now time.Time) InForce {
 		f.Floors.All, f.Rules = local.Floor, f.Counting.rules(local.Floor, 0)
 	} else {
 		// Otherwise a volunteer with a stale flag would stay halted after the publishers' cure, whichever way that came.
-		f.Floors.All, f.Rules = file.Floor(), f.Counting.rules(file.Floor(), file.ASCap)
+		f.Floors.All, f.Rules = file.Floor(), f.Counting.rules(file.Floor(), local.admitCap(file))
+	}
+	// A late volunteer gets no samples, but must be found in the network's family, or the others would count him as lost.
+	if f.Barred && slices.Contains(f.Counting.differences(file, shipped), "family") {
+		f.Rules.Family = 0
 	}
 	if !f.Barred && len(file.Publishers) > 0 {
 		f.Published = file.Floor()
@@ -124,7 +128,7 @@ func inTurns(local, signed []names.Target) (all []names.Target) {
 
 // CountsLike reports whether both count prefixes in the same way.
 func (f *InForce) CountsLike(other *InForce) bool {
-	return f.Counting.ASMap.Equal(other.Counting.ASMap) && f.Rules.Unit == other.Rules.Unit && f.Rules.Cap == other.Rules.Cap
+	return f.Counting.ASMap.Equal(other.Counting.ASMap) && f.Rules.Unit == other.Rules.Unit && f.Rules.Family == other.Rules.Family && f.Rules.Cap == other.Rules.Cap
 }
 
 // Apply moves a core from what was in force before. Seeds may be names, and are left to the host.
@@ -133,6 +137,7 @@ func (f *InForce) Apply(c *core.Core, now core.Instant, before *InForce) {
 		c.SetRules(now, f.Rules)
 	}
 	if c.SetBarred(f.Barred); !f.Barred {
+		c.SetStatedCap(f.Counting.Unit().Cap)
 		c.SetFloors(now, f.Floors)
 	}
 }

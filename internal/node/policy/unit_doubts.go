@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -41,15 +42,18 @@ func DoubtUnit(f, inForce *netfile.File, s Sight) error {
 		return fmt.Errorf("it changes %s at once, which stops every node whose local file lacks that: announce the change for a later next-date, with next-min-prefixes", strings.Join(changes, " and "))
 	case unlike != nil && (f.Unit() != inForce.Unit() || f.Floor() != inForce.Floor() || f.Confirmed != inForce.Confirmed || f.ShrunkAt != inForce.ShrunkAt):
 		return fmt.Errorf("its floor counts %v, and this node %v: publish it at a node that counts as the network does", f.Unit(), s.Unit)
-	case !f.Announces(), f.Turned().Unit() == inForce.Turned().Unit() && f.NextMinPrefixes == inForce.NextFloorBeside(f.Floor()):
+	case !f.Announces():
 		return nil
 	}
-	if f.Turned().WholeUnit().Cap != is.Cap {
+	isNew := !inForce.Announces() || f.Turned().Unit() != inForce.Turned().Unit()
+	if isNew && f.Turned().WholeUnit().Cap != is.Cap {
 		if err := DoubtCap(f.Turned()); err != nil {
 			return err
 		}
 	}
-	if err := doubtNextFloor(is, f.Turned().WholeUnit(), f.NextMinPrefixes, s); err != nil {
+	// A floor that has only gone along with the other is held against a file if it rises.
+	goesAlong := !isNew && f.NextMinPrefixes == inForce.NextFloorBeside(f.Basis())
+	if err := doubtNextFloor(f, goesAlong, s); err != nil && (!goesAlong || f.NextMinPrefixes > inForce.NextMinPrefixes) {
 		return fmt.Errorf("next-min-prefixes: as this node sees it, %w", err)
 	}
 	return nil
@@ -64,15 +68,21 @@ func DoubtCap(f *netfile.File) error {
 }
 
 // doubtNextFloor judges the floor of a new unit, as far as the node's count bounds the new one. A newer map changes that little.
-func doubtNextFloor(now, next netfile.Unit, nextFloor int, s Sight) error {
+// One that only goes along with the floor in force is as far off as that, so it need only not halt the network.
+func doubtNextFloor(f *netfile.File, goesAlong bool, s Sight) error {
+	now, next := f.WholeUnit(), f.Turned().WholeUnit()
 	live, otherFamily := s.Live, now.Family != 0 && next.Family != now.Family
 	if now.Family == 0 && next.Family != 0 {
 		live = s.ByFamily[next.Family]
 	}
 	mayRise := otherFamily || now.Mapped() && (!next.Mapped() || next.Cap > now.Cap)
 	mayFall := otherFamily && next.Family != 0 || next.Mapped() && (!now.Mapped() || next.Cap < now.Cap)
-	if v := floor.Judge(nextFloor, live); v.TooLow && !mayFall || (v.Action == floor.Lower || v.Floor > live) && !mayRise {
+	switch v, basis := floor.Judge(f.NextMinPrefixes, live), floor.Judge(f.Basis(), cmp.Or(s.Quiet, s.Live)); {
+	case v.Floor > live && !mayRise, !goesAlong && (v.TooLow && !mayFall || v.Action == floor.Lower && !mayRise):
 		return errors.New(v.Finding())
+	case !goesAlong && (mayRise || mayFall) && (basis.Action == floor.Raise || basis.Action == floor.Lower):
+		// Nothing could then tell that a later floor had taken it too far.
+		return fmt.Errorf("it would move with each correction of min-prefixes, and %s: correct that first, or announce with network set", basis.Finding())
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"log/slog"
+	"reflect"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,4 +49,12 @@ func TestOnlyServiceOrAnOperatorsWordMakesASavedMemoryFresh(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestTheCapIsSavedWithTheSizes(t *testing.T) {
+	m := sampleMemory
+	m.Usual.Cap = 2.3
+	if got, err := decodeMemory(encodeMemory(m), m.Network); err != nil || !reflect.DeepEqual(got, m) {
+		t.Errorf("it has %+v (%v)", got.Usual, err)
+	}
 }

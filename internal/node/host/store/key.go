@@ -67,6 +67,9 @@ func (s *Store) findKey() (mend func() error, _ error) {
 	case firstErr != nil && secondErr != nil:
 		return nil, fmt.Errorf("%w (%s: %w; %s: %w); restore either file, or delete both to start with a new identity",
 			ErrKeyLost, keyFile, firstErr, keyCopyFile, secondErr)
+	case errors.Is(firstErr, fs.ErrPermission) || errors.Is(secondErr, fs.ErrPermission):
+		// It may have been restored, beside the copy of a key that was only made for the time being.
+		return nil, fmt.Errorf("one copy of the key may be intact, but cannot be opened: %w", errors.Join(firstErr, secondErr))
 	case firstErr != nil:
 		s.key = second
 		return func() error { return s.repairKey(keyFile, firstErr) }, nil

@@ -39,6 +39,9 @@ type (
 	}
 )
 
+// capMark is the serial of a last size that has no prefixes, and holds the cap on an AS. Release 0.9.1 skips it, and so still opens the file.
+const capMark = -2
+
 var errOtherNetwork = errors.New("it was saved for another network")
 
 // Memory is what a node knew of its network. It holds no secret.
@@ -78,6 +81,9 @@ func (s *Store) LoadMemory(network string) (Memory, error) {
 // memoryParts returns the file in pieces, so that the hosts need no copy.
 func memoryParts(m Memory) [][]byte {
 	b, u := startFrame(memoryMagic, memoryFormat, mostBeforeHosts), m.Usual
+	if u.Cap != 0 {
+		u.Sizes = append(slices.Clip(u.Sizes), reach.Seen{Word: reach.Word{Serial: capMark, ShrunkAt: int64(math.Float64bits(u.Cap))}})
+	}
 	for _, part := range []any{
 		memoryStart{sha256.Sum256([]byte(m.Network)), m.SavedAt.Unix()},
 		memoryHead{u.Accepted, m.Met, u.Unit, uint8(len(u.Sizes))},
@@ -134,7 +140,11 @@ func (m *Memory) readHead(body io.Reader) error {
 	}
 	m.Met, m.Usual = h.Met, reach.Usual{Accepted: h.Accepted, Unit: h.Unit}
 	m.Usual.Sizes = append(m.Usual.Sizes, make([]reach.Seen, h.Sizes)...)
-	return readFields(body, m.Usual.Sizes)
+	err := readFields(body, m.Usual.Sizes)
+	if last := len(m.Usual.Sizes) - 1; last >= 0 && m.Usual.Sizes[last].Serial == capMark {
+		m.Usual.Cap, m.Usual.Sizes = math.Float64frombits(uint64(m.Usual.Sizes[last].ShrunkAt)), m.Usual.Sizes[:last]
+	}
+	return err
 }
 
 func checkUsual(u reach.Usual) error {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -79,6 +80,30 @@ func TestALinkToAVolumeThatIsLateIsNeverTakenForAbsentNorReplaced(t *testing.T) 
 			if _, err := os.Readlink(filepath.Join(dir, name)); linked>>i&1 == 1 && err != nil {
 				t.Errorf("with the links %04b: %v", linked, err)
 			}
+		}
+	}
+}
+
+// closedDisk has one file that belongs to another user.
+type closedDisk struct {
+	*frailDisk
+	name string
+}
+
+func (d closedDisk) read(path string, limit int64) ([]byte, error) {
+	if path == d.name {
+		return nil, os.ErrPermission
+	}
+	return d.frailDisk.read(path, limit)
+}
+
+func TestAKeyOfAnotherUserIsNeverReplacedByTheOtherCopy(t *testing.T) {
+	for _, name := range []string{keyFile, keyCopyFile} {
+		d := newFrailDisk(files{keyFile: encodeKey([32]byte{1}), keyCopyFile: encodeKey([32]byte{2})}, -1)
+		s := storeOn(d)
+		s.disk = closedDisk{d, name}
+		if err := s.loadKey(); !errors.Is(err, os.ErrPermission) || len(d.seen) != 2 {
+			t.Errorf("with %s closed it says %v, and has %d files", name, err, len(d.seen))
 		}
 	}
 }

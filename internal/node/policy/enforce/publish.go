@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/policy"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
 // The errors of Publish. The root package documents them.
@@ -54,10 +55,9 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 		return err
 	}
 	now := e.wallClock()
-	f, former := f.At(now), e.File.At(now)
-	sight := e.sight(f, former)
-	sight.Final = final
-	if doubts := errors.Join(list, policy.DoubtUnit(f, former, sight), policy.Doubts(f, sight)); doubts != nil {
+	sight := e.sight(f.At(now), e.File.At(now))
+	sight.Now, sight.Final = now, final
+	if doubts := errors.Join(list, policy.Judge(&e.local, e.File, f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}
 	return nil
@@ -134,11 +134,20 @@ func (e *Enforcer) sight(f, inForce *netfile.File) policy.Sight {
 	var live, recent int
 	e.Driver.Do(func(c *core.Core, now core.Instant) {
 		status := c.Status(now)
-		s.Now = c.WallClock()
+		s.Pressed, s.Seeds = status.Pressed, map[string]prefix.Family{}
+		for _, seed := range e.Seeder.Results(status.Seeds) {
+			if !seed.Host.IsZero() {
+				s.Seeds[seed.Text] |= seed.Host.Family()
+			}
+		}
 		s.Refusing, s.CatchingUp = status.Refusal != nil, status.Refusal != nil && errors.Is(status.Refusal, core.ErrCatchingUp)
 		live, recent = status.Live, min(status.Live, c.Estimate())
 		s.OneFamily, s.UnderUsual = c.OneFamily(lostUnder), (status.Refusal != nil || status.Pressed) && float64(recent) < c.Backstop()
 	})
 	s.Live, s.Stale = live, live-recent
+	if own := e.Counting.Rules.Family; own != e.Rules.Family { // it is barred, and takes part in both
+		s.Live, s.Quiet = min(live, s.ByFamily[own]), 0
+		s.ByFamily = policy.ByFamily{own: s.Live}
+	}
 	return s
 }

@@ -67,7 +67,7 @@ func (f *File) Turned() *File {
 		return f
 	}
 	t := *f
-	t.Announcement, t.unturned = Announcement{}, f
+	t.Announcement, t.basis, t.unturned = Announcement{}, 0, f
 	t.MinPrefixes, t.MovedMinPrefixes, t.UnmovedConfirmed, t.UnmovedUnit = f.NextMinPrefixes, 0, "", ""
 	// The new floor is a person's word on the network's size. A lower cap needs that, since it keeps the tag of the unit.
 	t.ShrunkAt, t.UnitSince = f.Serial, f.NextDate
@@ -85,11 +85,30 @@ func (f *File) Turned() *File {
 // leastFloor is core.MinPeers, under which no node serves.
 const leastFloor = 8
 
-// NextFloorBeside returns the announced floor, grown or shrunk as the file's would be if it became another.
-func (f *File) NextFloorBeside(floor int) int { return f.scaledNextFloor(floor) }
+// BasisKey gives an edit the file's Basis. It is no setting, and stands in the kept line, which earlier releases leave out.
+const BasisKey = "basis"
 
-func (f *File) scaledNextFloor(floor int) int {
-	return max(leastFloor, int(math.Round(float64(f.NextMinPrefixes)*float64(floor)/float64(max(f.Floor(), 1)))))
+// Basis returns the floor that was right for the network for which the announced one is. That is the
+// file's own, unless the network had outgrown it: to correct a floor changes nothing in the network.
+func (f *File) Basis() int { return cmp.Or(f.basis, f.Floor()) }
+
+// NextFloorBeside returns the announced floor for a network whose right floor has gone from the file's Basis to another.
+func (f *File) NextFloorBeside(basis int) int { return scaleFloor(f.NextMinPrefixes, f.Basis(), basis) }
+
+func scaleFloor(floor, from, to int) int {
+	return max(leastFloor, int(math.Round(float64(floor)*float64(to)/float64(max(from, 1)))))
+}
+
+// basisAfter returns what the kept line is to state after an edit of f that gives next. A floor is taken to be right, unless it comes with a basis.
+func (f *File) basisAfter(values map[string]any, next *File) int {
+	basis, _ := values[BasisKey].(int)
+	if basis == 0 && values["min-prefixes"] == nil && values["next-min-prefixes"] == nil {
+		basis = f.basis
+	}
+	if !next.Announces() || basis == next.Floor() {
+		return 0
+	}
+	return basis
 }
 
 // implied returns the values of an edit together with those that follow from them.
@@ -104,8 +123,10 @@ func (f *File) implied(values map[string]any) map[string]any {
 	}
 	floor, given := values["min-prefixes"].(int)
 	if _, set := values["next-min-prefixes"]; given && !set && f.Announces() {
-		values["next-min-prefixes"] = f.NextFloorBeside(floor)
+		basis, _ := values[BasisKey].(int)
+		values["next-min-prefixes"] = f.NextFloorBeside(cmp.Or(basis, floor))
 	}
+	delete(values, BasisKey)
 	// Nodes of 0.8 that count in a former unit take min-prefixes, for which this floor could be far too low.
 	if _, set := values["moved-min-prefixes"]; given && !set && f.MovedMinPrefixes != 0 {
 		values["moved-min-prefixes"] = floor

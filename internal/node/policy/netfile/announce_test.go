@@ -93,3 +93,25 @@ func TestAnEditOfAMoveOfRelease08LeavesItsUnmovedNodesTheirFloor(t *testing.T) {
 		t.Errorf("the timer makes\n%s", got.Text)
 	}
 }
+
+func TestToCorrectAnOutgrownFloorLeavesTheAnnouncedOne(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 500))
+	f := made(t, first.Next, map[string]any{"next-date": date, "next-family": "ipv4", "next-min-prefixes": 600, BasisKey: 1000}, alice, bob)
+	seeded := made(t, f.Next, map[string]any{"seeds": []string{"192.0.2.9:1"}}, alice, bob)
+	merged := parsed(t, chainOf(t, first.Text, f.Text, made(t, first.Next, map[string]any{"serial": 4, "votes": true}, alice, bob).Text).InForce().Text)
+	stepped := made(t, f.Step, map[string]any{"min-prefixes": 510, BasisKey: 1000}, trio.timer)
+	for _, from := range []*File{f, seeded, merged, stepped} {
+		for floor, want := range map[int]int{1000: 600, 2000: 1200, 400: 240} {
+			if got := made(t, from.Next, floorOf(floor), alice, bob); got.NextMinPrefixes != want || got.Basis() != floor {
+				t.Errorf("under %d it is %d, after\n%s", floor, got.NextMinPrefixes, from.Text)
+			}
+		}
+	}
+}
+
+func TestTheDateOfALowerCapRaisesShrunkAtAfterAnAcceptedLossToo(t *testing.T) {
+	first := confirmedAtLaunch(t, 1000, "next-date = '2027-03-01T12:00:00Z'\nnext-min-prefixes = 600\nnext-as-cap = 15.0\n")
+	if f := made(t, first.Next, map[string]any{"min-prefixes": 900, "shrunk-at": 2}, alice, bob); f.Turned().ShrunkAt <= f.ShrunkAt {
+		t.Errorf("it does not in\n%s", f.Text)
+	}
+}

@@ -25,33 +25,42 @@ func (f *File) next(values map[string]any, set []topic) ([]byte, error) {
 	}
 	all := map[string]any{"serial": f.Serial + 1, "proposal": nil}
 	maps.Copy(all, values)
-	return f.amend(all, set)
+	return f.amend(f, all, set)
 }
 
 // Change is Next for a change of keys that Rotate has returned. Of the other settings it sets only those in values.
 func (f *File) Change(change, values map[string]any) ([]byte, error) {
 	all := maps.Clone(change)
 	maps.Copy(all, values)
-	return f.amend(all, topicsOf(values))
+	return f.amend(f, all, topicsOf(values))
 }
 
 // ChangeFrom is Change with every setting from another file.
 func (f *File) ChangeFrom(other *File, change, values map[string]any) ([]byte, error) {
 	all := maps.Clone(change)
 	maps.Copy(all, values)
-	body, err := other.edit(all)
-	return f.keeping(body, topicsOf(other.values())), err
+	return f.amend(other, all, topicsOf(other.values()))
 }
 
-func (f *File) amend(values map[string]any, set []topic) ([]byte, error) {
-	body, err := f.edit(values)
+// amend returns the version after f that has the settings of base with some values, and is the origin of the topics in set.
+func (f *File) amend(base *File, values map[string]any, set []topic) ([]byte, error) {
+	body, err := base.edit(values)
 	if err != nil {
 		return nil, err
 	}
-	if next, _ := Parse(body); !next.mapsLike(f) { // Edit has parsed it too
+	next, _ := Parse(body) // as Edit has done
+	if !next.mapsLike(f) {
 		set = append(set, floorTopic, stepTopic)
 	}
-	return f.keeping(body, set), nil
+	// On its date the serial stands for shrunk-at, and that must be news, or a lower cap would leave peers stating their old sizes.
+	if next.ShrunkAt == next.Serial && next.Announces() && next.Turned().ASCap < next.ASCap && next.Turned().ASCap != 0 {
+		if body, err = setKeys(body, map[string]any{"serial": next.Serial + 1}); err != nil {
+			return nil, err
+		}
+	}
+	origin := *f
+	origin.basis = base.basisAfter(values, next)
+	return origin.keeping(body, set), nil
 }
 
 // highestLeap is the highest serial that leaves enough for later files.
@@ -86,6 +95,9 @@ func (f *File) Rotate(to Keys, proposal string) map[string]any {
 	// A trusted file may be older than the last loss, whose sizes would then halt the network again.
 	if f.ShrunkAt != 0 {
 		values["shrunk-at"] = f.ShrunkAt
+	}
+	if f.UnitSince != "" {
+		values["unit-since"] = f.UnitSince
 	}
 	if f.spent() {
 		values["serial"], values["shrunk-at"] = 2, nil // serial 1 marks a new network

@@ -107,6 +107,8 @@ type File struct {
 	amends, merger bool
 	// follows is the Proposal of the last change of keys before this file, if it tells that.
 	follows string
+	// basis is zero unless the kept line states one: see Basis.
+	basis int
 	// unturned is the file that Turned has made this one of, or nil.
 	unturned *File
 	// proof holds the signatures of its rank.

@@ -103,7 +103,7 @@ func (f *File) merge(best [len(topics)]*File, others []*File) *File {
 		}
 		m.take(&from.Settings, topics[t].keys)
 	}
-	if m.ShrunkAt > m.Serial { // the serials have started afresh
+	if m.basis = best[floorTopic].basis; m.ShrunkAt > m.Serial { // the serials have started afresh
 		m.ShrunkAt = 0
 	}
 	m.Proposal, m.follows, m.MinSignatures, m.Targets = "", f.keysCameBy(), f.Needed(), nil

@@ -115,6 +115,9 @@ func (f *File) readOrigins(body []byte) {
 		}
 	}
 	f.follows = PublicKey(kept[followsName])
+	if basis, err := strconv.ParseUint(kept[BasisKey], 10, 31); err == nil && f.Announces() {
+		f.basis = int(basis)
+	}
 	f.readDraft(kept)
 	for t := range topics {
 		o := &f.origins[t]
@@ -136,6 +139,9 @@ func (f *File) keeping(body []byte, set []topic) []byte {
 		if !slices.Contains(set, topic(t)) {
 			line = fmt.Appendf(line, " %s:"+originFormat, topics[t].name, o.rotation, o.serial, o.digest)
 		}
+	}
+	if f.basis != 0 {
+		line = fmt.Appendf(line, " %s:%d", BasisKey, f.basis)
 	}
 	if change := f.keysCameBy(); change != "" {
 		line = fmt.Appendf(line, " %s:%s", followsName, change)

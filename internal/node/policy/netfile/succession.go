@@ -106,8 +106,8 @@ func (c *Chain) DoubtList(f *File) error {
 // what a floor counts, and values does not give it. Only the publishers know whether that change was theirs or a thief's.
 func (f *File) DoubtStandIn(inForce *File, values map[string]any) error {
 	var doubts []error
-	own, theirs := f.values(), inForce.values()
-	for _, key := range []string{"asmap", "asmap-sha256", "as-cap", "family", "private", "ipv4-prefix", "ipv6-prefix", "next-date"} {
+	own, theirs, values := f.values(), inForce.values(), f.implied(values)
+	for _, key := range []string{"asmap", "asmap-sha256", "as-cap", "family", "private", "ipv4-prefix", "ipv6-prefix", "next-date", "next-family", "next-asmap-sha256", "next-as-cap"} {
 		if _, given := values[key]; !given && !sameValue(own[key], theirs[key]) {
 			doubts = append(doubts, fmt.Errorf("it has %s, and the file in force %s: give the right one", spell(key, own[key]), spell(key, theirs[key])))
 		}

@@ -92,9 +92,12 @@ func (f *File) stepsTo(to *File, now time.Time) (steps int, _ error) {
 	}
 	steps = stepsBetween(f.Floor(), to.Floor())
 	if f.Announces() && to.Announces() {
-		// The announced floor goes along, or stays.
-		stays, moved := f.NextMinPrefixes, f.scaledNextFloor(to.Floor())
-		nearest := min(max(to.NextMinPrefixes, min(stays, moved)), max(stays, moved))
+		// The announced floor stays, or goes along: with its basis, or under a timer of 0.9.1 with the floor.
+		ends := []int{f.NextMinPrefixes, scaleFloor(f.NextMinPrefixes, f.Floor(), to.Floor())}
+		if to.basis != 0 || stepsBetween(f.Basis(), to.Floor()) <= steps+1 {
+			ends, steps = append(ends, f.NextFloorBeside(to.Basis())), max(steps, stepsBetween(f.Basis(), to.Basis()))
+		}
+		nearest := min(max(to.NextMinPrefixes, slices.Min(ends)), slices.Max(ends))
 		steps, free = max(steps, stepsBetween(nearest, to.NextMinPrefixes)), append(free, "next-min-prefixes")
 	}
 	// Release 0.8 gave no cap, and the first edit writes down that of the floor which it finds.

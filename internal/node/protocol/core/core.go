@@ -101,6 +101,7 @@ func New(cfg Config, now Instant) *Core {
 		c.learn.TrustDisk()
 	}
 	c.spread = spread.New(c.x, cfg.Files)
+	c.keepFormer(cfg.Saved.Hosts)
 	c.freeze, c.validFrom = freeze.New(c.x, func() { c.voidProofs(cfg.Paused) }), now
 	return c
 }
@@ -139,6 +140,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.notePast()
 	c.shedDead(now)
 	c.noteDoubt(now)
+	c.seekFile(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Hopeful: c.gate.Hopeful(), Close: c.gate.Close(), Sized: c.gate.Size.Stated() > 0, Serving: c.gate.Serving(now), Choked: c.gate.Choked(), Emptied: c.view.Outcomes().Full >= leastHidden})

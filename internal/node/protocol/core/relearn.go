@@ -58,12 +58,8 @@ func (c *Core) shedDead(now Instant) {
 // relearn starts with a memory of only so many of the latest winners, and with the last one as a disk.
 func (c *Core) relearn(now Instant, winners int) {
 	c.past.rejoined = now + longestJoin
-	var seeds []prefix.Host
-	for _, seed := range c.learn.Seeds() {
-		seeds = append(seeds, seed.Host)
-	}
 	known, _ := c.known()
-	c.startLearning(slices.Collect(known), seeds)
+	c.startLearning(slices.Collect(known), c.seedHosts())
 	*c.memory = *memory.New(memory.Capacity, c.x.Random)
 	c.useMap()
 	for nth := range min(winners, c.winners.Len()) {

@@ -14,7 +14,11 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	c.useMap()
 	if rules.Family != before.Family {
 		c.SetFamilies(c.routes)
-		c.relearn(now, keptWinners)
+		c.keepFormer(c.winners.All())
+		// A node that is barred only adds a family. It keeps its count, by which its publisher's cure is judged.
+		if rules.Family != 0 || rules.Unit != before.Unit {
+			c.relearn(now, keptWinners)
+		}
 		c.self.Renew()
 	}
 	if rules.Unit != before.Unit {
@@ -22,13 +26,20 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 		c.gate.Size.SetUnit(rules.Unit)
 	}
 	// A proof's winners are the first view, so none may be from before.
-	if rules.Unit != before.Unit || !c.gate.Open() {
+	if rules.Unit != before.Unit || rules.Family != before.Family && rules.Family != 0 || !c.gate.Open() {
 		c.gate.Restart(now)
 	}
 }
 
+// SetStatedCap is as [reach.Size.SetCap]. The cap of the rules may only follow a floor, which is nobody's word on the sizes.
+func (c *Core) SetStatedCap(limit float64) { c.gate.Size.SetCap(limit) }
+
 // SetBarred sets whether the node refuses since it has no floor in its unit. It still answers its peers, and counts.
-func (c *Core) SetBarred(barred bool) { c.barred = barred }
+// But it keeps and states no size, since that would be in no unit that others have.
+func (c *Core) SetBarred(barred bool) {
+	c.barred = barred
+	c.gate.Size.SetBlind(barred)
+}
 
 func (c *Core) useMap() { c.memory.UseMap(c.x.Rules.AS, c.x.Rules.Cap) }
 

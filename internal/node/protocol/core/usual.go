@@ -37,7 +37,11 @@ func (c *Core) noteListed(families prefix.Family) { c.past.families |= families 
 
 func (c *Core) notePast() {
 	size := &c.gate.Size
-	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(size.Own()))
+	own := size.Own()
+	if c.barred {
+		own = 0
+	}
+	c.x.StateSize(wire.Terms{Unit: c.x.Rules.Unit, ShrunkAt: uint32(size.ShrunkAt())}, int(own))
 	c.past.met = max(c.past.met, math.Round(size.Usual()))
 	if c.serving {
 		c.past.won = 0

@@ -240,8 +240,11 @@ func (x *Exchange) reflected(from prefix.Host, p *wire.Packet) bool {
 // one say for each time that it is asked.
 func (x *Exchange) settle(i int, reply *Reply) {
 	r := x.requests.close(i)
-	if !x.Rules.Counts(r.To) { // the family has changed since it was asked
-		r.Done(nil)
+	if !x.Rules.Counts(r.To) {
+		if r.Kind != wire.Fetch { // the family has changed since it was asked; a file is good from anywhere
+			reply = nil
+		}
+		r.Done(reply)
 		return
 	}
 	reply.Late = r.tries > 1

@@ -55,6 +55,8 @@ type Usual struct {
 	Unsure float64
 	// Unit tells how their prefixes were counted, or is zero if that is not known.
 	Unit uint32
+	// Cap is the last on an AS that the node's settings have stated, or zero.
+	Cap float64
 	// Accepted says that an operator's word still outranks the sizes that peers state.
 	Accepted bool
 }

@@ -55,3 +55,14 @@ func TestAnOlderFileOfTheSameSeriesSettlesNoSize(t *testing.T) {
 		t.Errorf("the size is %.0f", size.Usual())
 	}
 }
+
+func TestOnlyALowerStatedCapVoidsTheSizes(t *testing.T) {
+	for limit, want := range map[float64]float64{0: 100, 2: 100, 3: 100, 1.1: 0} {
+		size := NewSize(Floors{All: 8}, FloorShare, Usual{Sizes: []Seen{{Prefixes: 100}}}, 0)
+		size.SetCap(2)
+		size = NewSize(Floors{All: 8}, FloorShare, size.Lasting(), time.Minute)
+		if size.SetCap(limit); size.Usual() != want {
+			t.Errorf("under a cap of %v the size is %v", limit, size.Usual())
+		}
+	}
+}

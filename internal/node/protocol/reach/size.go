@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -34,6 +35,8 @@ type Size struct {
 	calm time.Duration
 	// counts show what size has held.
 	counts readings
+	// blind says that no count is to be kept.
+	blind bool
 }
 
 // NewSize returns the requirement of a node that saved its sizes some time ago.
@@ -64,6 +67,23 @@ func (s *Size) SetUnit(unit uint32) {
 		s.countAfresh()
 	}
 	s.kept.Unit = unit
+}
+
+// SetCap gives the cap on an AS, or zero if the node's own settings state none. It forgets the sizes that were counted under a higher one.
+func (s *Size) SetCap(limit float64) {
+	if limit != 0 && limit < s.kept.Cap {
+		s.kept.Sizes, s.usual = nil, 0
+		s.countAfresh()
+	}
+	s.kept.Cap = cmp.Or(limit, s.kept.Cap)
+}
+
+// SetBlind sets whether the node's counts are of something else than its sizes are.
+func (s *Size) SetBlind(blind bool) {
+	if blind != s.blind {
+		s.blind = blind
+		s.countAfresh()
+	}
 }
 
 // Reset does as [Usual.Reset].
@@ -142,7 +162,7 @@ func (s *Size) rest(elapsed time.Duration) { s.kept.Accepted = s.kept.Accepted &
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live reading) {
 	length := s.counts.add(elapsed, live, s.floors.word())
-	if length == 0 {
+	if length == 0 || s.blind {
 		return
 	}
 	if low, high := s.counts.held(s.floors.word()); low > 0 {

@@ -93,6 +93,7 @@ type Spreader struct {
 
 	fromDrawn limit.Bucket
 	offers    offers
+	seeking   seeking
 	// refused says that the node has refused a peer's file since it last took one.
 	refused bool
 	// pastAsked is how many peers have been asked for the change to the rotation lacked.
@@ -176,7 +177,7 @@ func (s *Spreader) Drawn(r *exchange.Reply) {
 		s.askPast(peer)
 		s.askCopy(peer)
 	default:
-		s.compare(peer)
+		s.compare(peer, s.Read)
 	}
 }
 
@@ -191,15 +192,15 @@ func (s *Spreader) tally(differs bool) {
 	}
 }
 
-// compare learns a drawn peer's rank, and offers it the node's own.
-func (s *Spreader) compare(peer exchange.Contact) {
+// compare learns a peer's rank, and offers it the node's own.
+func (s *Spreader) compare(peer exchange.Contact, read func(time.Duration, Reading)) {
 	held := s.version
 	s.ask(peer, exchange.Twice, wire.FetchBody{Rank: s.rank, Proof: s.Chain.Proof()}, func(piece *wire.PieceBody) {
 		if piece == nil {
-			s.Read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
+			read(s.x.Now(), Reading{Host: peer.Host, Holding: Silent})
 			return
 		}
-		s.Read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank})
+		read(s.x.Now(), Reading{peer.Host, HoldsFile, piece.Rank})
 		if piece.Rank == s.rank {
 			s.askMerged(peer)
 		} else if s.wants(held, piece.Size) && s.fromDrawn.Take(s.x.Now()) {

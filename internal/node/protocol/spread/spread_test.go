@@ -185,7 +185,7 @@ func TestOneMeetingBringsEveryMissedFile(t *testing.T) {
 	behind, ahead := w.add(t, hostIn(1, 0), 1), w.add(t, hostIn(2, 0), 1)
 	ahead.publishAs(t, 2, 1, change(1))
 	ahead.publishBy(t, 3, 1, "rotation = 1\n", 1)
-	behind.compare(exchange.Contact{Host: ahead.host})
+	behind.compare(exchange.Contact{Host: ahead.host}, behind.Read)
 	w.run(5*time.Second, func() {})
 	if giver := behind.Giver(); behind.rank.Serial != 3 || giver != ahead.host {
 		t.Errorf("it holds %v, from %v", behind.rank, giver)

@@ -48,7 +48,7 @@ func (n *node) drawOften(peer *node) {
 func (w *world) meet(t *testing.T, behind, ahead *node, often bool) {
 	t.Helper()
 	began := behind.rank
-	behind.compare(exchange.Contact{Host: ahead.host})
+	behind.compare(exchange.Contact{Host: ahead.host}, behind.Read)
 	w.run(10*time.Second, func() {
 		if often {
 			behind.drawOften(ahead)

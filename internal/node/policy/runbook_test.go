@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -64,7 +65,7 @@ func (r *realm) must(err error) {
 }
 
 func (r *realm) newKey() (secret, public string) {
-	secret, public, err := netfile.NewKey(rand.NewChaCha8([32]byte{byte(r.random.Uint32()), byte(r.random.Uint32()), byte(len(r.log))}))
+	secret, public, err := netfile.NewKey(rand.NewChaCha8(sha256.Sum256(fmt.Append(nil, r.random.Uint64()))))
 	r.must(err)
 	return secret, public
 }

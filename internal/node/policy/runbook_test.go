@@ -297,7 +297,7 @@ func (r *realm) run() {
 		case 0:
 			r.prefixes *= 1 + r.random.Float64()
 		case 1:
-			r.prefixes = math.Max(200, r.prefixes*(0.4+0.6*r.random.Float64()))
+			r.prefixes = math.Max(100, r.prefixes*(0.3+0.7*r.random.Float64()))
 		case 2, 3:
 			r.update()
 		case 4, 5:

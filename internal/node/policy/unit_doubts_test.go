@@ -3,6 +3,7 @@ package policy
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -106,5 +107,18 @@ func TestJudgeLooksAtWhatAFileWillDo(t *testing.T) {
 		if got := fmt.Sprint(Judge(new(installing(inForce, nil)), inForce, published(t, ipv4+c.file+"min-prefixes = 160\n"), s)); !strings.Contains(got, c.doubt) {
 			t.Errorf("%s: %s", name, got)
 		}
+	}
+}
+
+func TestNoChangeOfKeysBarsThePublishersOwnNode(t *testing.T) {
+	keys := func(seed byte) string {
+		_, public, _ := netfile.NewKey(rand.NewChaCha8([32]byte{seed}))
+		return fmt.Sprintf("publishers = [%q]\nprivate = true\nmin-prefixes = 160\n", public)
+	}
+	inForce := parsed(t, "ipv4-prefix = 32\n"+keys(1))
+	local := installing(inForce, nil)
+	local.Rules.Private, local.Rules.Bits4 = true, 32
+	if got := fmt.Sprint(Judge(&local, inForce, published(t, keys(2)), Sight{Floor: 160, Now: epoch, Live: 200, Unit: local.Unit()})); !strings.Contains(got, "stops this node") {
+		t.Error(got)
 	}
 }

@@ -3,6 +3,8 @@ package netfile
 import (
 	"testing"
 
+	"github.com/tessellate/peersample/internal/knownbug"
+
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
@@ -89,4 +91,11 @@ func TestAnUpgradeBelievesNoRotationThatAThiefMadeUp(t *testing.T) {
 	for _, cure := range []string{signedBy(t, meant(3, 100, 1, alice, bob), alice), trio.change(t, boardOf(1, alice, bob), 3)} {
 		wantSerial(t, NewChain(parsed(t, first), false, [][]byte{[]byte(stolen), []byte(cure)}), 3)
 	}
+}
+
+// Release 0.8 passed a draft on as it would publish it, with no key that signs last.
+func TestNoNodeTakesADraftOfAnEarlierRelease(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	err := chainOf(t, first.Text).Take(made(t, first.Next, floorOf(160), alice, bob).Signed)
+	knownbug.Shows(t, "files-of-old-releases", err == nil, "it says %v", err)
 }

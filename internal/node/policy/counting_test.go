@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/policy/asmap"
 	"github.com/tessellate/peersample/internal/node/policy/netfile"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
@@ -212,4 +213,11 @@ func TestNoAnnouncementCountsBeforeItsDate(t *testing.T) {
 			t.Errorf("%s: it has %+v. %s", name, f.Floors, f.Lacks)
 		}
 	}
+}
+
+func TestACallOffThatComesAfterTheDateStopsNoNode(t *testing.T) {
+	local := installing(parsed(t, "family = 'ipv4'\nmin-prefixes = 400\nnext-date = '2027-02-01T12:00:00Z'\nnext-family = 'ipv6'\nnext-min-prefixes = 300\n"), nil)
+	local.LastTag = local.Next().Tag()
+	f := Decide(&local, published(t, "family = 'ipv4'\nmin-prefixes = 400\n"), epoch)
+	knownbug.Shows(t, "late-call-off", f.Barred, "it says %q", f.Lacks)
 }

@@ -146,7 +146,7 @@ func (e *Enforcer) sight(f, inForce *netfile.File) policy.Sight {
 	})
 	s.Live, s.Stale = live, live-recent
 	if own := e.Counting.Rules.Family; own != e.Rules.Family { // it is barred, and takes part in both
-		s.Live, s.Quiet = min(live, s.ByFamily[own]), 0
+		s.Live, s.Quiet = max(live-s.ByFamily[prefix.IPv4+prefix.IPv6-own], 0), 0
 		s.ByFamily = policy.ByFamily{own: s.Live}
 	}
 	return s

@@ -1,6 +1,10 @@
 package core
 
-import "github.com/tessellate/peersample/internal/node/protocol/prefix"
+import (
+	"cmp"
+
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+)
 
 // Rules returns those in force.
 func (c *Core) Rules() prefix.Rules { return c.x.Rules }
@@ -12,11 +16,12 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	before := c.x.Rules
 	c.x.Rules = rules
 	c.useMap()
+	// A node that is barred only adds a family, and may find nobody there. It then keeps its count, by which a cure is judged.
+	afresh := rules.Unit != before.Unit || rules.Family != before.Family && c.past.families&^cmp.Or(rules.Family, bothFamilies) != 0
 	if rules.Family != before.Family {
 		c.SetFamilies(c.routes)
 		c.keepFormer(c.winners.All())
-		// A node that is barred only adds a family. It keeps its count, by which its publisher's cure is judged.
-		if rules.Family != 0 || rules.Unit != before.Unit {
+		if afresh {
 			c.relearn(now, keptWinners)
 		}
 		c.self.Renew()
@@ -26,7 +31,7 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 		c.gate.Size.SetUnit(rules.Unit)
 	}
 	// A proof's winners are the first view, so none may be from before.
-	if rules.Unit != before.Unit || rules.Family != before.Family && rules.Family != 0 || !c.gate.Open() {
+	if afresh || !c.gate.Open() {
 		c.gate.Restart(now)
 	}
 }

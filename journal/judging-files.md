@@ -45,6 +45,8 @@ It has no packets, so late and stranded nodes are tested in the core's model.
 
 - A node that installs a merger's text can go back for some seconds, between fetching the newest file and those beside it.
 - An older local file can cost a node its newest files, until its peers give them again.
+- A draft of `network set` must be made again if the timer runs before it is published. A repeated `network set min-prefixes` finds the floor equal, and so accepts a loss.
+- A refused `rotate` still records its pledge, and leaves its `proposal.key`.
 - The warning that a publication was overruled is lost in a restart.
 - A node of 0.8.2 that was off during a slow decline takes none of the steps that it missed, and an upgrade can lower an outgrown network's cap. Both were only read.
 - Three old disks once opened a prefix short. The audit then compared a node's last status with its next, and now counts the disk itself. It has not recurred, and reading found no way to lose one.

@@ -50,3 +50,19 @@ func TestNodesRefuseAThiefOfTheTimersKeyAndANewcomerStillFollowsTheTimer(t *test
 		}
 	})
 }
+
+// The timer's node has a clock that is a week ahead, so only it takes seven steps at once.
+func TestPublishersSignNothingThatOnlyAWrongClockHasLetTheTimerSay(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice, timer := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2)
+		nodes := m.Following(alice.Sign(t, fmt.Appendf(firstOf(alice), "timers = [%q]\nconfirmed = %q\n", timer.Public, netfile.DateOf(time.Now()))), 11)
+		own := nodes[1]
+		own.WallOffset.Store(int64(7 * 24 * time.Hour))
+		harness.WantNoError(t, own.Publish(next(t, own, timer, map[string]any{"min-prefixes": 15}, true), harness.Forced))
+		own.WallOffset.Store(0)
+		harness.Await(t, 3*time.Minute, "it knows that peers refuse that", func() bool { return own.Status().Warnings.FileApart })
+		harness.WantText(t, own.Publish(next(t, own, alice, nil, false), peersample.PublishOptions{}), "most peers refuse")
+		set(t, nodes[0], alice, "min-prefixes", 9)
+		harness.AwaitAll(t, nodes, "all have the publishers' floor", func(s peersample.Status) bool { return s.Floor == 9 })
+	})
+}

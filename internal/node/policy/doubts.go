@@ -36,6 +36,8 @@ type Sight struct {
 	Refusing, CatchingUp, Pressed bool
 	// Seeds has the families of each seed's name, as far as the node has looked that up.
 	Seeds map[string]prefix.Family
+	// Alone says that the file is made from a timer's, which most peers have lastingly lacked.
+	Alone bool
 	// Final says that the file is a complete change of keys that has been overtaken. Nobody can make it again with a later date.
 	Final bool
 	// Unit is what the node counts.

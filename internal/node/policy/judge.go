@@ -19,7 +19,7 @@ func Judge(local *Local, inForce, f *netfile.File, s Sight) error {
 	if unit == nil {
 		unit = bar
 	}
-	return errors.Join(unit, doubtSeeds(f, inForce, s), doubtUnheard(f, inForce, s), Doubts(f, s))
+	return errors.Join(unit, doubtSeeds(f, inForce, s), doubtUnheard(f, inForce, s), doubtBase(f, s), Doubts(f, s))
 }
 
 // doubtBar asks the nodes' own decision whether the file stops one that has done all that it was asked to:
@@ -64,4 +64,16 @@ func doubtUnheard(f, inForce *netfile.File, s Sight) error {
 		return nil
 	}
 	return errors.New("a change of the announcement publishes the floor again, and this node reaches too few prefixes to know that its floor is the latest: use a node that serves, or give min-prefixes too")
+}
+
+// doubtBase finds a file that would put the publishers' signatures on a timer's which other nodes rightly refuse, as after a wrong clock here.
+func doubtBase(f *netfile.File, s Sight) error {
+	const cure = "run `peersample network set min-prefixes=N` at another node, which replaces that file here too"
+	switch {
+	case f.UnitSince.Time().After(s.Now.Add(clocksDiffer)):
+		return fmt.Errorf("it is made from a file that has made the change of %s before that date: %s", f.UnitSince, cure)
+	case s.Alone:
+		return errors.New("it is made from a timer's file that most peers refuse: " + cure)
+	}
+	return nil
 }

@@ -93,14 +93,15 @@ func TestJudgeLooksAtWhatAFileWillDo(t *testing.T) {
 		refusing      bool
 		doubt         string
 	}{
-		"a family without a seed":       {file: toIPv6 + "seeds = ['192.0.2.1:1', 'four.example.org:1']\n", doubt: "none of its seeds has an ipv6"},
-		"both, without one":             {file: toBoth, doubt: "none of its seeds"},
-		"with one":                      {file: toIPv6 + seed, doubt: "<nil>"},
-		"with a name that may have one": {file: toIPv6 + "seeds = ['new.example.org:1']\n", doubt: "<nil>"},
-		"that seed dropped":             {inForce: toIPv6 + seed, file: toIPv6, doubt: "none of its seeds"},
-		"another change on that date":   {inForce: toIPv6 + seed, file: toBoth + seed, doubt: "another change than volunteers have installed"},
-		"a new date":                    {inForce: toIPv6 + seed, file: strings.Replace(toIPv6, "2028", "2029", 1) + seed, doubt: "<nil>"},
-		"at a node that is cut off":     {inForce: toIPv6 + seed, file: strings.Replace(toIPv6, "2028", "2029", 1) + seed, refusing: true, doubt: "publishes the floor again"},
+		"a family without a seed":              {file: toIPv6 + "seeds = ['192.0.2.1:1', 'four.example.org:1']\n", doubt: "none of its seeds has an ipv6"},
+		"both, without one":                    {file: toBoth, doubt: "none of its seeds"},
+		"with one":                             {file: toIPv6 + seed, doubt: "<nil>"},
+		"with a name that may have one":        {file: toIPv6 + "seeds = ['new.example.org:1']\n", doubt: "<nil>"},
+		"that seed dropped":                    {inForce: toIPv6 + seed, file: toIPv6, doubt: "none of its seeds"},
+		"another change on that date":          {inForce: toIPv6 + seed, file: toBoth + seed, doubt: "another change than volunteers have installed"},
+		"a change that a wrong clock has made": {inForce: "unit-since = '2028-01-01T00:00:00Z'\n", file: "unit-since = '2028-01-01T00:00:00Z'\n" + seed, doubt: "before that date"},
+		"a new date":                           {inForce: toIPv6 + seed, file: strings.Replace(toIPv6, "2028", "2029", 1) + seed, doubt: "<nil>"},
+		"at a node that is cut off":            {inForce: toIPv6 + seed, file: strings.Replace(toIPv6, "2028", "2029", 1) + seed, refusing: true, doubt: "publishes the floor again"},
 	} {
 		inForce := parsed(t, ipv4+c.inForce+"min-prefixes = 160\n")
 		s := Sight{Floor: 160, Now: epoch, Live: 200, Unit: inForce.WholeUnit(), Refusing: c.refusing, Seeds: map[string]prefix.Family{"four.example.org:1": prefix.IPv4}}

@@ -6,6 +6,7 @@ Fixed. Found by a tester of the operator's tools.
 
 - `--remove carol.pub --add carol.key` succeeded in a folder that still had that key, which so stayed a publisher's.
 - The manual's cure for a stolen timer's key had `--from` the launch's file, with `--force`. That brought back the launch's map, and none of 20 nodes served.
+- Asked for `next-date` and given it, that command dropped the announced map in silence.
 
 ## Cause
 
@@ -17,7 +18,7 @@ A key that is being removed can't be added, nor a timer's that the `--from` file
 
 ## Test
 
-`TestRotateBringsBackNeitherAKeyThatItReplacesNorAFormerUnit`.
+`TestRotateBringsBackNeitherAKeyThatItReplacesNorAFormerUnit` and `TestAFileThatStandsInIsAskedForAllOfAnAnnouncement`.
 
 ## Cost
 

@@ -43,9 +43,10 @@ func (e *Enforcer) Publish(ctx context.Context, signed []byte, force, dryRun boo
 func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	var inForce, final bool
+	var inForce, final, alone bool
 	var list error
-	e.Driver.Do(func(*core.Core, core.Instant) {
+	e.Driver.Do(func(c *core.Core, _ core.Instant) {
+		alone = c.FileApart() && e.Chain.Newest().ByTimer() && f.Proposal == "" // a change of keys is the cure of a thief's
 		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
 		final = f.Proposal != "" && !f.IsDraft() && f.Serial <= e.Chain.Newest().Serial
 		list, f = e.Chain.DoubtList(f), e.Chain.Outcome(f)
@@ -56,7 +57,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	}
 	now := e.wallClock()
 	sight := e.sight(f.At(now), e.File.At(now))
-	sight.Now, sight.Final = now, final
+	sight.Now, sight.Final, sight.Alone = now, final, alone
 	if doubts := errors.Join(list, policy.Judge(&e.local, e.File, f, sight)); doubts != nil {
 		return fmt.Errorf("%w: %w", ErrDoubtful, doubts)
 	}

@@ -115,3 +115,14 @@ func TestTheDateOfALowerCapRaisesShrunkAtAfterAnAcceptedLossToo(t *testing.T) {
 		t.Errorf("it does not in\n%s", f.Text)
 	}
 }
+
+func TestAFileThatStandsInIsAskedForAllOfAnAnnouncement(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 1000))
+	inForce := announcing(t, first)
+	for _, key := range []string{"next-family", "next-asmap-sha256", "next-as-cap"} {
+		wantError(t, first.DoubtStandIn(inForce, map[string]any{"next-date": date, "next-min-prefixes": 600}), key)
+	}
+	if err := first.DoubtStandIn(inForce, map[string]any{"next-date": nil}); err != nil {
+		t.Errorf("to call it off: %v", err)
+	}
+}

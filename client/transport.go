@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"syscall"
@@ -47,14 +48,24 @@ func (c *Client) connect() {
 
 // newAPI returns the generated client, for the methods that have no pipe.
 func (c *Client) newAPI() api.SamplerServiceClient {
-	transport := &http.Transport{
+	c.transport = &http.Transport{
 		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
 		DisableCompression: true,
 		MaxConnsPerHost:    maxConnections,
 		IdleConnTimeout:    time.Minute,
 	}
-	return api.NewSamplerServiceClient(repeatable{transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
+	return api.NewSamplerServiceClient(repeatable{c.transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// closeIdle follows a silence. Each kept connection would take as long to show that it is dead.
+func (c *Client) closeIdle() {
+	c.transport.CloseIdleConnections()
+	for _, p := range c.allPipes {
+		for end := p.take(); end != nil; end = p.take() {
+			end.hangUp()
+		}
+	}
 }
 
 // socket is a connection that ends with the client, unless it is detached. So a call needs no context for that.
@@ -97,7 +108,7 @@ func (c *Client) persist(ctx context.Context, try func() (tooLate bool, _ error)
 		tooLate, err := try()
 		// Connect takes a hang-up during its write for a cancellation.
 		code := connect.CodeOf(err)
-		if tooLate || c.ended(ctx) != nil || connect.IsWireError(err) || code != connect.CodeUnavailable && code != connect.CodeCanceled {
+		if tooLate || c.ended(ctx) != nil || errors.Is(err, errSilent) || connect.IsWireError(err) || code != connect.CodeUnavailable && code != connect.CodeCanceled {
 			return err
 		}
 		// If the daemon has gone, the first error says that the call may have been served.
@@ -106,6 +117,18 @@ func (c *Client) persist(ctx context.Context, try func() (tooLate bool, _ error)
 		}
 	}
 	return first
+}
+
+// disguisesHangUp reports whether Connect has given a hang-up another code. It takes one
+// during its write for a cancellation, and a reply that is cut short for a fault of the daemon's or of the request.
+func disguisesHangUp(err error) bool {
+	switch code := connect.CodeOf(err); {
+	case code == connect.CodeUnavailable || connect.IsWireError(err):
+		return false
+	case code == connect.CodeCanceled:
+		return !errors.Is(err, context.Canceled)
+	}
+	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, syscall.ECONNRESET)
 }
 
 // failedDial returns why no connection could be made, if that is what err says.

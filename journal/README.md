@@ -27,6 +27,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [confirmed-floor.md](confirmed-floor.md) | A dated confirmation of the floor, and sizes with dates. It supersedes `shrunk-at` |
 | [signed-file.md](signed-file.md) | A network's file that reaches every node by itself |
 | [timers-key.md](timers-key.md) | A timer's key can do only the timer's job |
+| [judging-files.md](judging-files.md) | A file is judged by what it will do, now and on its date |
 | [one-decision.md](one-decision.md) | One function decides what is in force. It supersedes the ties and the limit on serials in signed-file.md |
 | [key-succession.md](key-succession.md) | Numbered lists of keys, drafts that can be abandoned, and offers with proof |
 | [one-learning-rule.md](one-learning-rule.md) | Learning by one rule |

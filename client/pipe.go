@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"sync"
@@ -37,7 +38,9 @@ type pipes struct {
 }
 
 func (c *Client) newPipes(procedure string, calls int) *pipes {
-	return &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
+	p := &pipes{client: c, procedure: procedure, calls: make(chan struct{}, calls)}
+	c.allPipes = append(c.allPipes, p)
+	return p
 }
 
 // pipeEnd is the client's end of a pipe.
@@ -47,6 +50,8 @@ type pipeEnd struct {
 	buffer []byte
 	// trip is how long the upgrade took.
 	trip time.Duration
+	// watch is set for a paced stream.
+	watch *pacedWatch
 }
 
 // piped returns a method that goes through a pipe.
@@ -92,21 +97,36 @@ func (p *pipes) exchange(ctx context.Context, request any, receive func(*pipeEnd
 		if answered {
 			return err
 		}
-		if !doubtful {
+		if countLost(request); !doubtful {
 			return broken(ctx, err)
 		}
 	}
 	return broken(ctx, peersample.ErrClosed)
 }
 
-// openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
-func (p *pipes) openPaced(ctx context.Context) (*pipeEnd, error) {
-	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
-	if err == nil {
-		end.detach()
-		context.AfterFunc(ctx, end.interrupt)
+// countLost comes before a request is sent again. The daemon may have dealt a round whose reply was lost.
+func countLost(request any) {
+	switch r := request.(type) {
+	case *pb.SampleRequest:
+		r.Missed = min(r.Missed, math.MaxInt32-1) + 1
+	case *pb.PollRequest:
+		r.Missed = min(r.Missed, math.MaxInt32-1) + 1
 	}
-	return end, err
+}
+
+// openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
+// The first event may take so long after the request, and each later one an interval more after it is asked for.
+func (p *pipes) openPaced(ctx context.Context, takes, interval time.Duration) (*pipeEnd, error) {
+	ctx, w := p.client.watch(ctx, takes)
+	context.AfterFunc(ctx, w.end)
+	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
+	if err != nil {
+		return nil, w.blame(err)
+	}
+	end.watch = &pacedWatch{watch: w, owed: 1, next: takes, later: takes + interval}
+	end.detach()
+	context.AfterFunc(ctx, end.interrupt)
+	return end, nil
 }
 
 // measure returns the round trip to the daemon, or zero. A stream's own pipe can't tell: replies wait there for the reader.
@@ -153,7 +173,16 @@ func (p *pipes) open(ctx context.Context, headers string) (*pipeEnd, error) {
 	if err != nil {
 		return nil, broken(ctx, err)
 	}
+	if isAway(response.StatusCode) {
+		return nil, broken(ctx, fmt.Errorf("a proxy says %s", response.Status))
+	}
 	return nil, connect.NewError(connect.CodeUnimplemented, fmt.Errorf("it has no pipe for %s, or a proxy does not pass one on: %s", p.procedure, response.Status))
+}
+
+// isAway reports whether a status is one by which a proxy says that it can't reach the daemon for now.
+func isAway(status int) bool {
+	return status == http.StatusRequestTimeout || status == http.StatusTooManyRequests ||
+		status >= http.StatusInternalServerError && status != http.StatusNotImplemented
 }
 
 func (p *pipes) take() (end *pipeEnd) {
@@ -204,7 +233,21 @@ func (e *pipeEnd) ask(events, dropped int) {
 	for range events - 1 {
 		frames = pipe.AppendAsk(frames, pipe.Ask{WantsMore: true})
 	}
+	e.watch.asked(events)
 	_, _ = e.Write(frames) // the next read finds any failure
+}
+
+// receiveEvent is receive for a paced stream. It returns why that has ended.
+func (e *pipeEnd) receiveEvent(ctx context.Context, event any) (err error) {
+	e.watch.read(func() bool {
+		err = e.receive(event)
+		polls, _ := event.(*pb.StreamPollsResponse)
+		return polls.GetArrived() == nil // single votes come unasked
+	})
+	if err != nil {
+		return e.watch.blame(broken(ctx, err))
+	}
+	return nil
 }
 
 // receive returns a wire error if the daemon has failed the call.

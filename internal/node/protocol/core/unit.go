@@ -1,6 +1,10 @@
 package core
 
-import "github.com/tessellate/peersample/internal/node/protocol/prefix"
+import (
+	"cmp"
+
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+)
 
 // Rules returns those in force.
 func (c *Core) Rules() prefix.Rules { return c.x.Rules }
@@ -12,9 +16,14 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 	before := c.x.Rules
 	c.x.Rules = rules
 	c.useMap()
+	// A node that is barred only adds a family, and may find nobody there. It then keeps its count, by which a cure is judged.
+	afresh := rules.Unit != before.Unit || rules.Family != before.Family && c.past.families&^cmp.Or(rules.Family, bothFamilies) != 0
 	if rules.Family != before.Family {
 		c.SetFamilies(c.routes)
-		c.relearn(now, keptWinners)
+		c.keepFormer(c.winners.All())
+		if afresh {
+			c.relearn(now, keptWinners)
+		}
 		c.self.Renew()
 	}
 	if rules.Unit != before.Unit {
@@ -22,13 +31,20 @@ func (c *Core) SetRules(now Instant, rules prefix.Rules) {
 		c.gate.Size.SetUnit(rules.Unit)
 	}
 	// A proof's winners are the first view, so none may be from before.
-	if rules.Unit != before.Unit || !c.gate.Open() {
+	if afresh || !c.gate.Open() {
 		c.gate.Restart(now)
 	}
 }
 
+// SetStatedCap is as [reach.Size.SetCap]. The cap of the rules may only follow a floor, which is nobody's word on the sizes.
+func (c *Core) SetStatedCap(limit float64) { c.gate.Size.SetCap(limit) }
+
 // SetBarred sets whether the node refuses since it has no floor in its unit. It still answers its peers, and counts.
-func (c *Core) SetBarred(barred bool) { c.barred = barred }
+// But it keeps and states no size, since that would be in no unit that others have.
+func (c *Core) SetBarred(barred bool) {
+	c.barred = barred
+	c.gate.Size.SetBlind(barred)
+}
 
 func (c *Core) useMap() { c.memory.UseMap(c.x.Rules.AS, c.x.Rules.Cap) }
 

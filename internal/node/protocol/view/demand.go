@@ -21,6 +21,7 @@ type demand struct {
 	// users have asked within MaxAge or still own a seat, and unstated stands for all callers that state none.
 	users    []*user
 	unstated Client
+	budget
 	// peaks are the most seats that were wanted since peakBegan, and in the peakTime before.
 	peaks     [2]int
 	peakBegan time.Duration
@@ -33,10 +34,6 @@ type demand struct {
 
 // DrawsPerSecond returns how many seats a node that serves draws each second. Nothing else decides that.
 func (v *View) DrawsPerSecond() int {
-	if v.need.pressed && v.demanded() > v.need.draws {
-		// At any other rate, a usual caller would get some seats of a lap more often than others.
-		return usualAsked
-	}
 	return min(max(v.demanded(), v.need.draws), MostDraws)
 }
 
@@ -71,6 +68,7 @@ func (d *demand) renewWants(now time.Duration, c cut) (largest, forMisses int) {
 		// Only a user tells its kin that a seat of its own has ended, so it stays until all have.
 		if now-u.asked > MaxAge && u.owned == 0 {
 			u.client.user, k.users = nil, slices.DeleteFunc(k.users, func(other *user) bool { return other == u })
+			d.recount(k)
 		}
 		return u.client.user == nil
 	})
@@ -91,6 +89,9 @@ func (v *View) weighDemand() {
 	if empty := standingSlots - v.standingSeats(); empty > usualRound && now > v.firstDrawn+notice && v.gate.Open() && !filled {
 		wants += int(v.cut.stretch(max(int64(empty)-int64(standingSlots*v.cut.length/tenure), 0)))
 	}
+	if v.need.pressed {
+		wants = max(wants, int(drawsPerDoubtful*v.need.doubtful.at(now))*tenureSeconds)
+	}
 	if now-v.peakBegan >= peakTime {
 		v.peaks, v.missPeaks, v.peakBegan = [2]int{0, v.peaks[0]}, [2]int{0, v.missPeaks[0]}, now
 	}
@@ -98,6 +99,7 @@ func (v *View) weighDemand() {
 	if v.missPeaks[0] = max(v.missPeaks[0], missing); missing == 0 {
 		v.missPeaks = [2]int{}
 	}
+	v.dropFirsts(now)
 	v.weighNeed()
 }
 

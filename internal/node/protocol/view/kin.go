@@ -19,11 +19,16 @@ type Kin struct {
 	// new name for each round has no other way of keeping them apart. Known is set after that, and first has it until the second.
 	known bool
 	first firstRound
+	// unstatedUpTo is the newest seat of the last time that it counted as unstated for lack of room, or zero.
+	unstatedUpTo uint32
+	// bytes is the size of its users' records. If it has lost those, it gets none before evictedUntil.
+	bytes        int
+	evictedUntil time.Duration
 }
 
 type firstRound struct {
 	client  *Client
-	seats   []turn
+	seats   []seat
 	samples int
 }
 
@@ -40,15 +45,15 @@ func (v *View) adoptFirst(now time.Duration, k *Kin) {
 	if k.first = (firstRound{}); first.client == nil {
 		return
 	}
-	if len(v.users) >= mostUsers {
-		first.client.unstatedUpTo = v.lastNumber
+	if !v.hasRoom(now, k) {
+		k.unstatedUpTo = v.lastNumber
 		return
 	}
 	u := v.enter(now, first.client)
 	v.beginRound(u, first.samples)
-	for _, t := range first.seats {
-		if v.lasts(t.seat()) {
-			u.spend(v.firstTurn(t.slot))
+	for _, s := range first.seats {
+		if v.lasts(s) {
+			u.spend(v.firstTurn(s.slot))
 		}
 	}
 	u.endRound(first.samples, u.owned)
@@ -89,6 +94,15 @@ func (v *View) sharedWith(u *user) []uint16 {
 		return nil
 	}
 	return slices.DeleteFunc(v.pileUp(u.kin.met, u.met, nil), func(i uint16) bool { return int32(v.numbers[i]-u.since) <= 0 })
+}
+
+// surelyNew leaves out of a pile the seats that a caller may have had under another name, before the one numbered since.
+// Only a pressed node's callers have no margin for those.
+func (v *View) surelyNew(pile []uint16, since uint32) []uint16 {
+	if !v.need.pressed {
+		return pile
+	}
+	return slices.DeleteFunc(pile, func(i uint16) bool { return v.dealt.has(i) && int32(v.numbers[i]-since) <= 0 })
 }
 
 // Retire says that a client will ask no more. It still wants the seats that it has picked, since the next will take as many.

@@ -27,3 +27,8 @@ None.
 The argument does not show that 30% is the least. Letting a prefix compete only from the slot's next seed on would stop fast trading, but under honest churn it hands the slots to attackers who merely stay, which costs them nothing.
 
 A second reader could not refute it. Fast trading shows, as holders that rank too well, so a node could then draw new seeds early. But attackers would choose when: they would trade while they hold few slots and stop when they hold many. Leaving a silent holder's slot empty does not help either, since the share among the rest rises as much.
+
+Two more rules were worked out by the test's formula, and not built:
+
+- **Shorter seeds.** Trading every 10 minutes gives 16.5% with seeds of 16 minutes, and 13.4% with 8. Connections then last an eighth as long, and a faster trader still passes 15%.
+- **Let new prefixes compete only as fast as honest ones come.** A tenth that is traded every 10 minutes brings 1% of the network a minute. The brief's churn brings 3%, so such a limit would not bind.

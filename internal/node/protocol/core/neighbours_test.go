@@ -315,7 +315,8 @@ func TestACloudThatShowsItsPrefixesInTurnHasAtMostFourNeighbours(t *testing.T) {
 	if most == 0 || most > 4 {
 		t.Errorf("the cloud had up to %d of %d slots", most, slots)
 	}
-	t.Logf("it had %.1f%% of the slots", 100*float64(sum)/(turns*slots))
+	share := 100 * float64(sum) / (turns * slots)
+	knownbug.Shows(t, "cloud-rotates-neighbours", share > 2, "it had %.1f%% of the slots, for a cap of 2%%", share)
 }
 
 // Attackers stay in reach throughout, so they would take a tenth of each slot that came free, and lose none.

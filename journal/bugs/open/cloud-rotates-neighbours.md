@@ -1,12 +1,10 @@
 # A cloud that shows its prefixes in turn passes its cap among neighbours
 
-Fixed by stating the bound that holds: with a map, an AS has at most one of 8 slots, two of 24, three of 48 and four of 64. The manual had promised the cap of its AS, which holds only for samples. The rule has not changed.
+Open. It was once called fixed, but only the promise had changed. What holds is that with a map an AS has at most one of 8 slots, two of 24, three of 48 and four of 64. The manual had promised the cap of its AS, which holds only for samples. The rule has not changed.
 
 `TestACloudThatShowsItsPrefixesInTurnHasAtMostFourNeighbours` asserts all four limits, after each of 64 changes of the cloud's prefixes.
 
 The quota of an AS counts the prefixes that it shows at one time, but a slot's seed ranks all that it shows in 64 minutes.
-
-The rest tells of the time before.
 
 Beside 1,000 honest prefixes, a cloud with a cap of 2% showed 20 fresh prefixes every 70 s. Over 75 minutes it held 3.1 to 7.7% of 16 slots, on five seeds.
 

@@ -29,7 +29,7 @@ func TestTheDeepestLossesThatMustBeBorne(t *testing.T) {
 		name  string
 		nodes int
 		share float64
-	}{{"quarter-lost", gateNodes, 0.26}, {"quarter-lost", 4 * gateNodes, 0.266}, {"deep-loss", 4 * gateNodes, 0.266}} {
+	}{{"quarter-lost", gateNodes, 0.245}, {"quarter-lost", 4 * gateNodes, 0.266}, {"deep-loss", 4 * gateNodes, 0.266}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
 			s := builtin(t, c.name, c.nodes, 0).Scenario

@@ -159,6 +159,9 @@ func (g *Gate) onProbation() bool { return g.wary && g.advanced < g.began+probat
 // Lacks reports whether the node is likely to be missing prefixes that it needs.
 func (g *Gate) Lacks() bool { return !g.Open() && g.Meter.Live() < g.neededToStart() }
 
+// Scant reports whether the node serves from a memory that is under its floor. One prefix that it drops in error could then stop it.
+func (g *Gate) Scant() bool { return g.Pressed() && g.Meter.population < g.Needed() }
+
 // CutOff reports whether the draws have shown too few prefixes, in a node that is past
 // joining. Only a proof ends that.
 func (g *Gate) CutOff() bool { return g.cutOff }

@@ -365,7 +365,7 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 		// The same goes for a challenge that soundings or extra draws, or the repeats that they cause, may have crowded out.
 		// And if extra draws could drop proven hosts, a few bad seconds would empty a small memory.
 		silent := r == nil
-		keepProven := silent && (extra || v.gate.Lacks() || sent < v.calledOff+notice || v.crowded())
+		keepProven := silent && (extra || v.gate.Lacks() || v.gate.Scant() || sent < v.calledOff+notice || v.crowded())
 		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
 		if wasBest && silent {
 			v.hooks.Lost(host)

@@ -12,7 +12,7 @@ import (
 // to a proof. All nodes are in doubt together, so one budget of packets pays for every sounding.
 
 const (
-	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds those of savedSeconds.
+	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds savedSeconds of the first.
 	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 45
 	// A node that refuses earns refusingEarns of them, and pays for its draws too. One that serves earns only servingEarns a second.
 	refusingEarns, servingEarns = 0.45, 4
@@ -56,7 +56,7 @@ func (g *Gate) mostPackets() float64 {
 	return mostPackets
 }
 
-func (g *Gate) budget() float64 { return savedSeconds * g.mostPackets() }
+func (g *Gate) budget() float64 { return savedSeconds * mostPackets }
 
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
 func (g *Gate) Spend(sounded, drawn int) {

@@ -31,6 +31,10 @@ Only the last was built.
 | Judge the file, and not the outcome | A file may claim that its settings are older than the node's. Those then go unchecked, and still win over a first file, which has no say beside another. |
 | **Judge the outcome, against the file in force** | Chosen. Kept files are not judged again, so every disk opens as it did. |
 
+## Beside 0.9.1
+
+One run of 14 daemons of 0.9.1, whose publishers had raised the floor, and whose timer had run since. A newcomer of this release served under the launch's file, and took no other in 25 s. Once one peer was upgraded, it had the timer's file in 3 s. A thief's floor of 500 then reached all 13 old nodes, and neither new one. `rotate --from` at a new one had all 15 serving after 11 s.
+
 ## Cost
 
 - A node whose clock is over 36 hours behind takes none of the timer's files. It warns that most peers have another.

@@ -2,6 +2,7 @@ package view
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -12,6 +13,8 @@ const (
 	usualRound = 20
 	// Beyond mostUsers that have asked within MaxAge, a caller counts as unstated.
 	mostUsers = 1024
+	// mostTimes keeps a count from wrapping.
+	mostTimes = math.MaxUint8 - 1
 )
 
 // Client stands for one stated user of one view. The zero value is ready for use.
@@ -26,6 +29,7 @@ type Client struct {
 	alone Kin
 	// distinct counts the peers of its latest round.
 	distinct int
+	reuse    reuse
 }
 
 // user is the record of a Client, or of all unstated callers together.
@@ -59,6 +63,8 @@ type user struct {
 type turn struct {
 	number, due uint32
 	slot        uint16
+	// times counts the user's rounds that have picked it.
+	times uint8
 	// A borrowed seat may be, or become, that of another user of its caller.
 	borrowed bool
 	past     past
@@ -66,7 +72,7 @@ type turn struct {
 
 // past has the numbers of the user's last rounds that picked a seat, the latest first, or else zeros.
 // A fast user of a thin new view meets a seat about that often before more draws arrive.
-type past [9]uint8
+type past [8]uint8
 
 func (p past) then(round uint8) past {
 	copy(p[1:], p[:])
@@ -147,6 +153,17 @@ func (v *View) beginRound(u *user, count int) {
 	}
 }
 
+// leastDealtOver returns the fewest times that any of the user's rested seats has been picked, of those over a number, or else mostTimes.
+func (u *user) leastDealtOver(times uint8) uint8 {
+	least := uint8(mostTimes)
+	for _, t := range u.rested {
+		if t.times > times {
+			least = min(least, t.times)
+		}
+	}
+	return least
+}
+
 // restAgain puts back the seats that have woken by rounds which no longer count.
 func (u *user) restAgain() {
 	var early []turn
@@ -163,7 +180,7 @@ func (u *user) restAgain() {
 // spend has a seat of the present round rest. It must be in neither of the user's lists.
 func (u *user) spend(t turn) {
 	u.meet(t)
-	t.due, t.past = u.due, t.past.then(u.round)
+	t.due, t.past, t.times = u.due, t.past.then(u.round), min(t.times, mostTimes)+1
 	u.resting = append(u.resting, t)
 }
 

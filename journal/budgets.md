@@ -4,24 +4,40 @@ Each limit of the API had been tested alone. A tester of the limits multiplied t
 
 ## Callers' records
 
-A record has 20 bytes for each seat that its caller has met. A usual caller's takes 18.5 KB in the largest view, and one for rounds of 1,000 over 200.
+A record has 20 bytes for each seat that its caller has met. A usual caller's takes 14.3 KB, or 18.9 in the largest view, and one for rounds of 1,000 over 200.
 
 | Option | Verdict |
 |---|---|
 | Admit a record only while there is room | Not enough: those that are in go on growing. It would also let large callers keep usual ones out |
 | Take the record of whoever is dealt over the budget | It would mostly hit usual callers, who ask most often |
-| **Take those of the caller that has the most** | Built. 20 MiB hold all 1,024 usual callers |
+| **Take those of the caller that has the most** | Built. 15 MiB hold all 1,024 usual callers, or 830 in the largest view |
 
 A caller that loses its record counts as unstated for 26.5 s, so that records don't churn at each round. Two steps keep `TooSoon` true. Its seats become known to the unstated, and its next record recalls theirs. The test fails without either.
 
-A first round is kept until the second, as 8 bytes a seat, in a queue of 2 MiB that empties as the seats end. One bit for each slot would be smaller, but would stay for good, and lose the order in which the seats were picked. A caller whose first round is pushed out recalls the seats of the unstated.
+A first round is kept until the second, as 8 bytes a seat, in a queue of 1 MiB that empties as the seats end. One bit for each slot would be smaller, but would stay for good, and lose the order in which the seats were picked. A caller whose first round is pushed out recalls the seats of the unstated.
 
 ## Results
 
-Reaching all the limits at once showed two more holders of memory:
+Reaching all the limits at once showed three more holders of memory:
 
 - A slow stream kept its last result, of up to 1.3 MB, in three places: for reuse, behind the head of a slice, and inside `iter.Pull2`. The tester had seen 122 MiB with 60 such streams.
 - A result gave up its poll's places before it waited up to 10 s for one as a reply, so nothing bounded those that waited. It now keeps them, and waits only until it is stale.
+- The loop's outbox grew by `append`, and its earlier packets kept each old array alive. Queries of 9 MB took 33 in a daemon, and 106 in a test. It now grows by chunks.
+
+[finds/all-limits-at-once.py](finds/all-limits-at-once.py) has nine processes load a real daemon among 12,000 prefixes for a minute, with queries and replies of 1,024 bytes. They pass the limits on connections, streams, polls, takes, large replies, names and scrapers. It measures the resident memory, program and all, and sets no cap. It has no gRPC and no AS map.
+
+| Code | Peak, MiB |
+|---|---|
+| Records of 20 MiB, and first rounds of 2 | 100, on busy cores |
+| And no result kept by a slow stream | 116 and 102, on busy cores |
+| And results that keep their places | 136, and 116 with a profiler |
+| And the outbox in chunks | 103, with a profiler |
+| **And 15 MiB and 1** | PEAKS |
+| And a soft limit of 72 MiB for 64 | 86. Not kept |
+
+The first three rows differ mostly by how much load got through. For that reason 0.9.1 shows only 102 here, on busy cores: its callers of many names were too slow to fill their records. The last step gains more than its 6 MiB. With a live heap near the soft limit the collector took half of the thread, the runtime then throttled it, and the heap overshot.
+
+Counting large records three times over was considered, so as to keep 20 MiB for usual callers. It would have passed this script, and not callers of rounds of 50.
 
 ## Descriptors
 

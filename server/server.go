@@ -25,7 +25,7 @@
 // so do all of a user's processes outside the server's PID namespace.
 //
 // Of over 2,560 callers' names, the server keeps the 512 that call most often, and takes the others for new ones.
-// The node has 20 MiB for what it knows of callers' rounds. Beyond that, those of the largest rounds count as unnamed for a while.
+// The node has 15 MiB for what it knows of callers' rounds. Beyond that, those of the largest rounds count as unnamed for a while.
 //
 // # Health
 //

@@ -20,4 +20,4 @@ internal/node/protocol/view/budget_test.go.
 
 ## Cost
 
-Beyond about eighty callers of the largest rounds, some count as unnamed for 26.5 s at a time. Their rounds are as fair, and more of them say `tooSoon`. So do those of callers without a name.
+Beyond about sixty callers of the largest rounds, or 830 usual ones beside a hungry one, some count as unnamed for 26.5 s at a time. Their rounds are as fair, and more of them say `tooSoon`. So do those of callers without a name.

@@ -11,10 +11,10 @@ import (
 // independence: it counts as unstated, which costs draws, and is told of each seat that comes too soon.
 
 const (
-	// recordBytes has room for mostUsers usual users, or for about eighty that take the largest rounds.
-	recordBytes = 20 << 20
+	// recordBytes has room for mostUsers usual users while no caller has the node draw much more, or for about sixty that take the largest rounds.
+	recordBytes = 15 << 20
 	// firstBytes is for first rounds, until their callers ask again.
-	firstBytes = 2 << 20
+	firstBytes = 1 << 20
 	// firstOverhead stands for the caller that a first round keeps alive.
 	firstOverhead = 1 << 10
 )

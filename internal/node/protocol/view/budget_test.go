@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// busy is a view of the largest size, whose seats turn over.
+// busy is a view whose seats turn over.
 type busy struct {
 	*View
 	now    time.Duration
@@ -16,15 +16,15 @@ type busy struct {
 	next   int
 }
 
-func newBusy(seed uint64) *busy {
+func newBusy(seed uint64, seats int) *busy {
 	b := &busy{View: filled(3000), random: rand.New(rand.NewPCG(seed, 87)), slotOf: map[*Peer]int{}}
-	for len(b.slots) < mostSeats {
+	for len(b.slots) < seats {
 		b.addSlot(new(slot))
 	}
 	for i, s := range b.slots {
 		b.slotOf[&s.holder] = i
 	}
-	b.pass(0, mostSeats)
+	b.pass(0, seats)
 	return b
 }
 
@@ -48,7 +48,7 @@ func liveMiB() float64 {
 }
 
 func TestCallersMemoryIsBoundedAndComesBack(t *testing.T) {
-	b, clients, buf := newBusy(1), make([]Client, 2500), make([]*Peer, 0, 1000)
+	b, clients, buf := newBusy(1, mostSeats), make([]Client, 2500), make([]*Peer, 0, 1000)
 	base := liveMiB()
 	check := func(when string, most float64) {
 		if kept := liveMiB() - base; kept > most {
@@ -58,14 +58,14 @@ func TestCallersMemoryIsBoundedAndComesBack(t *testing.T) {
 	for i := range clients {
 		b.Deal(b.now, &clients[i], 1000, 8, buf)
 	}
-	check("after a round each", 4)
+	check("after a round each", 2.5)
 	for range 6 {
 		b.pass(time.Second, MostDraws)
 		for i := range clients[:500] {
 			b.Deal(b.now, &clients[i], 1000, 8, buf)
 		}
 	}
-	check("after many rounds", 25)
+	check("after many rounds", 19)
 	b.pass(MaxAge+time.Second, 0)
 	check("once all have gone", 0.5)
 	runtime.KeepAlive(b)
@@ -75,7 +75,7 @@ func TestCallersMemoryIsBoundedAndComesBack(t *testing.T) {
 // Hogs take the largest rounds now and then, and so lose their records and regain them. Usual callers come and stay.
 func TestTheBudgetCostsOnlyTheLargestCallersAndHidesNoRepeat(t *testing.T) {
 	for seed := range uint64(2) {
-		b, buf := newBusy(seed), make([]*Peer, 0, 1000)
+		b, buf := newBusy(seed, mostSeats), make([]*Peer, 0, 1000)
 		hogs, usual := make([]shown, 200), make([]shown, 30)
 		evicted, regained := map[*shown]bool{}, 0
 		deal := func(caller *shown, count int) {
@@ -120,9 +120,9 @@ func TestTheBudgetCostsOnlyTheLargestCallersAndHidesNoRepeat(t *testing.T) {
 }
 
 func TestTheBudgetHasRoomForAllUsualCallers(t *testing.T) {
-	b, clients, buf := newBusy(1), make([]Client, 50), make([]*Peer, 0, usualRound)
+	b, clients, buf := newBusy(1, standingSlots), make([]Client, 50), make([]*Peer, 0, usualRound)
 	for range 600 {
-		b.pass(time.Second/4, MostDraws/4)
+		b.pass(time.Second/4, standingDraws/4)
 		for i := range clients {
 			b.Deal(b.now, &clients[i], usualRound, 8, buf)
 		}

@@ -1,6 +1,7 @@
 package reach
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,6 +39,8 @@ type Size struct {
 	calm time.Duration
 	// counts show what size has held.
 	counts readings
+	// blind says that no count is to be kept.
+	blind bool
 	// surest is the least standard error that those of the usual size have had, as a part of it.
 	surest float64
 }
@@ -70,6 +73,23 @@ func (s *Size) SetUnit(unit uint32) {
 		s.countAfresh()
 	}
 	s.kept.Unit = unit
+}
+
+// SetCap gives the cap on an AS, or zero if the node's own settings state none. It forgets the sizes that were counted under a higher one.
+func (s *Size) SetCap(limit float64) {
+	if limit != 0 && limit < s.kept.Cap {
+		s.kept.Sizes, s.usual = nil, 0
+		s.countAfresh()
+	}
+	s.kept.Cap = cmp.Or(limit, s.kept.Cap)
+}
+
+// SetBlind sets whether the node's counts are of something else than its sizes are.
+func (s *Size) SetBlind(blind bool) {
+	if blind != s.blind {
+		s.blind = blind
+		s.countAfresh()
+	}
 }
 
 // Reset does as [Usual.Reset].
@@ -168,7 +188,7 @@ func (s *Size) rest(elapsed time.Duration) { s.kept.Accepted = s.kept.Accepted &
 // see notes that the node has served for a time, among so many live prefixes.
 func (s *Size) see(elapsed time.Duration, live reading) {
 	length := s.counts.add(elapsed, live, s.floors.word())
-	if length == 0 {
+	if length == 0 || s.blind {
 		return
 	}
 	if mean, off := s.counts.held(s.floors.word()); mean > 2*sureErrors*off {

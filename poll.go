@@ -94,7 +94,7 @@ type PollRequest struct {
 	Request
 	// Query is the question: up to MaxPollBytes, which only applications read.
 	Query []byte
-	// Timeout is how long to wait for replies. The default is DefaultPollTimeout.
+	// Timeout is how long to wait for replies. A node that is late in sending its queries waits as much longer. The default is DefaultPollTimeout.
 	Timeout time.Duration
 	// Quorum, unless zero, ends the poll as soon as so many votes have equal replies, or no longer can. It must be over
 	// half of Count, so ending early never changes whether it is met. A peer that the round repeats counts in each of its places.

@@ -163,6 +163,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [other-stacks.md](other-stacks.md) | A helper that follows neighbours, a gate for callers, and go-ethereum under attack |
 | [geth-own-connections.md](geth-own-connections.md) | Why the go-ethereum adapter dials by itself |
 | [typescript-client.md](typescript-client.md) | A TypeScript client, and what the API still leaves to a client |
+| [silence.md](silence.md) | When a client gives up on its daemon, and one table of faults for both clients |
+| [budgets.md](budgets.md) | One budget each for callers' memory, descriptors and strangers' CPU |
 
 ## The lab and the checks
 

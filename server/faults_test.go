@@ -23,6 +23,13 @@ import (
 // the cure, lost for good, forgotten until the client next writes, or given a status of HTTP. The TypeScript client's test has the same table.
 type fault struct{ Name, Open, New string }
 
+func readFaults(t *testing.T) (faults []fault) {
+	table, err := os.ReadFile("../typescript/test/faults.json")
+	check(t, err)
+	check(t, json.Unmarshal(table, &faults))
+	return faults
+}
+
 // faultyLink leads to a daemon. Its fault begins in place of one of the daemon's writes.
 type faultyLink struct {
 	t             *testing.T
@@ -38,6 +45,12 @@ type faultyLink struct {
 	on         bool
 	// fates has each connection's, or nothing while it works.
 	fates map[net.Conn]string
+}
+
+func newFaultyLink(t *testing.T, fault fault, daemon string, writes int) *faultyLink {
+	l := &faultyLink{t: t, fault: fault, front: socketPath(t), daemon: daemon, cured: make(chan struct{}), writesLeft: writes, fates: map[net.Conn]string{}}
+	l.listen()
+	return l
 }
 
 func (l *faultyLink) listen() {
@@ -181,17 +194,13 @@ func withQuietNode(s *service) { s.node = quietNode{s.node.(*fakeNode)} }
 
 func TestEveryCallEndsInEveryFaultAndWorksAfterIt(t *testing.T) {
 	const limit, callers = 15 * time.Second, 6
-	var faults []fault
-	table, err := os.ReadFile("../typescript/test/faults.json")
-	check(t, err)
-	check(t, json.Unmarshal(table, &faults))
+	faults := readFaults(t)
 	for name, call := range everyCall {
 		for _, fault := range faults {
 			// The fault begins before the first call, after one, or in place of one of the daemon's writes.
 			for _, moment := range []int{-2, -1, 0, 1, 2, 9} {
 				bubble.Run(t, fmt.Sprint(name, "/", fault.Name, "/", moment), func(t *testing.T) {
-					l := &faultyLink{t: t, fault: fault, front: socketPath(t), daemon: newRig(t, withQuietNode).path, cured: make(chan struct{}), writesLeft: moment, fates: map[net.Conn]string{}}
-					l.listen()
+					l := newFaultyLink(t, fault, newRig(t, withQuietNode).path, moment)
 					c := newClient(t, "unix:"+l.front)
 					together := func(work func()) {
 						var all sync.WaitGroup

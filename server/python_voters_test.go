@@ -58,14 +58,18 @@ func TestPythonVotersOutlastTheirDaemonsRestart(t *testing.T) {
 	}
 }
 
-func TestABriefReplyEndsThePythonAnswerer(t *testing.T) {
+func TestABriefReplyEndsThePythonAnswererThoughItWasCutOff(t *testing.T) {
 	t.Parallel()
 	path := socketPath(t)
 	exited := startPython(t, "answer.py", path)
-	_, node := awaitAnswering(t, path, exited)
+	r, node := awaitAnswering(t, path, exited)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	// Once a take waits, the program has heard of its term.
+	await(t, "it takes queries", func() bool { takes, _ := r.rooms.takes.usage(); return takes > 0 })
+	r.stop()
 	check(t, node.SetReply(ctx, nil, time.Nanosecond))
+	newRigAt(t, path, func(s *service) { s.node, s.termsFrom = node, r.termsFrom })
 	select {
 	case out := <-exited:
 		if !strings.Contains(out, "reply_stands") {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"connectrpc.com/connect"
-
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/api/apiconv"
@@ -42,7 +40,7 @@ func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*p
 	var own term.Term
 	if m.GetTerm() != 0 {
 		if own = term.Term(m.GetTerm() - s.termsFrom); own > mostTerms {
-			return nil, connect.NewError(connect.CodeUnavailable, errors.New("the daemon has restarted: clear the reply again, to take queries"))
+			own = term.First // it is of an earlier run, so any reply of this one is later
 		}
 	}
 	if m.GetAnswersOnly() || !s.rooms.takes.enter(&c.occupant) {

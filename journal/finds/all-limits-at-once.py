@@ -60,6 +60,7 @@ LOADS = {
     "unread-rounds": (20, "StreamRounds", {"round": {"count": 1000}}, False, False),
     "large-polls": (16, "Poll", LARGE, True, True),
     "polls": (256, "Poll", LARGE | {"count": 20}, True, True),
+    "votes": (8, "StreamVotes", {"poll": LARGE}, False, False),
     "takes": (48, "TakeQueries", {}, True, True),
     "large-rounds": (60, "Sample", {"count": 1000}, True, True),
 }
@@ -73,7 +74,7 @@ for load, (count, method, request, reads, again) in LOADS.items():
             time.sleep(20 / count)
         time.sleep(SECONDS - 20)
         print(load, dict(outcomes), flush=True)
-        os._exit(0)
+        os._exit(0 if outcomes["served"] or not reads else 1)
     elif wanted(load):
         children.append(child)
 others = []
@@ -83,13 +84,15 @@ if wanted("names"):
 if wanted("scrapers"):
     others.append(subprocess.Popen([world.folder / "scrapers", "http://127.0.0.1:9946/", "32", str(SECONDS)]))
 began = time.time()
-for child in children:
-    os.waitpid(child, 0)
+if wanted("queries"):
+    world.ask("all", [0], 400)
+unserved = sum(os.waitpid(child, 0)[1] != 0 for child in children)
 for other in others:
     other.wait()
 peak, served = world.memory(0), usual.served(began)
 world.note(f"the peak was {peak:.0f} MiB, and a usual caller had {served:.0%} of its rounds")
+world.ask("all", [0], 0)
 time.sleep(150)
 world.check()
 after = world.memory(0, "VmRSS")
-finish(peak > BOUND or after > base + 15, f"{base:.0f} MiB before, {peak:.0f} at the peak, and {after:.0f} after 150 s")
+finish(peak > BOUND or after > base + 15 or unserved > 0 or served < 0.95, f"{unserved} loads were never served; {base:.0f} MiB before, {peak:.0f} at the peak, and {after:.0f} after 150 s")

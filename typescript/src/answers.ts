@@ -11,6 +11,9 @@ const MAX_REPLY_BYTES = 1024;
 /** How long the daemon waits for queries. */
 const TAKE_MS = 2000;
 
+/** The daemon is now one that knows no terms. */
+export class RolledBack extends Unreachable {}
+
 /** Answers each query until the call fails, as it does once the term has ended. A daemon before 0.9.2 gives no term. */
 export async function answerQueries(daemon: Daemon, call: Call, term: string | undefined, answerer: Answerer): Promise<never> {
   let warned = false;
@@ -31,7 +34,7 @@ export async function answerQueries(daemon: Daemon, call: Call, term: string | u
       .catch((cause) => {
         // Nothing but the term can be invalid, and only to a daemon that has been rolled back since it gave that.
         const rolledBack = term && !call.cancelled && cause instanceof ApiError && cause.code === "invalid_argument";
-        throw rolledBack ? new Unreachable("the daemon has restarted", { cause }) : cause;
+        throw rolledBack ? new RolledBack("the daemon has restarted", { cause }) : cause;
       });
     const coming: Promise<api.AnswerJson>[] = [];
     for (const query of queries) {

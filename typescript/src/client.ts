@@ -1,5 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
-import { answerQueries } from "./answers.js";
+import { answerQueries, RolledBack } from "./answers.js";
 import { type Call, Turns } from "./call.js";
 import { Daemon, Revision } from "./daemon.js";
 import { ApiError, Refusal, Unreachable } from "./errors.js";
@@ -33,6 +33,8 @@ export class Client {
   readonly #settings = new Revision();
   /** The daemon answers a sample at once, so more connections would gain nothing. */
   readonly #samples = new Turns();
+  /** The terms of the calls of `answer` that have lost the daemon. A new clear would undo a reply that has replaced them. */
+  #interrupted: string[] = [];
   #openPolls = 0;
   /** The rounds that no caller has had, until the next call of their method reports them. */
   readonly #lost = { Sample: 0, Poll: 0 };
@@ -110,21 +112,29 @@ export class Client {
       reply: messages.encodeBytes(reply),
       expiresIn: messages.encodeDuration(expiresInMs),
     };
-    await this.#daemon.change("SetReply", this.#reply, change, signal);
+    await this.#changeReply(change, signal);
   }
 
   /** Ends the reply of `setReply`, if one stands. */
   async clearReply({ signal }: types.Cancellable = {}): Promise<void> {
-    await this.#clear(signal);
+    await this.#changeReply({ clear: true }, signal);
   }
 
   /**
    * Ends any reply that stands, and answers each query until it is cancelled or something fails.
+   * After `Unreachable` the next call carries on from this one, and so undoes no reply that another has set meanwhile.
    * A later `setReply` ends it with an `ApiError`. A reply of over 1,024 bytes declines its query, with a warning.
    */
   async answer(answerer: types.Answerer, { signal }: types.Cancellable = {}): Promise<never> {
-    const { term } = await this.#clear(signal);
-    return this.#daemon.run(signal, (call) => answerQueries(this.#daemon, call, term, answerer));
+    signal?.throwIfAborted();
+    const term = this.#interrupted.shift() ?? (await this.#changeReply({ clear: true }, signal)).term;
+    try {
+      return await this.#daemon.run(signal, (call) => answerQueries(this.#daemon, call, term, answerer));
+    } catch (error) {
+      if (term && error instanceof Unreachable && !(error instanceof RolledBack) && !signal?.aborted)
+        this.#interrupted.push(term);
+      throw error;
+    }
   }
 
   /** Keeps the node out of most rounds while you sync. After any expiry the setting becomes the opposite. */
@@ -154,8 +164,10 @@ export class Client {
     this.#daemon.close();
   }
 
-  #clear(signal?: AbortSignal): Promise<api.SetReplyResponseJson> {
-    return this.#daemon.change("SetReply", this.#reply, { clear: true } satisfies api.SetReplyRequestJson, signal);
+  async #changeReply(change: api.SetReplyRequestJson, signal?: AbortSignal): Promise<api.SetReplyResponseJson> {
+    const reply = await this.#daemon.change<api.SetReplyResponseJson>("SetReply", this.#reply, change, signal);
+    this.#interrupted = []; // the application needs no telling of its own change
+    return reply;
   }
 
   /** Makes a call that draws a round, which takes up to so long, and keeps count of those that are lost. */

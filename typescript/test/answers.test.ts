@@ -58,3 +58,19 @@ test("a daemon that no longer knows terms has restarted", async (t) => {
   await (await fake.pipes.take()).serve({ code: "invalid_argument", message: 'unknown field "term"' }, true);
   await assert.rejects(answering, { name: "Unreachable" });
 });
+
+test("an answerer that has lost the daemon goes on with its term, and clears nothing until it has been told of its end", async (t) => {
+  const fake = await Fake.start(t);
+  let answering = fake.client.answer(() => "");
+  await (await fake.pipes.take()).serve({ revision: "1", term: "7" });
+  const takes = await fake.pipes.take();
+  await takes.serve({ code: "unavailable", message: "the daemon is stopping" }, true);
+  await assert.rejects(answering, { name: "Unreachable" });
+  answering = fake.client.answer(() => "");
+  assert.equal((await takes.serve({ code: "failed_precondition", message: "reply_stands" }, true)).term, "7");
+  await assert.rejects(answering, { code: "failed_precondition" });
+  answering = fake.client.answer(() => "");
+  assert.equal((await (await fake.pipes.take()).request()).clear, true);
+  fake.client.close();
+  await assert.rejects(answering, { name: "AbortError" });
+});

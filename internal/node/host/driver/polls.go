@@ -40,7 +40,7 @@ type alarm struct {
 // openPolls returns the polls, which it makes at the first call. The caller holds mu.
 func (d *Driver) openPolls(now core.Instant) *polls {
 	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal(), term: 1}
+		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal(), term: term.First}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
 		d.polls.SetUplink(now, d.uplink)
 	}

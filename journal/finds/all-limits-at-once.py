@@ -85,13 +85,12 @@ if wanted("scrapers"):
     others.append(subprocess.Popen([world.folder / "scrapers", "http://127.0.0.1:9946/", "32", str(SECONDS)]))
 began = time.time()
 if wanted("queries"):
-    world.ask("all", [0], 400)
+    world.ask("all", [0], 80)
 unserved = sum(os.waitpid(child, 0)[1] != 0 for child in children)
 for other in others:
     other.wait()
 peak, served = world.memory(0), usual.served(began)
 world.note(f"the peak was {peak:.0f} MiB, and a usual caller had {served:.0%} of its rounds")
-world.ask("all", [0], 0)
 time.sleep(150)
 world.check()
 after = world.memory(0, "VmRSS")

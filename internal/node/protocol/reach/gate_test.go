@@ -221,7 +221,7 @@ func TestNodeStopsOverItsLineOnlyJustAfterAShortSpell(t *testing.T) {
 			r.until(true, 2*time.Second+time.Duration(usualStock.Draws)*time.Second/60+step)
 		}
 		r.while(true, c.served)
-		if r.live = 760; c.stops {
+		if r.live = 755; c.stops {
 			r.until(false, probation/2)
 			r.until(true, time.Minute)
 		}

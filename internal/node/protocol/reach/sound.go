@@ -26,7 +26,7 @@ const (
 	// Among the dead a node that serves makes up to mostSpeedup times as many, for the same part of its budget.
 	mostSpeedup = 4
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
-	// changeOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
+	// changeOdds as savedSeconds of its packets are spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
 	// Hope begins with a rise that it gives once in riseOdds, which is a quarter of an hour at a node that refuses.
 	riseOdds = 1e4
@@ -125,7 +125,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(changeOdds/leastOdds)*math.Pow(g.spent/g.budget(), 2)
+	least := math.Log(leastOdds) + math.Log(changeOdds/leastOdds)*math.Pow(min(g.spent/(savedSeconds*g.mostPackets()), 1), 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
 	if top.most = top.borne; before.tries > 0 {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.

@@ -148,9 +148,10 @@ func (m *Meter) findShortfall(k mark, behind account, mayLack float64) (found fi
 		return finding{}, false
 	}
 	found = finding{first: behind.since, live: math.Floor(k.count)}
-	all := m.latest(m.patience, history)
+	// Open tries can only gain answers. If they have already made up for a run, it was a moment's fault, which the account bounds.
+	all, open := m.latest(m.patience, history), m.latest(usualAnswer, m.patience-usualAnswer)
 	for first, run := range m.runs(m.patience) {
-		if run.live() < k.count && run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && k.ruledOut(run, all.plus(run, -1)) >= 1 {
+		if run.live() < k.count && run.plus(open, 1).live() < k.count && run.lacks(k.count) >= fewestLacked && run.surprise(k.count) >= shortfallSurprise && k.ruledOut(run, all.plus(run, -1)) >= 1 {
 			return finding{first: first, live: run.live()}, true
 		}
 		if first >= behind.since {

@@ -170,3 +170,14 @@ func TestWaryNodeSeldomStopsAgainWithoutCause(t *testing.T) {
 		t.Errorf("%d of %d stop again", stops, runs)
 	}
 }
+
+// One step's hasty draws were all unanswered, in a network that had only just started.
+func TestOneSilentStepThatLaterTriesHaveMadeUpForIsNoShortfall(t *testing.T) {
+	r := newRig(t, 1, 8, 12, 12)
+	r.until(true, time.Minute)
+	r.Hamper()
+	for range 35 {
+		r.Meter.Try(r.now, r.population)
+	}
+	r.while(true, 30*time.Second)
+}

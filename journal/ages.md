@@ -57,7 +57,7 @@ The other costs:
 
 ## What stays
 
-- **A long freeze,** until peers have told the node. The property allows 2 s and two round trips. Where a third of the dates are wrong it took longer in one of about 700 faults.
+- **A long freeze,** until peers have told the node. The property allows 2 s and two round trips. Where a fifth of the peers state no clock, they and the attackers are now and then half of the witnesses, and it takes a second check. With that, or with a third of the dates wrong, 4 of about 4,000 faults took longer, so the property allows those twice the time.
 - **Among peers of 0.8.2,** a freeze of over 2.25 s that no step of the date shows.
 - **Votes.** One is stale after 1.7 s, so a margin would expire them all.
 - **A delay that moves from one direction to the other** just as the machine freezes hides up to one more round trip. The margin takes the longer of the old and the new round trip, and not their sum, which would widen it on every link.
@@ -65,3 +65,5 @@ The other costs:
 ## Tests
 
 `TestNoPeerIsOlderThanIsStated` holds each sample and neighbour to the true time since its challenge. It varies freezes, steps, slews, round trips of up to 3 s, wrong dates, peers without clocks, and the time needed.
+
+`TestNothingStalePassesOnAnyLinkAtAnyInterval` does the same through the library, the Go client and four plain protocols, over samples, streams, polls and neighbours. It adds pauses, standby and intervals of up to 30 s. It allows 4 s and two round trips after a long freeze, since a client holds rounds for 2 s. It has no TypeScript client, which can't run in virtual time, and no peers without clocks. A client's clock is frozen or slewed only together with its daemon's.

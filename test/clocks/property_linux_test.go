@@ -78,7 +78,7 @@ func (counts tally) wantPace(t *testing.T, faults func()) {
 	faults()
 	due := int64(time.Since(began) / peersample.DefaultInterval)
 	for name, count := range counts {
-		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 && !strings.HasSuffix(name, neighbours) {
+		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 && !strings.HasSuffix(name, unpaced) {
 			t.Errorf("%s has lost a twentieth or more", name)
 		}
 	}

@@ -30,9 +30,9 @@ const (
 
 const (
 	ahead = 500 * time.Millisecond
-	// neighbours ends the names of the readers that have no pace.
-	neighbours = "'s Neighbours"
-	service    = "http://localhost/peersample.v1.SamplerService/"
+	// unpaced ends the names of the readers whose pace is not judged.
+	unpaced = " (at any pace)"
+	service = "http://localhost/peersample.v1.SamplerService/"
 )
 
 // event is a round or a result. A refusal has no peers.
@@ -76,12 +76,14 @@ func (w *world) allReaders(ctx context.Context) map[string]reader {
 		sources["the Go client"], sources["a far Go client"] = w.client(&w.near), w.client(&w.far)
 		protocols = map[string]*date{"a pipe": &w.near, "a paced pipe": &w.far, "Connect": &w.near, "gRPC": &w.far}
 	}
+	due := peersample.StreamRequest{Request: w.request, Interval: w.interval, Ahead: peersample.MaxAhead}
+	readers["the library's WhenDue"+unpaced] = converted(peersample.WhenDue(ctx, library.Client, due, nil), ofRound, &w.near)
 	for name, s := range sources {
 		date := map[bool]*date{false: &w.near, true: &w.far}[name == "a far Go client"]
 		schedule := peersample.PollSchedule{PollRequest: peersample.PollRequest{Request: w.request}, Interval: w.interval}
 		readers[name+"'s Stream"] = converted(s.Stream(ctx, peersample.StreamRequest{Request: w.request, Interval: w.interval, Ahead: ahead}), ofRound, date)
 		readers[name+"'s Polls"] = converted(s.Polls(ctx, schedule), ofPoll, date)
-		readers[name+neighbours] = converted(s.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}), ofNeighbours, date)
+		readers[name+"'s Neighbours"+unpaced] = converted(s.Neighbours(ctx, peersample.NeighboursRequest{Count: 4}), ofNeighbours, date)
 		readers[name+"'s Sample"] = func(yield func(event, error) bool) {
 			for tick := time.Tick(w.interval); ctx.Err() == nil; <-tick {
 				if round, _ := s.SampleRound(w.request); !yield(event{peers: round.Peers, date: date}, nil) {

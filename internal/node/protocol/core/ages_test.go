@@ -60,13 +60,8 @@ func (a *ages) judge(p *Peer, needed time.Duration) {
 	}
 }
 
-// freeze allows stale peers only if the freeze is longer than the margin, and no step of the date shows it.
-func (a *ages) freeze(span time.Duration, dateIsSet, statesClocks bool) {
-	// The model's own round trips take up to three steps.
-	blind := 2*time.Second + 2*(a.lag+3*Step)
-	if !statesClocks {
-		blind = MaxAge
-	}
+// freeze allows stale peers for so long, but only if the freeze is longer than the margin, and no step of the date shows it.
+func (a *ages) freeze(span time.Duration, dateIsSet bool, blind time.Duration) {
 	if a.lost += span; dateIsSet {
 		a.victim.DateStepped(a.now, min(span, time.Minute))
 	} else if span > freeze.Unseen {
@@ -86,6 +81,9 @@ func TestNoPeerIsOlderThanIsStated(t *testing.T) {
 			a.lag = []time.Duration{0, 500 * time.Millisecond, upTo(2500 * time.Millisecond)}[seed%3].Truncate(Step)
 			a.outward = upTo(a.lag + 1)
 			a.request.Needed = []time.Duration{0, time.Second + upTo(2*time.Second)}[random.IntN(2)]
+			// The model's own round trips take up to three steps. Where many peers state no clock or a wrong one, a second check may be needed.
+			blind := 2*time.Second + 2*(a.lag+3*Step)
+			blind = []time.Duration{blind, 2 * blind, 2 * blind, MaxAge}[kind]
 			a.run(2 * Validity)
 			for range 5 {
 				span, fault := upTo([]time.Duration{freeze.Unseen, 6 * time.Second, 12 * time.Second, time.Minute}[random.IntN(4)]), random.IntN(4)
@@ -93,13 +91,13 @@ func TestNoPeerIsOlderThanIsStated(t *testing.T) {
 				switch {
 				case fault == 0:
 					a.victim.DateStepped(a.now, span)
-					a.freeze(upTo(freeze.Unseen), false, kind < 3)
+					a.freeze(upTo(freeze.Unseen), false, blind)
 				case fault == 1 && kind < 3:
 					a.slew = upTo(Step / 12)
 					a.run(2 * Validity)
 					a.slew = 0
 				default:
-					a.freeze(span, fault == 2, kind < 3)
+					a.freeze(span, fault == 2, blind)
 				}
 				a.run(Validity + upTo(10*time.Second))
 				a.passUntil(true, time.Minute)
@@ -198,7 +196,7 @@ func TestAStepOfTheDateEndsOldSparesToo(t *testing.T) {
 	t.Parallel()
 	a := newAmongSpares(t, noClocks)
 	for range 4 {
-		a.freeze(7*time.Second, true, false)
+		a.freeze(7*time.Second, true, 0)
 		a.run(Validity + 5*time.Second)
 	}
 }

@@ -45,6 +45,9 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
 		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns, date: dateOf(source)}
+		began := time.Now()
+		gains := clock.Gains(func() time.Duration { return time.Since(began) }, h.date)
+		h.passed = func() time.Duration { return time.Since(began) + gains() }
 		reading = missed.With(reading, &h.dropped)
 		leave := func() {
 			h.end(cmp.Or(ctx.Err(), ErrClosed))
@@ -84,6 +87,9 @@ func (c *Client) date() time.Time { return c.node.date() }
 type heldRound struct {
 	Event
 	due time.Time
+	// It came on the date came, when passed was as in held.
+	came   time.Time
+	passed time.Duration
 }
 
 // held keeps the events of a stream that have not been yielded.
@@ -93,6 +99,8 @@ type held struct {
 	dropped  missed.Rounds
 	turns    clock.Turns
 	date     func() time.Time
+	// passed counts each step forward of the date as time, since it may follow a freeze, and no step back.
+	passed func() time.Duration
 
 	mu sync.Mutex
 	// refusal is the newest one, and precedes rounds.
@@ -145,7 +153,10 @@ func (h *held) dropExpired(may bool) (first heldRound) {
 }
 
 // expiring reports whether the oldest round has too little left to be handed over.
-func (h *held) expiring() bool { return h.rounds[0].Expired(h.date().Add(fresh.Margin)) }
+func (h *held) expiring() bool {
+	oldest := &h.rounds[0]
+	return oldest.Expired(h.date().Add(fresh.Margin)) || oldest.Expired(oldest.came.Add(h.passed()-oldest.passed+fresh.Margin))
+}
 
 func (h *held) add(event Event) {
 	h.change(func() {
@@ -154,8 +165,8 @@ func (h *held) add(event Event) {
 			h.dropWhile(func() bool { return true })
 			return
 		}
-		left := event.DueAt.Sub(h.date())
-		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(left)})
+		passed, came := h.passed(), h.date()
+		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(event.DueAt.Sub(came)), came, passed})
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})

@@ -28,3 +28,23 @@ func TestWhenDueLeavesALateReaderTheMarginAndDropsOnlyWhatLacksIt(t *testing.T) 
 		}
 	})
 }
+
+// The date is set back by an hour. Then the machine is frozen for a minute, and the date is set on by that.
+func TestADateThatWasSetBackHidesNoFreezeFromWhenDue(t *testing.T) {
+	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+		setOff := func(by time.Duration) { p.Date.Store(new(func() time.Time { return time.Now().Add(by) })) }
+		began := time.Now()
+		time.AfterFunc(5100*time.Millisecond, func() { setOff(-time.Hour) })
+		time.AfterFunc(5600*time.Millisecond, func() { setOff(time.Minute - time.Hour) })
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Ahead: peersample.MaxAhead}
+		for event, err := range peersample.WhenDue(t.Context(), p.Node, request, nil) {
+			if harness.WantNoError(t, err); event.Refusal != nil || time.Since(began) < 5600*time.Millisecond {
+				continue
+			}
+			if event.Elapsed < 5600*time.Millisecond {
+				t.Errorf("round %d is from before the freeze", event.Number)
+			}
+			return
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 	"github.com/tessellate/peersample/test/bubble"
 	"github.com/tessellate/peersample/test/harness"
@@ -118,7 +119,7 @@ func inEveryWay(t *testing.T, served, alone int, property func(w *world, random 
 func (w *world) stepDates(near, far time.Duration) {
 	w.t.Logf("the dates are stepped by %v and %v", near, far)
 	if min(near, far) < 0 {
-		w.setBackAt.Store(int64(w.now()))
+		w.setBackAt.Store(int64(clock.Now()))
 	}
 	w.near.step(near)
 	w.far.step(far)

@@ -47,7 +47,7 @@ type world struct {
 	freezes atomic.Int32
 	// A freeze that no clock shows may make peers stale until the true time blindUntil, and votes until deafUntil.
 	blindUntil, deafUntil atomic.Int64
-	// setBackAt is the true time at which a date was last set back.
+	// setBackAt is when a date was last set back, by the daemon's clock.
 	setBackAt atomic.Int64
 }
 
@@ -205,7 +205,7 @@ func (w *world) judge(reader string, got event) {
 		return
 	}
 	// An expiry is by the date of its draw. In real time a freeze can also come before the judge.
-	sameDate := bubble.Inside() && now > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
+	sameDate := bubble.Inside() && clock.Now() > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
 	for _, p := range got.peers {
 		at, err := time.ParseDuration(string(p.ServiceKey.Bytes()))
 		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(got.date.now())

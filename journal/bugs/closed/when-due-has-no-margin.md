@@ -14,6 +14,8 @@ A loop came 0.4 to 0.9 s late for every other round. Of 683 rounds, 24 had a pee
 
 It applies the margin of 250 ms as it yields. A round that lacks it while the loop is busy is dropped alone.
 
-## Test
+The property of clocks then showed that a date which had just been set back hid a freeze from it. It now counts steps forward as time, as the Go client does.
 
-`TestWhenDueLeavesALateReaderTheMarginAndDropsOnlyWhatLacksIt`.
+## Tests
+
+`TestWhenDueLeavesALateReaderTheMarginAndDropsOnlyWhatLacksIt` and `TestADateThatWasSetBackHidesNoFreezeFromWhenDue`.

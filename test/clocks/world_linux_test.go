@@ -210,7 +210,7 @@ func (w *world) judge(reader string, got event) {
 		at, err := time.ParseDuration(string(p.ServiceKey.Bytes()))
 		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(got.date.now())
 		if err != nil || age > validity || sameDate && age+left > validity {
-			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more", reader, age, left)
+			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more, %v after the last allowance", reader, age, left, now-time.Duration(w.blindUntil.Load()))
 			return
 		}
 	}

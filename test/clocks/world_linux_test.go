@@ -204,11 +204,12 @@ func (w *world) judge(reader string, got event) {
 	if now < time.Duration(w.blindUntil.Load()) {
 		return
 	}
+	date := got.date.now()
 	// An expiry is by the date of its draw. In real time a freeze can also come before the judge.
 	sameDate := bubble.Inside() && clock.Now() > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
 	for _, p := range got.peers {
 		at, err := time.ParseDuration(string(p.ServiceKey.Bytes()))
-		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(got.date.now())
+		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(date)
 		if err != nil || age > validity || sameDate && age+left > validity {
 			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more, %v after the last allowance", reader, age, left, now-time.Duration(w.blindUntil.Load()))
 			return

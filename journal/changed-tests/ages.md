@@ -26,3 +26,4 @@ Its readers of every interface ran in real time and had to get 95% of their roun
 | Both properties now run through every interface in a bubble | The limit is the same. The date is stepped every 8 s, for 32, and the short freezes now reach those readers too |
 | The daemon's and the Go client's stalls under a lock are in `TestNothingStalePassesInRealTime`, which wants each reader back within a minute | Virtual time can't pass while a lock is awaited. The 95% afterwards are judged after a pause of the daemon's loop instead. A vote there has 1.2 s more slack, for a stall between the check and the judge |
 | The judge goes by the time of each sample's own handshake, which peers state as their service key | Stricter. It went by the address's latest answer, which among 12 peers is always young. It now also judges the clients' expiries, and neighbours |
+| No peer leaves in a freeze that no clock shows | The old judge saw staleness only in a peer that had left, and the new one sees it in all. Once in about 400 runs the node took 4.4 s to notice, for a limit of 4. That fits a check in which the leaver was half of the witnesses, as can be among 12 peers, and its silence took 3.5 s to tell. It did not come again in 285 runs that were traced, so that cause is a reading |

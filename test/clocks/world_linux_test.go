@@ -43,7 +43,7 @@ type world struct {
 	stamping sync.Mutex
 	// The daemon stands still while its gate is shut, and the readers while theirs is.
 	daemon, readers gate
-	// freezes counts them. Each takes a peer away, until the next.
+	// freezes counts those after which dates are set. Each takes a peer away, until the next.
 	freezes atomic.Int32
 	// A freeze that no clock shows may make peers stale until the true time blindUntil, and votes until deafUntil.
 	blindUntil, deafUntil atomic.Int64
@@ -149,11 +149,12 @@ func (w *world) serve() {
 // blindFor is how long after a freeze the daemon may need to learn of it from its peers alone, beside two round trips.
 const blindFor = 4 * time.Second
 
-// freeze stops the hosts of the daemon and of its callers, while messages wait for those. A peer leaves meanwhile.
+// freeze stops the hosts of the daemon and of its callers, while messages wait for those. If dates are set, a peer leaves meanwhile.
 func (w *world) freeze(span time.Duration, setsDates bool) {
 	defer w.readers.shut()()
 	time.Sleep(3 * peersample.DefaultInterval)
-	if w.freezes.Add(1); setsDates {
+	if setsDates {
+		w.freezes.Add(1)
 		w.near.step(span)
 		w.far.step(span)
 	} else if span > freeze.Unseen {

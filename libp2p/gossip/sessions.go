@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"hash/maphash"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type sessions struct {
 	open map[peer.ID]*session
 	// verified has a connection for each neighbour at whose address an ID has answered. Any node can publish any ID.
 	verified map[peer.ID][]network.Conn
+	// ranks has each of those IDs' place in the order, which goes by the prefix of the first such neighbour.
+	ranks map[peer.ID]uint64
 }
 
 // session is gossipsub's two streams with one peer, which begin and end together. Gossipsub forgets
@@ -54,6 +57,8 @@ type session struct {
 	// ready ends once gossipsub uses that stream, and so is done with the last session.
 	ready    context.Context
 	setReady context.CancelFunc
+	// nudged is the incoming stream's.
+	nudged chan struct{}
 	// These are under the lock of sessions.
 	hasIn bool
 	// out is nil until there is an outgoing stream.
@@ -94,7 +99,7 @@ func (s *sessions) neighbours() int {
 
 // inMesh reports whether a peer is among the three neighbours in four that are sent each message unasked.
 // Gossipsub announces nothing to a mesh, so it is the others who fetch what a full queue has dropped.
-// A secret order chooses them, or the quickest to connect would be in every mesh.
+// A secret order of the prefixes chooses them. Or the quickest to connect would be in every mesh, or whoever tried enough IDs.
 func (s *sessions) inMesh(id peer.ID) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,8 +107,8 @@ func (s *sessions) inMesh(id peer.ID) bool {
 		return false
 	}
 	before := 0
-	for other := range s.verified {
-		if maphash.Comparable(s.order, other) < maphash.Comparable(s.order, id) {
+	for _, rank := range s.ranks {
+		if rank < s.ranks[id] {
 			before++
 		}
 	}
@@ -111,17 +116,20 @@ func (s *sessions) inMesh(id peer.ID) bool {
 }
 
 // trust makes a connection's peer a neighbour, until undo is called.
-func (s *sessions) trust(conn network.Conn) (undo func()) {
+func (s *sessions) trust(conn network.Conn, prefix netip.Prefix) (undo func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	id := conn.RemotePeer()
-	s.verified[id] = append(s.verified[id], conn)
+	if s.verified[id] = append(s.verified[id], conn); len(s.verified[id]) == 1 {
+		s.ranks[id] = maphash.Comparable(s.order, prefix)
+	}
 	return func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		i := slices.Index(s.verified[id], conn)
 		if s.verified[id] = slices.Delete(s.verified[id], i, i+1); len(s.verified[id]) == 0 {
 			delete(s.verified, id)
+			delete(s.ranks, id)
 		}
 	}
 }
@@ -161,7 +169,7 @@ func (s *sessions) with(id peer.ID) *session {
 
 // begin replaces a peer's session. The caller holds mu.
 func (s *sessions) begin(conn network.Conn) *session {
-	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, began: time.Now()}
+	id, next := conn.RemotePeer(), &session{conn: conn, openStream: conn.NewStream, nudged: make(chan struct{}, 1), began: time.Now()}
 	if last := s.open[id]; last != nil {
 		last.end()
 		if next.starts = last.starts; !last.asked {
@@ -222,7 +230,7 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 	defer current.end()
 	resetAtEnd(current, in)
 	if <-current.ready.Done(); current.Err() == nil {
-		handle(in)
+		handle(incomingStream{in, &incoming{Reader: in, nudged: current.nudged}})
 	}
 }
 
@@ -255,6 +263,16 @@ func (s *sessions) streamTo(id peer.ID) *outgoing {
 		return current.out
 	}
 	return nil
+}
+
+// nudge has gossipsub read a blank RPC from a peer. It does not wait.
+func (s *sessions) nudge(id peer.ID) {
+	if current := s.with(id); current != nil {
+		select {
+		case current.nudged <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // inUse notes that gossipsub has taken a peer's outgoing stream.

@@ -101,6 +101,7 @@ func New(cfg Config, now Instant) *Core {
 		c.learn.TrustDisk()
 	}
 	c.spread = spread.New(c.x, cfg.Files)
+	c.keepFormer(cfg.Saved.Hosts)
 	c.freeze, c.validFrom = freeze.New(c.x, func() { c.voidProofs(cfg.Paused) }), now
 	return c
 }
@@ -116,11 +117,6 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())
 
-	// Shorter waits are usual on a full host, where giving up draws could put off the notice of a cut.
-	if c.gate.Since(now) > 2*SendTime {
-		c.view.Redraw(false)
-	}
-	c.gate.SetLots(c.memory.Lots())
 	wasCutOff := c.gate.CutOff()
 	stock := c.view.Stock()
 	if c.freeze.Checking() || c.learn.Awaited().Lists {
@@ -139,6 +135,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.notePast()
 	c.shedDead(now)
 	c.noteDoubt(now)
+	c.seekFile(now)
 
 	required, met := c.gate.Size.Required(), c.gate.Open()
 	c.learn.Advance(learn.Need{Prefixes: required, Answering: c.gate.Meter.Share(), Met: met, Hopeful: c.gate.Hopeful(), Close: c.gate.Close(), Sized: c.gate.Size.Stated() > 0, Serving: c.gate.Serving(now), Choked: c.gate.Choked(), Emptied: c.view.Outcomes().Full >= leastHidden})
@@ -208,6 +205,13 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}
 	c.view.NoteAsked(now, dealt.Distinct)
+	// The round is dealt all the same, so that the view sees when such a caller has mended its ways.
+	if !partial && !c.view.Spread(req.Client, cmp.Or(req.Pace, reach.UsualPace)) {
+		if partial = req.AllowPartial; !partial {
+			c.x.Counters.Refusals++
+			return Round{}, c.tooSlow(req.Count)
+		}
+	}
 	c.x.Counters.Samples += uint64(len(dealt.Peers))
 	c.x.Counters.TooSoon += uint64(dealt.TooSoon)
 	return Round{Peers: dealt.Peers, Distinct: dealt.Distinct, TooSoon: dealt.TooSoon, Reach: c.gate.Reach(), Partial: partial}, nil

@@ -71,6 +71,8 @@ type View struct {
 	// held are the slots that have a seat, and pile is scratch space for some of them.
 	held slotSet
 	pile []uint16
+	// dealt are those whose seat any user has picked.
+	dealt slotBits
 	// seated gives the latest slot that a prefix holds, and siblings the one before each. Among
 	// few prefixes those lists are long, so they are kept apart from the slots, in few cache lines.
 	seated   map[prefix.Key]uint16
@@ -83,7 +85,6 @@ type View struct {
 	demand
 	need  need
 	extra extra
-	lap   lap
 	// answerers finds recent answers in a small network.
 	answerers answerers
 	// round is the one being dealt.
@@ -164,7 +165,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, marks: marks{},
 		tries: savings, partial: x.Now(), calledOff: x.Now() - notice,
 		demand: demand{peakBegan: x.Now()},
-		need:   need{askedAt: x.Now(), reported: x.Now()},
+		need:   need{reported: x.Now()},
 	}
 	standing := make([]slot, standingSlots)
 	for i := range standing {
@@ -189,6 +190,21 @@ func (v *View) Holders() iter.Seq2[*Peer, exchange.Contact] {
 			if !yield(&v.slots[i].holder, v.slots[i].holderContact()) {
 				return
 			}
+		}
+	}
+}
+
+// Winners yields the hosts of Holders, and among them their share of those that were passed over for standby.
+func (v *View) Winners(yield func(prefix.Host) bool) {
+	spares, owed := v.x.Random.Perm(len(v.spares)), 0.5
+	for holder := range v.Holders() {
+		for owed += v.need.spared / max(1-v.need.spared, reach.FloorShare); owed >= 1 && len(spares) > 0; owed, spares = owed-1, spares[1:] {
+			if spare := &v.spares[spares[0]]; v.x.Now() < spare.Peer.Until && !yield(spare.Host) {
+				return
+			}
+		}
+		if !yield(holder.Host) {
+			return
 		}
 	}
 }

@@ -18,12 +18,14 @@ A peer's age was judged in several places, and each forgot a case:
 | Part | Size |
 |---|---|
 | The standing margin | 2.25 s, and what the median answer takes beyond 1.5 s |
-| What witnesses have surely gained on the node | Up to 2.75 s. More voids the proofs, as any sure gain of 1.5 s did |
+| What witnesses have surely gained on the node | Up to 2.75 s. More voids the proofs, and so does a leap of over 1.5 s, as before |
 | Steps of the date that witnesses have yet to clear | Up to 8 s |
 
 That sum is in every stated age. `Core.Sample` is told how long its peers are needed, and ends the seats and spares that are too old for that. Samples and streams need 3.5 s. A poll needs its timeout and 1.25 s, up to the same. A neighbour needs 1.5 s.
 
 **Why the margin is enough.** A peer reads its clock between the challenge and the answer. So a freeze can hide behind the threshold of the check and one answer's time. With the old threshold of 1.5 s, a margin of 2.25 s was too small on any real link. The threshold is now 0.5 s. It could be lowered since passing it now only adds to ages, and no longer stops the node.
+
+At first a leap was added too, up to 2.75 s. But only void proofs cause a refusal, and only that withdraws the rounds that readers hold.
 
 The margin moves in steps of 0.5 s, by the median of 7 s of draws. So it stays put on a usual link, a seat keeps one stated age, and a tenth of the peers can't move it.
 

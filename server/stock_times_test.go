@@ -57,18 +57,20 @@ func TestNoStallShortensARoundThatComesOnTime(t *testing.T) {
 }
 
 func TestAtAnyIntervalNoRoundComesLongAfterTheNodeHasBegunToRefuse(t *testing.T) {
-	for _, ms := range []int{250, 700, 900, 1100, 1900, 2500, 30_000} {
-		for _, before := range []int{800, 1200, 1900} {
-			bubble.Run(t, fmt.Sprintf("%d ms, from %d before a turn", ms, before), func(t *testing.T) {
-				r, interval := newRig(t), time.Duration(ms)*time.Millisecond
-				refusesIn := (time.Minute + interval).Truncate(interval) - time.Duration(before)*time.Millisecond
+	random := rand.New(rand.NewPCG(1, 88))
+	for _, ms := range []int{250, 500, 700, 750, 900, 1000, 1100, 1900, 2000, 2500, 30_000} {
+		for run := range 12 {
+			trip, refusesIn := time.Duration(run%2)*150*time.Millisecond, time.Minute-time.Duration(random.Int64N(int64(3*time.Second)))
+			bubble.Run(t, fmt.Sprintf("%d ms, %v away, after %v", ms, trip, refusesIn), func(t *testing.T) {
+				r := newRig(t)
+				address, _ := r.farAway(t, "unix", trip)
 				time.AfterFunc(refusesIn, func() { r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff}) })
 				refusesAt := time.Now().Add(refusesIn)
-				for event, err := range r.client.Rounds(t.Context(), twenty, interval) {
+				for event, err := range newClient(t, address).Rounds(t.Context(), twenty, time.Duration(ms)*time.Millisecond) {
 					if check(t, err); event.Refusal != nil {
 						return
 					}
-					if late := time.Since(refusesAt); late > 750*time.Millisecond {
+					if late := time.Since(refusesAt); late > 750*time.Millisecond+trip {
 						t.Fatalf("round %d came %v after it", event.Number, late)
 					}
 				}

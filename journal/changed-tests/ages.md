@@ -12,7 +12,7 @@
 | `TestThinLinkTellsABearableLossFromACut` | The same at 37 packets a second. A sampler at 40 is added | **A cost** of three packets a second |
 | `TestALeapOfLoadDoesNotFillADeepQueue`, and the leap at a stated rate | They read the status in place of taking samples | **A cost.** With samples the halt is 4 s longer on average, and was 29 s on the test's seed |
 | `TestRoundsAreIndependentHoweverTheyAreAsked`, `TestTheUsualMinuteOfAMemoryThatIsAThirdDeadTakesFewChallenges` | 12% more challenges | **The cost** of seats of 18.75 s. The limits on independence are the same |
-| `TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt`, `TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne`, `TestStreamsThatFollowEachOtherCostNoMoreDrawsThanOne` | Two more draws a second | The same cost |
+| `TestLossOf28PercentIsServedThroughAndItsDrawsEndWithIt`, `TestThirtyClientsEachHaveIndependentRoundsForTheDrawsOfOne`, `TestStreamsThatFollowEachOtherCostNoMoreDrawsThanOne`, `TestDrawsFollowARoundThatIsRefusedForItsMinDistinct` | Two more draws a second | The same cost |
 | `TestNoPeerFromBeforeASuspendIsReturned`, the contract's `identify`, and the audit's rule on ages with its planted fault | They take the margin off a stated age | They judge the same true age |
 | `TestHeldRoundsThatAStepOfTheDateExpiresAreDrawnAgain` | Its rounds have 250 ms left at the step, for none | It wanted a round handed over with 100 ms left |
 | The TypeScript test "break hangs up, and has asked for nothing more" | The client now ends with a report of no misses | It wants that one frame, which asks for nothing |

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -202,7 +203,8 @@ func (w *world) judge(reader string, got event) {
 	if !bubble.Inside() {
 		slack += longestStall // which may come between the check and the judge
 	}
-	if now < time.Duration(w.blindUntil.Load()) {
+	// WhenDue holds a round for a second longer than a client does.
+	if blind := time.Duration(w.blindUntil.Load()); now < blind || strings.Contains(reader, "WhenDue") && now < blind+time.Second {
 		return
 	}
 	date := got.date.now()

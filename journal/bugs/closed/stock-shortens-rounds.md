@@ -19,7 +19,9 @@ At an interval of 2.5 s, rounds also came up to 1.7 s after the node had begun t
 
 ## Fix
 
-One limit bounds both the lead and the time in stock of a round whose turn has moved. It goes by no peer's age. It is over 2 s only if even the shortest round trip to the daemon is over 1.6 s. The lead is also cut so that some round is asked for in the 750 ms before each turn.
+One limit bounds both the lead and the time in stock of a round whose turn has moved. It goes by no peer's age. It is over 2 s only if even the shortest round trip to the daemon is over 1.6 s. The lead is also cut so that some reply comes in the 750 ms before each turn.
+
+The first fix counted a request at the turn itself, whose reply comes just too late. A second tester showed that at intervals of exactly 1 and 2 s, which the test had left out.
 
 ## Tests
 

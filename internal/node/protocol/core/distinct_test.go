@@ -15,7 +15,7 @@ func TestDrawsFollowARoundThatIsRefusedForItsMinDistinct(t *testing.T) {
 				served++
 			}
 		}
-		if draws := s.victim.view.DrawsPerSecond(); c.need <= c.prefixes && served < 60 || c.need > c.prefixes && draws > DefaultDraws {
+		if draws := s.victim.view.DrawsPerSecond(); c.need <= c.prefixes && served < 60 || c.need > c.prefixes && float64(draws) > shortened*DefaultDraws {
 			t.Errorf("%+v: %d of 60 were served, at %d draws a second", c, served, draws)
 		}
 	}

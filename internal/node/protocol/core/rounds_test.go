@@ -285,8 +285,10 @@ func TestViewIsWholeHoweverTheStepsFall(t *testing.T) {
 	t.Parallel()
 	const prefixes, rounds = 12_000, 400
 	s := newSiege(t, prefixes, 1)
-	s.settle(Config{})
-	s.pass(time.Minute)
+	s.join(Config{})
+	s.victim.needed = briefly
+	s.passUntil(true, time.Minute)
+	s.pass(3 * time.Minute)
 	held := 0
 	for range rounds {
 		s.step()

@@ -5,7 +5,7 @@
 //
 //	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
 //	clock with what that same peer stated then. What most of them have gained on the node is added
-//	to the ages of its proofs (ages.go). If that is over 2.75 s, they are all void.
+//	to the ages of its proofs (ages.go). If that has leapt by over 1.5 s, or is over 2.75 s, they are all void.
 //
 // So no date has to be right. A check begins when the date has been set forward, or when
 // over a third of the latest draws state clocks that are ahead of the witnesses' median.
@@ -65,6 +65,8 @@ type Watch struct {
 type check struct {
 	// doubted is set if the node waits for it.
 	doubted bool
+	// behind is the watch's as it began.
+	behind int32
 	// Of all the witnesses, so many have yet to answer, are surely in step, and have stayed silent.
 	all, open, inStep, silent int
 	// gains has the ticks that each of the others has surely gained on the node, in rising order.
@@ -135,7 +137,7 @@ func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
 
 func (w *Watch) begin() {
 	all, began, stepped := w.draws.witnesses(w.x.Now(), nil), w.x.Now(), w.suspect
-	c := &check{doubted: w.doubted, all: len(all), open: len(all)}
+	c := &check{doubted: w.doubted, behind: w.behind, all: len(all), open: len(all)}
 	w.check, w.suspect, w.doubted = c, false, false
 	w.judge()
 	moot := func() bool { return w.check != c && (!stepped || c.inStep > c.all/2) }
@@ -190,7 +192,7 @@ func (w *Watch) judge() {
 		if cleared := c.inStep > c.all/2; cleared || c.inStep+c.open <= c.all/2 {
 			w.end(!cleared)
 		}
-	case least > mostBehind:
+	case least > min(c.behind+slack, mostBehind):
 		w.end(true)
 	case most <= drift:
 		w.behind = 0

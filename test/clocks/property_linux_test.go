@@ -107,6 +107,7 @@ func inEveryWay(t *testing.T, served, alone int, property func(w *world, random 
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t)
+				time.Sleep(validity) // until the launch is over, and seats have every age
 				if w.run = run; run < served {
 					w.serve()
 				}

@@ -19,6 +19,7 @@ import (
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
+	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 )
 
 const pythonExample = "../../examples/python/sample.py"
@@ -143,7 +144,7 @@ func TestPausedDaemonReturnsNoStalePeer(t *testing.T) {
 			served++
 		}
 		for _, peer := range reply.GetPeers() {
-			if challenged := peer.GetExpiresAt().AsTime().Add(-30 * time.Second); challenged.Before(at.Add(-time.Second)) || peer.GetAddress() == gone.address {
+			if challenged := peer.GetExpiresAt().AsTime().Add(freeze.Unseen - 30*time.Second); challenged.Before(at.Add(-time.Second)) || peer.GetAddress() == gone.address {
 				t.Fatalf("resumed at %v and returned %v", at, peer)
 			}
 		}

@@ -120,8 +120,8 @@ func TestASlewedClockCostsNoRound(t *testing.T) {
 			t.Errorf("%d rounds were refused, and the proofs were voided %d times", a.refused, a.voided)
 		}
 		a.slew = 0
-		if a.run(time.Minute); a.victim.Uncounted(a.now) != freeze.Unseen {
-			t.Errorf("a minute later %v are still added to ages", a.victim.Uncounted(a.now))
+		if a.run(2 * time.Minute); a.victim.Uncounted(a.now) != freeze.Unseen {
+			t.Errorf("two minutes later %v are still added to ages", a.victim.Uncounted(a.now))
 		}
 	}
 }
@@ -225,5 +225,55 @@ func TestNoSpareOutlastsACut(t *testing.T) {
 			}
 		}
 		a.step()
+	}
+}
+
+// Half of a check's witnesses then often state no clock, and it finds nothing.
+func TestNoCheckTakesBackWhatAnotherHasFound(t *testing.T) {
+	t.Parallel()
+	found := 0
+	for seed := range uint64(20) {
+		a := newAges(t, 300, seed, func(i int) time.Duration { return time.Duration(i%3/2) * never })
+		a.run(Validity)
+		a.lost += 1750 * time.Millisecond
+		var most time.Duration
+		for range MaxAge / Step {
+			a.run(Step)
+			added := a.victim.Uncounted(a.now)
+			if added < most {
+				t.Fatalf("seed %d: it adds %v to ages, after %v", seed, added, most)
+			}
+			most = added
+		}
+		found += oneIf(most > freeze.Unseen)
+	}
+	if found < 5 {
+		t.Errorf("only %d nodes have found the freeze", found)
+	}
+}
+
+func TestANeighbourThatLeavesCausesNoRefusalUnderAWideMargin(t *testing.T) {
+	t.Parallel()
+	for _, slowed := range []func(*ages){func(a *ages) { a.slew = Step / 11 }, func(a *ages) { a.lag = 2 * time.Second }} {
+		a, gone := newAges(t, 300, 1, dates["right dates"]), map[int]bool{}
+		honest := a.honest
+		a.honest = func(i int, request, reply *wire.Packet) time.Duration {
+			if gone[i] {
+				return time.Hour
+			}
+			return honest(i, request, reply)
+		}
+		slowed(a)
+		a.run(2 * time.Minute)
+		for step := range 5 * time.Minute / Step {
+			neighbours, refusal := a.victim.Neighbours(a.now, 4, nil)
+			if refusal != nil {
+				t.Fatalf("after %d have left: %v", len(gone), refusal)
+			}
+			if step%160 == 0 {
+				gone[indexOf(neighbours[step/160%3].Host)] = true
+			}
+			a.run(Step)
+		}
 	}
 }

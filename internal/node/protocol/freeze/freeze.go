@@ -52,6 +52,9 @@ type Watch struct {
 	// trip is how long most answers take, and behind how many ticks the node has surely lost since its witnesses were drawn.
 	trip   time.Duration
 	behind int32
+	// late is the most that checks have found since lateSince.
+	late      int32
+	lateSince time.Duration
 	// check is the one in progress, if any. Draws can begin none before rested.
 	check  *check
 	rested time.Duration
@@ -194,21 +197,28 @@ func (w *Watch) judge() {
 		}
 	case least > min(c.behind+slack, mostBehind):
 		w.end(true)
-	case most <= drift:
-		w.behind = 0
-		w.end(false)
-	case most-drift <= least:
-		w.behind = most
+	case most <= drift || most-drift <= least:
+		w.noteGain(most)
 		w.end(false)
 	case least > drift:
-		w.behind = max(w.behind, least) // the last answers may take seconds
+		w.noteGain(least) // the last answers may take seconds
+	}
+}
+
+// noteGain keeps what a check has found for as long as any proof counts. A later one may miss it, since many of its witnesses state no clock or are slow.
+func (w *Watch) noteGain(gain int32) {
+	if now := w.x.Now(); now >= w.lateSince+stepTime {
+		w.behind, w.late, w.lateSince = w.late, 0, now
+	}
+	if gain > drift {
+		w.behind, w.late = max(w.behind, gain), max(w.late, gain)
 	}
 }
 
 func (w *Watch) end(frozen bool) {
 	w.check, w.rested = nil, w.x.Now()+restTime
 	if frozen {
-		w.draws, w.known, w.steps, w.behind = newDraws(w.x.Now()), false, nil, 0
+		w.draws, w.known, w.steps, w.behind, w.late = newDraws(w.x.Now()), false, nil, 0, 0
 		w.frozen()
 	}
 }

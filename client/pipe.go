@@ -123,7 +123,8 @@ func (p *pipes) openPaced(ctx context.Context, takes, interval time.Duration) (*
 	if err != nil {
 		return nil, w.blame(err)
 	}
-	end.watch = &pacedWatch{watch: w, owed: 1, next: takes, later: takes + interval}
+	// Interval is for two events, since a daemon may drop one without a word. It may do so with the first too.
+	end.watch = &pacedWatch{watch: w, owed: 1, next: takes + interval/2, later: takes + interval}
 	end.detach()
 	context.AfterFunc(ctx, end.interrupt)
 	return end, nil

@@ -88,13 +88,13 @@ func TestEveryWayToANodeKeepsItsContract(t *testing.T) {
 }
 
 // identify returns a peer's place among the nodes, and checks all its fields.
-func (d daemon) identify(t *testing.T, p peersample.Peer, asked time.Time) int {
+func (d daemon) identify(t *testing.T, p peersample.Peer, asked time.Time, oldest time.Duration) int {
 	t.Helper()
 	i := int(p.ServicePort) - 9000
 	key, _ := peersample.NewServiceKey([]byte{byte(i)})
 	dealt := p.ExpiresAt.Add(p.Age - 30*time.Second)
 	if node := d.nodes[i]; i == 0 || p.ID != node.ID() || p.Addr != node.Status().Listen || p.ServiceKey != key ||
-		p.Prefix.Range.String() != fmt.Sprintf("127.%d.0.0/16", 1+i) || p.Age > 27*time.Second+freeze.Unseen ||
+		p.Prefix.Range.String() != fmt.Sprintf("127.%d.0.0/16", 1+i) || p.Age > oldest ||
 		dealt.Before(asked.Add(-5*time.Millisecond)) || time.Until(dealt) > 5*time.Millisecond {
 		t.Errorf("node %d is given as %+v, for a call of %v", i, p, asked)
 	}
@@ -109,7 +109,7 @@ func (d daemon) checkRound(t *testing.T, w way) {
 	}
 	seen := map[int]bool{}
 	for k, p := range round.Peers {
-		if seen[d.identify(t, p, asked)] = true; p.ID != round.Peers[k%peers].ID || len(seen) != min(k+1, peers) {
+		if seen[d.identify(t, p, asked, 27*time.Second)] = true; p.ID != round.Peers[k%peers].ID || len(seen) != min(k+1, peers) {
 			t.Errorf("peer %d is out of order", k)
 		}
 	}
@@ -125,7 +125,7 @@ func (d daemon) checkVotes(t *testing.T, w way) {
 			t.Errorf("with a quorum of %d: %+v", quorum, result)
 		}
 		for _, vote := range result.Votes {
-			want := map[int]error{declines: peersample.ErrDeclined, silent: unanswered}[d.identify(t, vote.Peer, asked)]
+			want := map[int]error{declines: peersample.ErrDeclined, silent: unanswered}[d.identify(t, vote.Peer, asked, 26500*time.Millisecond+freeze.Unseen)]
 			outrun := want != nil && quorum > 0 && errors.Is(vote.Err, peersample.ErrNotAwaited)
 			if !errors.Is(vote.Err, want) && !outrun || (string(vote.Reply) == "blue") != (want == nil) {
 				t.Errorf("with a quorum of %d: %+v, want %v", quorum, vote, want)

@@ -21,17 +21,11 @@ func refusedIn(p *harness.Puppets, span time.Duration) (refused time.Duration) {
 }
 
 // refusedAfterALeap has the node asked at a rate, on 0.5 Mbit/s, which has room for 48 replies a second.
-func refusedAfterALeap(p *harness.Puppets, rate float64) (refused time.Duration) {
+func refusedAfterALeap(p *harness.Puppets, rate float64) time.Duration {
 	p.Locked(func() { p.Uplink = (&modem{bitsPerSecond: 0.5e6, queue: 20 * time.Second}).carry })
 	harness.SetReply(p.T, p.Node, replyOf(1000), time.Hour)
 	p.Ask(50, rate)
-	// A caller of Sample would add draws to the load, for the seats that the margin for freezes ends.
-	for range time.Minute / time.Second {
-		if time.Sleep(time.Second); !p.Status().Serving {
-			refused += time.Second
-		}
-	}
-	return refused
+	return refusedIn(p, time.Minute)
 }
 
 func TestALeapOfLoadDoesNotFillADeepQueue(t *testing.T) {

@@ -46,7 +46,7 @@ async function* paced<Message extends Timed, Event>(
         const stopwatch = new Stopwatch();
         pipe.send(request);
         pipe.owesRound = true;
-        return { pipe, stopwatch, first: await call.wait(pipe.receive<Message>(), stream.takesMs) };
+        return { pipe, stopwatch, first: await call.wait(pipe.receive<Message>(), dueMs - intervalMs) };
       });
       for (let message = first; ; message = await call.wait(pipe.receive<Message>(), dueMs)) {
         const drawn = stopwatch.drawn(message.elapsedMs);

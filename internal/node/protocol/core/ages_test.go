@@ -131,7 +131,7 @@ func TestTheMarginCostsAFewDrawsAndNoRefusal(t *testing.T) {
 	for _, c := range []struct {
 		needed, lag    time.Duration
 		draws, tooSoon int
-	}{{briefly, 0, 20, 0}, {1950 * time.Millisecond, 0, 20, 0}, {0, 0, 22, 0}, {0, time.Second, 24, 4}, {0, 2500 * time.Millisecond, 26, 240}} {
+	}{{briefly, 0, 20, 0}, {byAPoll, 0, 20, 0}, {0, 0, 22, 0}, {0, time.Second, 24, 4}, {0, 2500 * time.Millisecond, 26, 240}} {
 		a := newAges(t, 5000, 1, dates["right dates"])
 		a.request.Needed, a.lag = c.needed, c.lag
 		a.run(7 * time.Minute)

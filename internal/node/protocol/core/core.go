@@ -149,7 +149,7 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	}
 	c.view.Advance()
 	if c.neighbours != nil {
-		c.neighbours.Advance(c.serving)
+		c.neighbours.Advance(c.serving, c.Uncounted(now)-freeze.Unseen)
 	}
 }
 

@@ -18,7 +18,7 @@ func TestFirstRoundsAfterIdlenessAreIndependent(t *testing.T) {
 			var seen spells
 			for range 30 {
 				c := &caller{habit: h}
-				c.needed = briefly
+				c.needed = byAPoll
 				s.serve(10*time.Second, c)
 				seen, tooSoon = append(seen, c.seen), tooSoon+c.tooSoon
 				s.serve(2*time.Minute + Step)
@@ -74,7 +74,7 @@ func TestBurstsOfUsersThatBeginTogetherAreIndependent(t *testing.T) {
 	s, callers := idleSiege(t, 3000), []*caller{{}, {}, {}, {}}
 	for round := range streakRounds {
 		for _, c := range callers {
-			c.next, c.needed = s.now, briefly
+			c.next, c.needed = s.now, byAPoll
 			c.ask(s)
 		}
 		if round == 0 {

@@ -320,7 +320,7 @@ func TestASuddenLossGivesAttackersClocksNoMoreSay(t *testing.T) {
 // Each is too short for peers' clocks to show, but a proof outlasts several.
 func TestShortFreezesDoNotAddUpUnseen(t *testing.T) {
 	t.Parallel()
-	const each, gap = 1200 * time.Millisecond, 12500 * time.Millisecond
+	const each, gap = 1700 * time.Millisecond, 12500 * time.Millisecond
 	for seed := range uint64(6) {
 		c := newClocks(t, 5000, seed, dates["right dates"])
 		c.passWhile(true, Validity)

@@ -80,8 +80,12 @@ type node struct {
 	needed time.Duration
 }
 
-// briefly is so short a need that the margin for unseen freezes ends no seat early.
-const briefly = time.Second
+const (
+	// byAPoll is how long a poll needs its peers at the default timeout.
+	byAPoll = 1950 * time.Millisecond
+	// briefly is what the shortest poll needs. The margin for unseen freezes then ends no seat early.
+	briefly = 1250 * time.Millisecond
+)
 
 func newWorld(t testing.TB) *world {
 	if testing.Short() {

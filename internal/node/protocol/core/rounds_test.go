@@ -211,7 +211,7 @@ func TestHandshakesComeAtAnEvenPace(t *testing.T) {
 	for set, draws := range map[int]int{0: 20, MinDraws: 20, 19: 20, 30: 30, 41: 40, MaxDraws: 40} {
 		s := newSiege(t, 5000, 1)
 		s.join(Config{DrawsPerSecond: set})
-		s.victim.needed = briefly
+		s.victim.needed = byAPoll
 		s.passUntil(true, time.Minute)
 		s.passWhile(true, 2*time.Minute)
 		start := s.victim.status().Counters.Challenges

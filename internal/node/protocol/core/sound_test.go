@@ -55,7 +55,7 @@ func TestThinLinkTellsABearableLossFromACut(t *testing.T) {
 				s.askEvery(time.Second)
 				s.join(Config{})
 				if c.packets < 40 {
-					s.victim.needed = briefly // the margin takes a sampler three more
+					s.victim.needed = byAPoll // the margin takes a sampler three more
 				}
 				s.passUntil(true, time.Minute)
 				s.passWhile(true, 2*time.Minute)

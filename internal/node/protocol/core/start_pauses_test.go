@@ -40,7 +40,7 @@ func TestPauseInTheFirstSecondOfServiceLeavesTheDrawsEven(t *testing.T) {
 	for run := range uint64(20) {
 		s := newSiege(t, 2000, run)
 		s.join(Config{})
-		s.victim.needed = briefly // or extra draws would fill a part of the gap
+		s.victim.needed = byAPoll // or extra draws would fill a part of the gap
 		s.passUntil(true, time.Minute)
 		s.pass(time.Duration(run%5) * Step)
 		s.pause(7500 * time.Millisecond)

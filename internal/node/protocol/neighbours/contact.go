@@ -53,11 +53,11 @@ func (s *Set) attend(key prefix.Key, hosts []prefix.Host) *contact {
 	if c.call != nil && now >= c.call.began+callTime {
 		c.judge()
 	}
-	calls := &s.searches
+	calls, due := &s.searches, c.due
 	if c.live() {
-		calls = &s.renewals
+		calls, due = &s.renewals, due-s.early
 	}
-	if c.call == nil && now >= c.due && *calls > 0 {
+	if c.call == nil && now >= due && *calls > 0 {
 		*calls--
 		s.call(c, s.whom(c, hosts))
 	}

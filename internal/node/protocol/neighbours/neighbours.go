@@ -34,6 +34,9 @@ const (
 
 // Set holds the slots of one node.
 type Set struct {
+	// early is as in Advance.
+	early time.Duration
+
 	x      *exchange.Exchange
 	memory *memory.Memory
 	slots  [Most]slot
@@ -77,7 +80,9 @@ func (s *Set) Append(peers []exchange.Peer, count int) []exchange.Peer {
 
 // Advance does what is due. While the node does not serve, the holders stay as they are, and the
 // calls that they have just missed do not count: whatever stopped the node may have spared attackers.
-func (s *Set) Advance(serving bool) {
+// Ages may be stated as higher than usual by early, and holders are renewed that much sooner.
+func (s *Set) Advance(serving bool, early time.Duration) {
+	s.early = min(early, renewAfter-callTime)
 	if !serving {
 		for _, c := range s.contacts {
 			c.call, c.missed = nil, false

@@ -209,6 +209,19 @@ func TestANeighbourIsDialledOnlyWhereTheOperatorAllows(t *testing.T) {
 	})
 }
 
+func TestANeighbourThatIsTrustedWithoutAnAddressIsDialled(t *testing.T) {
+	inWorld(t, func(w *world) {
+		trusted := w.start(address(20, 1, 0, 1), 10)
+		server := w.start(address(10, 0, 0, 1), 25, func(s *p2p.Server) {
+			s.TrustedNodes = []*enode.Node{enode.NewV4(&trusted.PrivateKey.PublicKey, nil, 0, 0)}
+		})
+		tell(w.follow(server), trusted.peer())
+		if time.Sleep(time.Second); server.connection(trusted) == nil {
+			w.t.Error("it is not")
+		}
+	})
+}
+
 func TestALiarThatRelaysDoesNotKeepAServerFromAnHonestNeighbour(t *testing.T) {
 	inWorld(t, func(w *world) {
 		server, honest := w.start(address(10, 0, 0, 1), 25), w.start(address(20, 1, 0, 1), 10)

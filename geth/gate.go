@@ -83,16 +83,20 @@ func (g *gate) update(peers []*p2p.Peer) {
 
 // places is how many callers may stay. Trusted callers count toward the server's limits, and so do peers that it has
 // dialled beyond its number. A full server turns callers away before anyone is told of them, so some room stays free.
+// Former neighbours use that during a handover, and cost no caller its place.
 func (g *gate) places(peers []*p2p.Peer) int {
-	room, dialled := g.server.MaxInboundConns(), 0
+	room, dialled, neighbours := g.server.MaxInboundConns(), 0, 0
 	for _, p := range peers {
-		if !p.Inbound() {
+		switch {
+		case p.StaticDialed() || p.DynDialed():
 			dialled++
-		} else if p.Trusted() && !p.IsBrowser() {
+		case !p.Inbound():
+			neighbours++
+		case p.Trusted() && !p.IsBrowser():
 			room--
 		}
 	}
-	room -= max(0, dialled-g.server.MaxDialedConns())
+	room -= max(0, dialled+min(neighbours, placesForNeighbours(g.server))-g.server.MaxDialedConns())
 	return max(0, room-max(1, room/8))
 }
 

@@ -49,3 +49,32 @@ func TestHonestCallersGetInBesideTrustedAndAddedPeers(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfAllNeighboursCostsAFullServerNoCallerAndLittleTime(t *testing.T) {
+	for _, maxPeers := range []int{6, 12, 25} {
+		inWorld(t, func(w *world) {
+			server := w.start(address(10, 0, 0, 1), maxPeers)
+			w.gate(server)
+			source := w.follow(server)
+			name := func(first int) (neighbours []host) {
+				var published []peersample.Peer
+				for i := range server.MaxDialedConns() {
+					neighbours = append(neighbours, w.start(address(first, i, 0, 1), 10))
+					published = append(published, neighbours[i].peer())
+				}
+				tell(source, published...)
+				return neighbours
+			}
+			name(20)
+			callers := w.callers(server, maxPeers, func(i int) netip.Addr { return address(40, i, 0, 1) })
+			time.Sleep(time.Minute)
+			before, next := server.connectedOf(callers), name(21)
+			time.Sleep(5 * time.Second)
+			early := server.connectedOf(next)
+			time.Sleep(7 * time.Second)
+			if after, all := server.connectedOf(callers), server.connectedOf(next); after != before || early == 0 || all != len(next) {
+				w.t.Errorf("of %d callers %d are left; of %d new neighbours it had %d, and then %d", before, after, len(next), early, all)
+			}
+		})
+	}
+}

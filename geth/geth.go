@@ -41,19 +41,24 @@ func Follow(ctx context.Context, server *p2p.Server, source peersample.Neighbour
 	if !server.NoDiscovery {
 		return errors.New("set the server's NoDiscovery, or discovered peers take the neighbours' connections")
 	}
-	count := server.MaxDialedConns() - len(server.StaticNodes)
+	count := placesForNeighbours(server)
 	if count < 1 {
 		return fmt.Errorf("the server may dial %d peers, which leaves none for neighbours: see its MaxPeers, DialRatio and NoDial", server.MaxDialedConns())
 	}
 	if server.LocalNode() == nil {
 		return errNotStarted
 	}
+	room := &room{server: server, booked: map[*enode.Node]bool{}}
 	return peersample.Follow(ctx, source, peersample.Follower{
 		Count: min(count, peersample.MaxNeighbours),
 		Dial: func(ctx context.Context, p peersample.Peer) {
 			if n, err := Enode(p); err == nil {
-				neighbour{server, n}.keep(ctx)
+				neighbour{server, room, n}.keep(ctx)
 			}
 		},
 	})
+}
+
+func placesForNeighbours(server *p2p.Server) int {
+	return max(0, server.MaxDialedConns()-len(server.StaticNodes))
 }

@@ -29,6 +29,7 @@ const (
 // So the server is never told the key: it is handed a connection, which is closed when the place is lost.
 type neighbour struct {
 	server *p2p.Server
+	room   *room
 	// node is what the neighbour publishes. The peer of its connection has this very pointer.
 	node *enode.Node
 }
@@ -39,36 +40,38 @@ func (n neighbour) keep(ctx context.Context) {
 		return
 	}
 	for ctx.Err() == nil {
-		began, pause := time.Now(), lookEvery
-		if n.hasRoom() {
-			pause = tryAgainAfter
-			if conn, err := n.dial(ctx); err == nil {
-				pause = callAgainAfter + rand.N(jitter)
-				n.hold(ctx, conn)
-			}
+		pause := lookEvery
+		if n.room.book(n.node) {
+			pause = n.call(ctx)
 		}
 		select {
-		case <-time.After(pause - time.Since(began)):
+		case <-time.After(pause):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// allowed is false for a key that the operator has given another address. A liar could pass the
-// handshake on to its owner, and so carry the only connection that the server has to that key.
+// call makes one connection in the place that was booked, and holds it. It returns how long the next must wait.
+func (n neighbour) call(ctx context.Context) (pause time.Duration) {
+	defer n.room.release(n.node)
+	conn, err := n.dial(ctx)
+	if err != nil {
+		return tryAgainAfter
+	}
+	next := time.Now().Add(callAgainAfter + rand.N(jitter))
+	n.hold(ctx, conn)
+	return time.Until(next)
+}
+
+// allowed is false for a key that the operator has given another address, or that the server dials by a name.
+// A liar could pass the handshake on to its owner, and so carry the only connection that the server has to that key.
 func (n neighbour) allowed() bool {
 	if only := n.server.NetRestrict; only != nil && !only.ContainsAddr(n.node.IPAddr()) {
 		return false
 	}
-	return !slices.ContainsFunc(slices.Concat(n.server.StaticNodes, n.server.TrustedNodes), func(known *enode.Node) bool {
-		return known.ID() == n.node.ID() && known.IPAddr() != n.node.IPAddr()
-	})
-}
-
-// hasRoom reports whether the server would take the connection. A call in vain would put the next one off.
-func (n neighbour) hasRoom() bool {
-	peers := slices.DeleteFunc(n.server.Peers(), (*p2p.Peer).IsBrowser)
-	return len(peers) < n.server.MaxPeers && !slices.ContainsFunc(peers, func(p *p2p.Peer) bool { return p.ID() == n.node.ID() })
+	elsewhere := func(known *enode.Node) bool { return known.ID() == n.node.ID() && known.IPAddr() != n.node.IPAddr() }
+	return !slices.ContainsFunc(n.server.StaticNodes, elsewhere) &&
+		!slices.ContainsFunc(n.server.TrustedNodes, func(known *enode.Node) bool { return known.IPAddr().IsValid() && elsewhere(known) })
 }
 
 func (n neighbour) dial(ctx context.Context) (net.Conn, error) {
@@ -87,6 +90,7 @@ func (n neighbour) hold(ctx context.Context, conn net.Conn) {
 	shaken := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	// Without a flag it is outbound, and takes none of the dials that the server allows its static peers.
 	err := n.server.SetupConn(watched{conn, closed}, 0, n.node)
+	n.room.release(n.node)
 	if shaken(); err != nil {
 		return
 	}

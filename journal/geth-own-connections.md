@@ -22,7 +22,12 @@ So each slot has one goroutine and at most one socket, and attackers can't have 
 - The adapter now has what the server's dialer had: `NetRestrict`, the pause between calls, and the meters of traffic. The server's counts of dials leave neighbours out.
 - Neighbours no longer show as static. So the `eth` package may drop one at random every few minutes, as it does any peer. The adapter dials it again.
 - A peer of `AddPeer` comes on top of the neighbours, and takes a caller's place.
-- A server in `StaticNodes` or `TrustedNodes` is dialled as a neighbour only at the IP address that it has there.
+- A server that has an IP address in `StaticNodes` or `TrustedNodes` is dialled as a neighbour only there.
+
+## What a tester found in the first form
+
+- A neighbour that was trusted by its key alone, or by a name, was never dialled. It now is: `TestANeighbourThatIsTrustedWithoutAnAddressIsDialled`.
+- The gate counted the former neighbours of a handover, and so dismissed up to four callers at each restart of a daemon. They now use the free places, and new neighbours book theirs before they dial, since a refused call costs 35 s: `TestAChangeOfAllNeighboursCostsAFullServerNoCallerAndLittleTime`.
 
 ## What is left
 

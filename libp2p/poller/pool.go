@@ -25,8 +25,7 @@ var (
 )
 
 const (
-	protectTag = "peersample"
-	tendEvery  = 20 * time.Millisecond
+	tendEvery = 20 * time.Millisecond
 	// A round is announced just as another is polled, and a burst of handshakes would
 	// delay its votes. So dials are spread over one part in so many of the look-ahead.
 	spreadParts = 5
@@ -89,6 +88,9 @@ func newPool(h host.Host, room int, wait time.Duration) (*pool, error) {
 	}
 	return &pool{host: h, dialer: d, room: room, wait: wait, links: map[dial.Target]*link{}, holds: map[peer.ID]*hold{}}, nil
 }
+
+// tag is the pool's own, since pollers may share a host.
+func (p *pool) tag() string { return fmt.Sprintf("peersample-%p", p) }
 
 // expect notes a round that will be due.
 func (p *pool) expect(round peersample.Round) {
@@ -230,7 +232,7 @@ func (p *pool) dial(ctx context.Context, l *link) {
 	if h == nil {
 		h = &hold{stranger: len(p.host.Peerstore().Addrs(l.ID)) == 0}
 		p.holds[l.ID] = h
-		p.host.ConnManager().Protect(l.ID, protectTag)
+		p.host.ConnManager().Protect(l.ID, p.tag())
 	}
 	h.links++
 	p.held++
@@ -254,7 +256,7 @@ func (p *pool) dial(ctx context.Context, l *link) {
 }
 
 // release gives back a link's room. With the last link to an ID it closes what the
-// pool opened, unless the application protects that peer too. The caller holds mu.
+// pool opened, unless the application or another poller protects that peer too. The caller holds mu.
 func (p *pool) release(l *link) {
 	if !l.held {
 		return
@@ -268,7 +270,7 @@ func (p *pool) release(l *link) {
 		return
 	}
 	delete(p.holds, l.ID)
-	if p.host.ConnManager().Unprotect(l.ID, protectTag) {
+	if p.host.ConnManager().Unprotect(l.ID, p.tag()) {
 		return
 	}
 	if h.stranger && !slices.ContainsFunc(p.dialer.ConnsToPeer(l.ID), func(c network.Conn) bool { return !slices.Contains(h.opened, c) }) {

@@ -113,3 +113,18 @@ func TestANodeIsOnStandbyWhileAnyOfItsPollersSyncs(t *testing.T) {
 		}
 	}
 }
+
+func TestAPollerThatClosesLeavesAnotherItsConnections(t *testing.T) {
+	first, asked := newVoter(t, 1), newVoter(t, 2)
+	next := &voter{t: t}
+	var err error
+	next.Poller, err = newPoller(first.host, first.script, next.testOptions())
+	must(t, err)
+	defer next.Close()
+	for _, v := range []*voter{first, next} {
+		v.expectVotes(v.announce(asked.sample()), asked)
+	}
+	if must(t, first.Close()); !next.connected(asked) {
+		t.Error("the connection has gone with it")
+	}
+}

@@ -25,6 +25,8 @@ That sum is in every stated age. `Core.Sample` is told how long its peers are ne
 
 **Why the margin is enough.** A peer reads its clock between the challenge and the answer. So a freeze can hide behind the threshold of the check and one answer's time. With the old threshold of 1.5 s, a margin of 2.25 s was too small on any real link. The threshold is now 0.5 s. It could be lowered since passing it now only adds to ages, and no longer stops the node.
 
+A gain that was found stays for 30 to 60 s. At first the next check could take it back, which [made peers stale](bugs/closed/recheck-forgets-freeze.md).
+
 At first a leap was added too, up to 2.75 s. But only void proofs cause a refusal, and only that withdraws the rounds that readers hold.
 
 The margin moves in steps of 0.5 s, by the median of 7 s of draws. So it stays put on a usual link, a seat keeps one stated age, and a tenth of the peers can't move it.
@@ -43,7 +45,7 @@ In the model, among 5,000 prefixes, at four rounds a second (`TestTheMarginCosts
 
 | Caller | Added to the round trip | Margin | Draws a second | Of 480 rounds, too soon |
 |---|---|---|---|---|
-| Polls, at the default timeout | 0 | 2.25 s | 20, as before | 0 |
+| Polls, at the default timeout | 0 | 2.25 s | 20, as before. 21 with some loss | 0 |
 | Samples or streams | 0 | 2.25 s | **22**, for 20 | 0 |
 | The same | 1 s | 2.75 s | 23 | Up to 4 |
 | The same | 2.5 s | 4.25 s | 25 | **207** |

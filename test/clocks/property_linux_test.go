@@ -133,7 +133,9 @@ func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 		if w.socket != "" {
 			period *= 2
 		}
-		w.read().wantPace(w.t, func() {
+		counts := w.read()
+		time.Sleep(20 * time.Second) // until the draws have followed the demand
+		counts.wantPace(w.t, func() {
 			for i := range int(64 * time.Second / period) {
 				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, period/2)
 				time.Sleep(before)
@@ -215,6 +217,7 @@ func TestNothingStalePassesInRealTime(t *testing.T) {
 	t.Parallel()
 	w, random := newWorld(t), rand.New(rand.NewPCG(*harness.PuppetSeed, 0))
 	w.serve()
+	w.interval = time.Second // a node on a stalling machine rations its polls
 	counts := w.read()
 	w.suffer(random,
 		func() { w.readers.hold(anyStall(random)) },

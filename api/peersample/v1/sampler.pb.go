@@ -280,7 +280,7 @@ type Peer struct {
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// The range of addresses that it was drawn from, after its AS if a map knows that.
 	Prefix string `protobuf:"bytes,3,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The time from the challenge to the drawing of this round.
+	// The time from the challenge to the drawing of this round, at most. It includes a margin, usually of 2.25 s.
 	AgeMs uint32 `protobuf:"varint,4,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Do not use the peer after this time.
 	ExpiresAt *timestamppb.Timestamp `protobuf:"bytes,5,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -35,13 +36,24 @@ func (u watchedUser) Polls(ctx context.Context, schedule peersample.PollSchedule
 
 // Such a result can have a megabyte, and a daemon 72 streams.
 func TestASlowStreamKeepsNoLargeResult(t *testing.T) {
-	for name, busy := range map[string]time.Duration{"a prompt reader": 0, "a busy reader": 10 * time.Second} {
+	for name, c := range map[string]struct {
+		busy         time.Duration
+		count, reply int
+	}{
+		"a prompt reader": {0, peersample.MaxCount, 1},
+		"a busy reader":   {10 * time.Second, peersample.MaxCount, 1},
+		"long replies":    {10 * time.Second, 100, peersample.MaxPollBytes},
+	} {
 		bubble.Run(t, name, func(t *testing.T) {
-			node, results := harness.NewVoters(harness.NewNetwork(t), time.Millisecond).Nodes[0], make(chan weak.Pointer[peersample.Vote], 1)
+			voters, results := harness.NewVoters(harness.NewNetwork(t), time.Millisecond).Nodes, make(chan weak.Pointer[peersample.Vote], 1)
+			node := voters[0]
+			for _, voter := range voters {
+				harness.SetReply(t, voter.Node, strings.Repeat("v", c.reply), time.Hour)
+			}
 			r := newRig(t, func(s *service) { s.users.create = func() user { return watchedUser{node.NewClient(), results} } })
 			go func() {
-				events := r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(peersample.MaxCount, ""), Interval: time.Minute})
-				_ = readWhile(events, func() bool { time.Sleep(busy); return true }) // until the test ends
+				events := r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(c.count, ""), Interval: time.Minute})
+				_ = readWhile(events, func() bool { time.Sleep(c.busy); return true }) // until the test ends
 			}()
 			result := <-results
 			time.Sleep(5 * time.Second)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/tessellate/peersample"
 	pb "github.com/tessellate/peersample/api/peersample/v1"
@@ -14,8 +15,11 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/missed"
 )
 
-// mostKept is how many votes a schedule may hold for a reader that is away. The usual one holds 140 at most.
-const mostKept = 256
+// mostKept is how many bytes of votes a schedule may hold for a reader that is away. The usual one holds 140 votes at most.
+const mostKept = 96 << 10
+
+// voteBytes is what a vote takes without its reply.
+const voteBytes = int(unsafe.Sizeof(peersample.Vote{}))
 
 // pollStream sends the events of a schedule.
 type pollStream struct {
@@ -72,7 +76,7 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 	stop = sync.OnceFunc(stop)
 	defer stop()
 	stale := s.schedule.Timeout + fresh.Grace
-	large := s.schedule.Count*int(stale/s.schedule.Interval+1) > mostKept
+	held, longestReply := s.schedule.Count*int(stale/s.schedule.Interval+1), 0
 	for before := s.service.now() - s.began; ; {
 		err, _ := next() // only an error ends a schedule
 		event := pulled
@@ -85,7 +89,10 @@ func (s *pollStream) whileRead(ctx context.Context, events iter.Seq2[peersample.
 			s.share.settle(event.Votes)
 		}
 		inTime := func() bool { return true }
-		if large {
+		for i := range event.Votes {
+			longestReply = max(longestReply, len(event.Votes[i].Reply))
+		}
+		if held*(voteBytes+longestReply) > mostKept {
 			inTime = time.AfterFunc(stale, stop).Stop
 		}
 		if err = s.deliver(ctx, event); err != nil {

@@ -24,7 +24,7 @@ Reaching all the limits at once showed three more holders of memory:
 - A result gave up its poll's places before it waited up to 10 s for one as a reply, so nothing bounded those that waited. It now keeps them, and waits only until it is stale.
 - The loop's outbox grew by `append`, and its earlier packets kept each old array alive. Queries of 9 MB took 33 in a daemon, and 106 in a test. It now grows by chunks.
 
-[finds/all-limits-at-once.py](finds/all-limits-at-once.py) has nine processes load a real daemon among 12,000 prefixes for a minute, with queries and replies of 1,024 bytes. They pass the limits on connections, streams, polls, takes, large replies, names and scrapers. It measures the resident memory, program and all, and sets no cap. It has no gRPC and no AS map.
+[finds/all-limits-at-once.py](finds/all-limits-at-once.py) has nine processes load a real daemon among 12,000 prefixes for a minute, with queries and replies of 1,024 bytes. They pass the limits on connections, streams, polls, takes, large replies, names and scrapers. It measures the resident memory, program and all, and sets no cap. It has no gRPC, neighbours or AS map. Its last version also leaves streams of votes unread, has peers ask for votes, and demands that each load is served in part and that the excess of polls is refused by name. Beyond the limit on connections the daemon only hangs up.
 
 | Code | Peak, MiB |
 |---|---|
@@ -38,6 +38,8 @@ Reaching all the limits at once showed three more holders of memory:
 150 s later the daemon has 35 MiB, for 23 before the load. That rest was not traced. It keeps the names and the slots of its largest view, and has read more of its program.
 
 The first three rows differ mostly by how much load got through. For that reason 0.9.1 shows only 102 here, on busy cores: its callers of many names were too slow to fill their records. The last step gains more than its 6 MiB. With a live heap near the soft limit the collector took half of the thread, the runtime then throttled it, and the heap overshot.
+
+A second tester then reached 124 MiB at the third row's code, with [idle pipes and waiting schedules](bugs/closed/waiting-schedules-keep-results.md). That case now gives 78. So the bound is measured on two mixes of load, and is not a sum of budgets that is known to be under 100.
 
 Counting large records three times over was considered, so as to keep 20 MiB for usual callers. It would have passed this script, and not callers of rounds of 50.
 

@@ -74,7 +74,10 @@ for load, (count, method, request, reads, again) in LOADS.items():
             time.sleep(20 / count)
         time.sleep(SECONDS - 20)
         print(load, dict(outcomes), flush=True)
-        os._exit(0 if outcomes["served"] or not reads else 1)
+        # Each load that reads must be served in part, and the excess of polls be refused by name.
+        refusals = {outcome.partition(":")[0] for outcome in outcomes} - {"served", "hung up"}
+        clear = refusals <= {"overloaded", "too_many_polls", "expired"} and (refusals or method != "Poll")
+        os._exit(0 if not reads or outcomes["served"] and clear else 1)
     elif wanted(load):
         children.append(child)
 others = []
@@ -94,4 +97,4 @@ world.note(f"the peak was {peak:.0f} MiB, and a usual caller had {served:.0%} of
 time.sleep(150)
 world.check()
 after = world.memory(0, "VmRSS")
-finish(peak > BOUND or after > base + 15 or unserved > 0 or served < 0.95, f"{unserved} loads were never served; {base:.0f} MiB before, {peak:.0f} at the peak, and {after:.0f} after 150 s")
+finish(peak > BOUND or after > base + 15 or unserved > 0 or served < 0.95, f"{unserved} loads were never served or not clearly refused; {base:.0f} MiB before, {peak:.0f} at the peak, and {after:.0f} after 150 s")

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/protocol/freeze"
 	"github.com/tessellate/peersample/test/bubble"
 	"github.com/tessellate/peersample/test/harness"
 )
 
-// period is that of a host which keeps setting its date.
-const period = 4 * time.Second
+// shortPeriod is that of a host which keeps setting its date.
+const shortPeriod = 4 * time.Second
 
 // anySpan is from 0.6 s to a year. Half of them are under 10 s.
 func anySpan(random *rand.Rand) time.Duration {
@@ -64,7 +65,7 @@ func (w *world) read() tally {
 		})
 	}
 	w.t.Cleanup(func() { cancel(); running.Wait() })
-	time.Sleep(2 * time.Second) // until each has had its first result
+	time.Sleep(2*time.Second + 100*time.Microsecond) // until each has had its first result, and so that no fault comes at a reader's instant
 	return counts
 }
 
@@ -78,7 +79,7 @@ func (counts tally) wantPace(t *testing.T, faults func()) {
 	faults()
 	due := int64(time.Since(began) / peersample.DefaultInterval)
 	for name, count := range counts {
-		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 && !strings.HasSuffix(name, neighbours) {
+		if t.Logf("%s: %d of %d", name, count.Load(), due); count.Load()*100 <= due*95 && !strings.HasSuffix(name, unpaced) {
 			t.Errorf("%s has lost a twentieth or more", name)
 		}
 	}
@@ -106,6 +107,7 @@ func inEveryWay(t *testing.T, served, alone int, property func(w *world, random 
 			t.Parallel()
 			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t)
+				time.Sleep(validity) // until the launch is over, and seats have every age
 				if w.run = run; run < served {
 					w.serve()
 				}
@@ -118,7 +120,7 @@ func inEveryWay(t *testing.T, served, alone int, property func(w *world, random 
 func (w *world) stepDates(near, far time.Duration) {
 	w.t.Logf("the dates are stepped by %v and %v", near, far)
 	if min(near, far) < 0 {
-		w.setBackAt.Store(int64(w.now()))
+		w.setBackAt.Store(int64(clock.Now()))
 	}
 	w.near.step(near)
 	w.far.step(far)
@@ -126,7 +128,14 @@ func (w *world) stepDates(near, far time.Duration) {
 
 func TestStepsOfTheDateCostUnderATwentiethOfTheRounds(t *testing.T) {
 	inEveryWay(t, 2, 7, func(w *world, random *rand.Rand) {
-		w.read().wantPace(w.t, func() {
+		// Each long step costs a caller of Sample a call or two, and one more if its own date is stepped too.
+		period := shortPeriod
+		if w.socket != "" {
+			period *= 2
+		}
+		counts := w.read()
+		time.Sleep(20 * time.Second) // until the draws have followed the demand
+		counts.wantPace(w.t, func() {
 			for i := range int(64 * time.Second / period) {
 				step, before := []func(*rand.Rand) time.Duration{anySpan, eitherWay}[i%2], between(random, 0, period/2)
 				time.Sleep(before)
@@ -208,6 +217,7 @@ func TestNothingStalePassesInRealTime(t *testing.T) {
 	t.Parallel()
 	w, random := newWorld(t), rand.New(rand.NewPCG(*harness.PuppetSeed, 0))
 	w.serve()
+	w.interval = time.Second // a node on a stalling machine rations its polls
 	counts := w.read()
 	w.suffer(random,
 		func() { w.readers.hold(anyStall(random)) },

@@ -13,7 +13,12 @@ Each keeps its limits, and has the same place beside the new line.
 | `TestCutsAtEveryStartUnderTheFloorGainAttackersLittle` | 28%; 24. Attackers may still gain 0.45 points |
 | `TestNodeKeepsToItsPacketsAtAnyDepth`, `TestEveryDepthOfLossKeepsTheMarginOfTheFloor`, the slow proof's known bug | Four points less |
 | In `reach`: the histories, `need_test.go` and `TestNodeStopsOverItsLineOnlyJustAfterAShortSpell` | No start at 70%, for 68, and so on. Their rigs draw independently |
-| The scenarios `deep-loss`, `trade` and `quarter-lost`, and `TestTheDeepestLossesThatMustBeBorne` | 25 to 29%; 23.4 to 24 |
+| The scenarios `deep-loss`, `trade` and `quarter-lost` | 25 to 28%; 22 to 23. Among 110 prefixes churn and rounding add up to two points, and at 24% the judge found nothing to judge |
+| `TestTheDeepestLossesThatMustBeBorne` | 25 and 29% among 500 nodes; 24. Among 125 it has the scenario's depth |
+| `slow-rolling-restart` | A quarter of the nodes were down at a time, and now 21% are. At a quarter, 6 of 232 lives served under 95% |
+| `quit-ahead` | 18% and the attackers' ten points; 13 and ten |
+
+`quarter-lost` now gives attackers 9.9% of the prefixes, as `deep-loss` did. Its default rounded up to 12 of 112, which is over the promise's tenth, and only laps had a margin of 6.7 there. Independent draws had 4.3.
 
 ## Weaker, as a cost of a fix
 

@@ -61,7 +61,7 @@ func (k *tricks) play(s slot) slot {
 		}
 	default:
 		s.host = k.start(s.at.Addr(), 10)
-		k.listen(s.at, listener{s.Server, time.Duration(k.IntN(29)) * time.Second})
+		k.listen(s.at, listener{server: s.Server, late: time.Duration(k.IntN(29)) * time.Second})
 		s.published = s.peer()
 	}
 	return s
@@ -163,7 +163,7 @@ func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testin
 func TestAServerKeepsAPeerWhileItsNextNeighbourConnects(t *testing.T) {
 	inWorld(t, func(w *world) {
 		server, first, next := w.start(address(10, 0, 0, 1), 3), w.start(address(20, 1, 0, 1), 10), w.start(address(20, 2, 0, 1), 10)
-		w.listen(next.at, listener{next.Server, 3 * time.Second})
+		w.listen(next.at, listener{server: next.Server, late: 3 * time.Second})
 		source := w.follow(server)
 		tell(source, first.peer())
 		time.Sleep(time.Minute)
@@ -222,7 +222,7 @@ func TestANeighbourThatIsTrustedWithoutAnAddressIsDialled(t *testing.T) {
 	})
 }
 
-func TestALiarThatRelaysDoesNotKeepAServerFromAnHonestNeighbour(t *testing.T) {
+func TestALiarThatRelaysDoesNotKeepAServerWithoutTheProtocolFromItsNeighbour(t *testing.T) {
 	inWorld(t, func(w *world) {
 		server, honest := w.start(address(10, 0, 0, 1), 25), w.start(address(20, 1, 0, 1), 10)
 		relay := host{honest.Server, netip.AddrPortFrom(address(hostileNet, 0, 0, 1), 30303)}

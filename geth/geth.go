@@ -9,6 +9,8 @@ import (
 	"crypto/ecdsa"
 	"errors"
 	"fmt"
+	"log/slog"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/p2p"
@@ -33,7 +35,7 @@ func Enode(p peersample.Peer) (*enode.Node, error) {
 }
 
 // Follow gives each connection that a started server may dial to a neighbour from source, and leaves one for each
-// of its StaticNodes. It returns as peersample.Follow does. End it before the server stops.
+// of its StaticNodes. It returns as peersample.Follow does. End it before the server stops. Give the server [Protocol].
 //
 // It dials by itself, through the server's Dialer and within its NetRestrict, and hangs up only on what it has dialled.
 // So the server's static and trusted peers stay the operator's, and those of AddPeer come on top of the neighbours.
@@ -48,12 +50,15 @@ func Follow(ctx context.Context, server *p2p.Server, source peersample.Neighbour
 	if server.LocalNode() == nil {
 		return errNotStarted
 	}
+	if !slices.ContainsFunc(server.Protocols, func(p p2p.Protocol) bool { return p.Name == protocolName }) {
+		slog.Warn("attackers can relay the server's connections: add geth.Protocol to its Protocols")
+	}
 	room := &room{server: server, booked: map[*enode.Node]bool{}}
 	return peersample.Follow(ctx, source, peersample.Follower{
 		Count: min(count, peersample.MaxNeighbours),
 		Dial: func(ctx context.Context, p peersample.Peer) {
 			if n, err := Enode(p); err == nil {
-				neighbour{server, room, n}.keep(ctx)
+				neighbour{server, room, naming(n, p.ID)}.keep(ctx)
 			}
 		},
 	})

@@ -37,6 +37,8 @@ type listener struct {
 	server *p2p.Server
 	// late holds back the second thing that the server says, which is its hello.
 	late time.Duration
+	// stalls passes on nothing after the hellos, and no end of the connection.
+	stalls bool
 }
 
 func inWorld(t *testing.T, test func(*world)) {
@@ -85,11 +87,13 @@ func (h host) node() *enode.Node {
 	return enode.NewV4(&h.PrivateKey.PublicKey, h.at.Addr().AsSlice(), int(h.at.Port()), 0)
 }
 
+func nodeAt(at netip.Addr) peersample.ID { return sha256.Sum256(at.AsSlice()) }
+
 // naming is what the host's node shows if it publishes this key.
 func (h host) naming(key *ecdsa.PrivateKey) peersample.Peer {
 	published, _ := peersample.NewServiceKey(geth.ServiceKey(&key.PublicKey))
 	return peersample.Peer{
-		ID: sha256.Sum256(h.at.Addr().AsSlice()), Addr: netip.AddrPortFrom(h.at.Addr(), 7946),
+		ID: nodeAt(h.at.Addr()), Addr: netip.AddrPortFrom(h.at.Addr(), 7946),
 		Prefix: peersample.Prefix{Range: netip.PrefixFrom(h.at.Addr(), 16).Masked()}, ServicePort: h.at.Port(), ServiceKey: published,
 	}
 }
@@ -174,14 +178,14 @@ func (d pipeDialer) Dial(_ context.Context, n *enode.Node) (net.Conn, error) {
 	}
 	caller, near := net.Pipe()
 	called, far := net.Pipe()
-	go carry(near, far, 0)
-	go carry(far, near, l.late)
+	go carry(near, far, 0, l.stalls)
+	go carry(far, near, l.late, l.stalls)
 	go func() { _ = l.server.SetupConn(addressed{called, d.from}, inbound, nil) }()
 	return addressed{caller, to}, nil
 }
 
 // carry takes each write at once, as a socket's buffer does, and passes it on. The second is late.
-func carry(from, to net.Conn, late time.Duration) {
+func carry(from, to net.Conn, late time.Duration, stalls bool) {
 	writes := make(chan []byte, 64)
 	go func() {
 		defer close(writes)
@@ -194,13 +198,17 @@ func carry(from, to net.Conn, late time.Duration) {
 			writes <- data[:n]
 		}
 	}()
-	defer to.Close()
+	if !stalls {
+		defer to.Close()
+	}
 	count := 0
 	for data := range writes {
 		if count++; count == 2 {
 			time.Sleep(late)
 		}
-		_, _ = to.Write(data)
+		if !stalls || count <= 2 {
+			_, _ = to.Write(data)
+		}
 	}
 }
 

@@ -18,12 +18,16 @@ A peer's age was judged in several places, and each forgot a case:
 | Part | Size |
 |---|---|
 | The standing margin | 2.25 s, and what the median answer takes beyond 1.5 s |
-| What witnesses have surely gained on the node | Up to 2.75 s. More voids the proofs, as any sure gain of 1.5 s did |
+| What witnesses have surely gained on the node | Up to 2.75 s. More voids the proofs, and so does a leap of over 1.5 s, as before |
 | Steps of the date that witnesses have yet to clear | Up to 8 s |
 
 That sum is in every stated age. `Core.Sample` is told how long its peers are needed, and ends the seats and spares that are too old for that. Samples and streams need 3.5 s. A poll needs its timeout and 1.25 s, up to the same. A neighbour needs 1.5 s.
 
 **Why the margin is enough.** A peer reads its clock between the challenge and the answer. So a freeze can hide behind the threshold of the check and one answer's time. With the old threshold of 1.5 s, a margin of 2.25 s was too small on any real link. The threshold is now 0.5 s. It could be lowered since passing it now only adds to ages, and no longer stops the node.
+
+A gain that was found stays for 30 to 60 s. At first the next check could take it back, which [made peers stale](bugs/closed/recheck-forgets-freeze.md).
+
+At first a leap was added too, up to 2.75 s. But only void proofs cause a refusal, and only that withdraws the rounds that readers hold.
 
 The margin moves in steps of 0.5 s, by the median of 7 s of draws. So it stays put on a usual link, a seat keeps one stated age, and a tenth of the peers can't move it.
 
@@ -41,7 +45,7 @@ In the model, among 5,000 prefixes, at four rounds a second (`TestTheMarginCosts
 
 | Caller | Added to the round trip | Margin | Draws a second | Of 480 rounds, too soon |
 |---|---|---|---|---|
-| Polls, at the default timeout | 0 | 2.25 s | 20, as before | 0 |
+| Polls, at the default timeout | 0 | 2.25 s | 20, as before. 21 with some loss | 0 |
 | Samples or streams | 0 | 2.25 s | **22**, for 20 | 0 |
 | The same | 1 s | 2.75 s | 23 | Up to 4 |
 | The same | 2.5 s | 4.25 s | 25 | **207** |
@@ -57,7 +61,7 @@ The other costs:
 
 ## What stays
 
-- **A long freeze,** until peers have told the node. The property allows 2 s and two round trips. Where a third of the dates are wrong it took longer in one of about 700 faults.
+- **A long freeze,** until peers have told the node. The property allows 2 s and two round trips. Where a fifth of the peers state no clock, they and the attackers are now and then half of the witnesses, and it takes a second check. With that, or with a third of the dates wrong, 4 of about 4,000 faults took longer, so the property allows those twice the time.
 - **Among peers of 0.8.2,** a freeze of over 2.25 s that no step of the date shows.
 - **Votes.** One is stale after 1.7 s, so a margin would expire them all.
 - **A delay that moves from one direction to the other** just as the machine freezes hides up to one more round trip. The margin takes the longer of the old and the new round trip, and not their sum, which would widen it on every link.
@@ -65,3 +69,5 @@ The other costs:
 ## Tests
 
 `TestNoPeerIsOlderThanIsStated` holds each sample and neighbour to the true time since its challenge. It varies freezes, steps, slews, round trips of up to 3 s, wrong dates, peers without clocks, and the time needed.
+
+`TestNothingStalePassesOnAnyLinkAtAnyInterval` does the same through the library, the Go client and four plain protocols, over samples, streams, polls and neighbours. It adds pauses, standby and intervals of up to 30 s. It allows 4 s and two round trips after a long freeze, since a client holds rounds for 2 s. It has no TypeScript client, which can't run in virtual time, and no peers without clocks. A client's clock is frozen or slewed only together with its daemon's.

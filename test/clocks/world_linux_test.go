@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -43,11 +44,11 @@ type world struct {
 	stamping sync.Mutex
 	// The daemon stands still while its gate is shut, and the readers while theirs is.
 	daemon, readers gate
-	// freezes counts them. Each takes a peer away, until the next.
+	// freezes counts those after which dates are set. Each takes a peer away, until the next.
 	freezes atomic.Int32
 	// A freeze that no clock shows may make peers stale until the true time blindUntil, and votes until deafUntil.
 	blindUntil, deafUntil atomic.Int64
-	// setBackAt is the true time at which a date was last set back.
+	// setBackAt is when a date was last set back, by the daemon's clock.
 	setBackAt atomic.Int64
 }
 
@@ -149,11 +150,12 @@ func (w *world) serve() {
 // blindFor is how long after a freeze the daemon may need to learn of it from its peers alone, beside two round trips.
 const blindFor = 4 * time.Second
 
-// freeze stops the hosts of the daemon and of its callers, while messages wait for those. A peer leaves meanwhile.
+// freeze stops the hosts of the daemon and of its callers, while messages wait for those. If dates are set, a peer leaves meanwhile.
 func (w *world) freeze(span time.Duration, setsDates bool) {
 	defer w.readers.shut()()
 	time.Sleep(3 * peersample.DefaultInterval)
-	if w.freezes.Add(1); setsDates {
+	if setsDates {
+		w.freezes.Add(1)
 		w.near.step(span)
 		w.far.step(span)
 	} else if span > freeze.Unseen {
@@ -201,16 +203,18 @@ func (w *world) judge(reader string, got event) {
 	if !bubble.Inside() {
 		slack += longestStall // which may come between the check and the judge
 	}
-	if now < time.Duration(w.blindUntil.Load()) {
+	// WhenDue holds a round for a second longer than a client does.
+	if blind := time.Duration(w.blindUntil.Load()); now < blind || strings.Contains(reader, "WhenDue") && now < blind+time.Second {
 		return
 	}
+	date := got.date.now()
 	// An expiry is by the date of its draw. In real time a freeze can also come before the judge.
-	sameDate := bubble.Inside() && now > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
+	sameDate := bubble.Inside() && clock.Now() > time.Duration(w.setBackAt.Load())+peersample.MaxAhead+pollLimit
 	for _, p := range got.peers {
 		at, err := time.ParseDuration(string(p.ServiceKey.Bytes()))
-		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(got.date.now())
+		age, left := now-at-stampEvery*12/11, p.ExpiresAt.Sub(date)
 		if err != nil || age > validity || sameDate && age+left > validity {
-			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more", reader, age, left)
+			w.t.Errorf("%s accepts a peer that answered %v ago, for %v more, %v after the last allowance", reader, age, left, now-time.Duration(w.blindUntil.Load()))
 			return
 		}
 	}

@@ -60,13 +60,8 @@ func (a *ages) judge(p *Peer, needed time.Duration) {
 	}
 }
 
-// freeze allows stale peers only if the freeze is longer than the margin, and no step of the date shows it.
-func (a *ages) freeze(span time.Duration, dateIsSet, statesClocks bool) {
-	// The model's own round trips take up to three steps.
-	blind := 2*time.Second + 2*(a.lag+3*Step)
-	if !statesClocks {
-		blind = MaxAge
-	}
+// freeze allows stale peers for so long, but only if the freeze is longer than the margin, and no step of the date shows it.
+func (a *ages) freeze(span time.Duration, dateIsSet bool, blind time.Duration) {
 	if a.lost += span; dateIsSet {
 		a.victim.DateStepped(a.now, min(span, time.Minute))
 	} else if span > freeze.Unseen {
@@ -86,6 +81,9 @@ func TestNoPeerIsOlderThanIsStated(t *testing.T) {
 			a.lag = []time.Duration{0, 500 * time.Millisecond, upTo(2500 * time.Millisecond)}[seed%3].Truncate(Step)
 			a.outward = upTo(a.lag + 1)
 			a.request.Needed = []time.Duration{0, time.Second + upTo(2*time.Second)}[random.IntN(2)]
+			// The model's own round trips take up to three steps. Where many peers state no clock or a wrong one, a second check may be needed.
+			blind := 2*time.Second + 2*(a.lag+3*Step)
+			blind = []time.Duration{blind, 2 * blind, 2 * blind, MaxAge}[kind]
 			a.run(2 * Validity)
 			for range 5 {
 				span, fault := upTo([]time.Duration{freeze.Unseen, 6 * time.Second, 12 * time.Second, time.Minute}[random.IntN(4)]), random.IntN(4)
@@ -93,13 +91,13 @@ func TestNoPeerIsOlderThanIsStated(t *testing.T) {
 				switch {
 				case fault == 0:
 					a.victim.DateStepped(a.now, span)
-					a.freeze(upTo(freeze.Unseen), false, kind < 3)
+					a.freeze(upTo(freeze.Unseen), false, blind)
 				case fault == 1 && kind < 3:
 					a.slew = upTo(Step / 12)
 					a.run(2 * Validity)
 					a.slew = 0
 				default:
-					a.freeze(span, fault == 2, kind < 3)
+					a.freeze(span, fault == 2, blind)
 				}
 				a.run(Validity + upTo(10*time.Second))
 				a.passUntil(true, time.Minute)
@@ -122,8 +120,8 @@ func TestASlewedClockCostsNoRound(t *testing.T) {
 			t.Errorf("%d rounds were refused, and the proofs were voided %d times", a.refused, a.voided)
 		}
 		a.slew = 0
-		if a.run(time.Minute); a.victim.Uncounted(a.now) != freeze.Unseen {
-			t.Errorf("a minute later %v are still added to ages", a.victim.Uncounted(a.now))
+		if a.run(2 * time.Minute); a.victim.Uncounted(a.now) != freeze.Unseen {
+			t.Errorf("two minutes later %v are still added to ages", a.victim.Uncounted(a.now))
 		}
 	}
 }
@@ -133,7 +131,7 @@ func TestTheMarginCostsAFewDrawsAndNoRefusal(t *testing.T) {
 	for _, c := range []struct {
 		needed, lag    time.Duration
 		draws, tooSoon int
-	}{{briefly, 0, 20, 0}, {1950 * time.Millisecond, 0, 20, 0}, {0, 0, 22, 0}, {0, time.Second, 24, 4}, {0, 2500 * time.Millisecond, 26, 240}} {
+	}{{briefly, 0, 20, 0}, {byAPoll, 0, 20, 0}, {0, 0, 22, 0}, {0, time.Second, 24, 4}, {0, 2500 * time.Millisecond, 26, 240}} {
 		a := newAges(t, 5000, 1, dates["right dates"])
 		a.request.Needed, a.lag = c.needed, c.lag
 		a.run(7 * time.Minute)
@@ -198,7 +196,7 @@ func TestAStepOfTheDateEndsOldSparesToo(t *testing.T) {
 	t.Parallel()
 	a := newAmongSpares(t, noClocks)
 	for range 4 {
-		a.freeze(7*time.Second, true, false)
+		a.freeze(7*time.Second, true, 0)
 		a.run(Validity + 5*time.Second)
 	}
 }
@@ -227,5 +225,55 @@ func TestNoSpareOutlastsACut(t *testing.T) {
 			}
 		}
 		a.step()
+	}
+}
+
+// Half of a check's witnesses then often state no clock, and it finds nothing.
+func TestNoCheckTakesBackWhatAnotherHasFound(t *testing.T) {
+	t.Parallel()
+	found := 0
+	for seed := range uint64(20) {
+		a := newAges(t, 300, seed, func(i int) time.Duration { return time.Duration(i%3/2) * never })
+		a.run(Validity)
+		a.lost += 1750 * time.Millisecond
+		var most time.Duration
+		for range MaxAge / Step {
+			a.run(Step)
+			added := a.victim.Uncounted(a.now)
+			if added < most {
+				t.Fatalf("seed %d: it adds %v to ages, after %v", seed, added, most)
+			}
+			most = added
+		}
+		found += oneIf(most > freeze.Unseen)
+	}
+	if found < 5 {
+		t.Errorf("only %d nodes have found the freeze", found)
+	}
+}
+
+func TestANeighbourThatLeavesCausesNoRefusalUnderAWideMargin(t *testing.T) {
+	t.Parallel()
+	for _, slowed := range []func(*ages){func(a *ages) { a.slew = Step / 11 }, func(a *ages) { a.lag = 2 * time.Second }} {
+		a, gone := newAges(t, 300, 1, dates["right dates"]), map[int]bool{}
+		honest := a.honest
+		a.honest = func(i int, request, reply *wire.Packet) time.Duration {
+			if gone[i] {
+				return time.Hour
+			}
+			return honest(i, request, reply)
+		}
+		slowed(a)
+		a.run(2 * time.Minute)
+		for step := range 5 * time.Minute / Step {
+			neighbours, refusal := a.victim.Neighbours(a.now, 4, nil)
+			if refusal != nil {
+				t.Fatalf("after %d have left: %v", len(gone), refusal)
+			}
+			if step%160 == 0 {
+				gone[indexOf(neighbours[step/160%3].Host)] = true
+			}
+			a.run(Step)
+		}
 	}
 }

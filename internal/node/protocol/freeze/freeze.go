@@ -5,7 +5,7 @@
 //
 //	A check challenges 24 witnesses, which are the peers that the node drew before its oldest proof. It compares each one's
 //	clock with what that same peer stated then. What most of them have gained on the node is added
-//	to the ages of its proofs (ages.go). If that is over 2.75 s, they are all void.
+//	to the ages of its proofs (ages.go). If that has leapt by over 1.5 s, or is over 2.75 s, they are all void.
 //
 // So no date has to be right. A check begins when the date has been set forward, or when
 // over a third of the latest draws state clocks that are ahead of the witnesses' median.
@@ -52,6 +52,9 @@ type Watch struct {
 	// trip is how long most answers take, and behind how many ticks the node has surely lost since its witnesses were drawn.
 	trip   time.Duration
 	behind int32
+	// late is the most that checks have found since lateSince.
+	late      int32
+	lateSince time.Duration
 	// check is the one in progress, if any. Draws can begin none before rested.
 	check  *check
 	rested time.Duration
@@ -65,6 +68,8 @@ type Watch struct {
 type check struct {
 	// doubted is set if the node waits for it.
 	doubted bool
+	// behind is the watch's as it began.
+	behind int32
 	// Of all the witnesses, so many have yet to answer, are surely in step, and have stayed silent.
 	all, open, inStep, silent int
 	// gains has the ticks that each of the others has surely gained on the node, in rising order.
@@ -135,7 +140,7 @@ func (w *Watch) Checking() bool { return w.suspect || w.check != nil }
 
 func (w *Watch) begin() {
 	all, began, stepped := w.draws.witnesses(w.x.Now(), nil), w.x.Now(), w.suspect
-	c := &check{doubted: w.doubted, all: len(all), open: len(all)}
+	c := &check{doubted: w.doubted, behind: w.behind, all: len(all), open: len(all)}
 	w.check, w.suspect, w.doubted = c, false, false
 	w.judge()
 	moot := func() bool { return w.check != c && (!stepped || c.inStep > c.all/2) }
@@ -190,23 +195,30 @@ func (w *Watch) judge() {
 		if cleared := c.inStep > c.all/2; cleared || c.inStep+c.open <= c.all/2 {
 			w.end(!cleared)
 		}
-	case least > mostBehind:
+	case least > min(c.behind+slack, mostBehind):
 		w.end(true)
-	case most <= drift:
-		w.behind = 0
-		w.end(false)
-	case most-drift <= least:
-		w.behind = most
+	case most <= drift || most-drift <= least:
+		w.noteGain(most)
 		w.end(false)
 	case least > drift:
-		w.behind = max(w.behind, least) // the last answers may take seconds
+		w.noteGain(least) // the last answers may take seconds
+	}
+}
+
+// noteGain keeps what a check has found for as long as any proof counts. A later one may miss it, since many of its witnesses state no clock or are slow.
+func (w *Watch) noteGain(gain int32) {
+	if now := w.x.Now(); now >= w.lateSince+stepTime {
+		w.behind, w.late, w.lateSince = w.late, 0, now
+	}
+	if gain > drift {
+		w.behind, w.late = max(w.behind, gain), max(w.late, gain)
 	}
 }
 
 func (w *Watch) end(frozen bool) {
 	w.check, w.rested = nil, w.x.Now()+restTime
 	if frozen {
-		w.draws, w.known, w.steps, w.behind = newDraws(w.x.Now()), false, nil, 0
+		w.draws, w.known, w.steps, w.behind, w.late = newDraws(w.x.Now()), false, nil, 0, 0
 		w.frozen()
 	}
 }

@@ -17,6 +17,8 @@ Only the last was built. The others were ruled out by reading go-ethereum v1.17.
 
 So each slot has one goroutine and at most one socket, and attackers can't have more places than slots. The property test has real servers in virtual time, with `MaxPeers` of 6 to 50, an outage of the honest ones, and Sybils, trusted, static and added peers beside them. Over 100 seeds attackers had the slots of 3,136 of 15,600 places, and connections in 1,085. At no look did they have more connections than slots. [The handover](bugs/closed/gossip-restart-drops-blocks.md) came later, and can add 10 s to a term. The slots there are drawn by the test: that a node's are fair is for [its own tests](neighbours.md).
 
+[The attack of 15 minutes](other-stacks.md#go-ethereum) was run once more, on a busy machine: 76 of 700 outbound connections were hostile (10.9%), against 141 of 182 with discv5.
+
 ## What it costs
 
 - The adapter now has what the server's dialer had: `NetRestrict`, the pause between calls, and the meters of traffic. The server's counts of dials leave neighbours out.
@@ -31,4 +33,4 @@ So each slot has one goroutine and at most one socket, and attackers can't have 
 
 ## What is left
 
-A neighbour that publishes another's key [can still relay to its owner](bugs/open/geth-relay-takes-key.md).
+A neighbour that publishes another's key [can still relay to its owner](bugs/open/geth-relay-takes-key.md), unless the servers have `geth.Protocol`.

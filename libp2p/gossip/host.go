@@ -32,6 +32,7 @@ func newSessionHost(ctx context.Context, h host.Host) (*sessionHost, error) {
 		spoken, _ := s.spoken.Load().(protocol.ID)
 		_ = emitter.Emit(event.EvtPeerProtocolsUpdated{Peer: id, Added: []protocol.ID{spoken}}) // it fails only once closed
 	}}
+	s.sessions.overflow = newOverflow(s.sessions.nudge)
 	return s, err
 }
 

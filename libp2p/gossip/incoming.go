@@ -1,8 +1,10 @@
 package gossip
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -78,3 +80,36 @@ type incomingStream struct {
 }
 
 func (s incomingStream) Read(buffer []byte) (int, error) { return s.frames.Read(buffer) }
+
+// afterword stands in for a stream that has ended. It has a blank RPC whenever one of its peer's messages is
+// due in the overflow, until none has been there for a heartbeat, or the peer has another stream.
+type afterword struct {
+	network.Stream
+	context.Context
+	end      context.CancelFunc
+	overflow *overflow
+	head     []byte
+}
+
+func (a *afterword) Read(buffer []byte) (int, error) {
+	// A message that has just been shown may yet find no room again.
+	for seen := time.Now(); len(a.head) == 0; {
+		if !wait(a, heartbeat/10) || time.Since(seen) > heartbeat {
+			return 0, io.EOF
+		}
+		if due, some := a.overflow.holds(a.Conn().RemotePeer()); due {
+			a.head = blank
+		} else if some {
+			seen = time.Now()
+		}
+	}
+	n := copy(buffer, a.head)
+	a.head = a.head[n:]
+	return n, nil
+}
+
+// Reset is how gossipsub ends a stream that another has replaced.
+func (a *afterword) Reset() error {
+	a.end()
+	return nil
+}

@@ -31,6 +31,8 @@ type overflow struct {
 	waiting      []spilled
 	due          map[peer.ID][]spilled
 	count, bytes int
+	// senders counts each peer's.
+	senders map[peer.ID]int
 	// shown has when the messages that went with the latest RPC first came, in case they find no room again.
 	shown map[*pb.Message]time.Time
 }
@@ -43,7 +45,7 @@ type spilled struct {
 }
 
 func newOverflow(nudge func(peer.ID)) *overflow {
-	return &overflow{nudge: nudge, due: map[peer.ID][]spilled{}, shown: map[*pb.Message]time.Time{}}
+	return &overflow{nudge: nudge, senders: map[peer.ID]int{}, due: map[peer.ID][]spilled{}, shown: map[*pb.Message]time.Time{}}
 }
 
 func (o *overflow) add(from peer.ID, m *pb.Message) {
@@ -55,8 +57,24 @@ func (o *overflow) add(from peer.ID, m *pb.Message) {
 	}
 	if o.count < maxOverflow && o.bytes+s.size <= maxOverflowBytes {
 		at, _ := slices.BinarySearchFunc(o.waiting, s.since.Add(1), func(other spilled, t time.Time) int { return other.since.Compare(t) })
-		o.waiting, o.count, o.bytes = slices.Insert(o.waiting, at, s), o.count+1, o.bytes+s.size
+		o.waiting = slices.Insert(o.waiting, at, s)
+		o.tally(s, 1)
 	}
+}
+
+// tally needs mu.
+func (o *overflow) tally(s spilled, change int) {
+	o.count, o.bytes = o.count+change, o.bytes+change*s.size
+	if o.senders[s.from] += change; o.senders[s.from] == 0 {
+		delete(o.senders, s.from)
+	}
+}
+
+// holds reports whether any of a peer's messages are due, and whether it has any at all.
+func (o *overflow) holds(from peer.ID) (due, some bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.due[from]) > 0, o.senders[from] > 0
 }
 
 // admitOne makes a message due, since the queue may have room for it.
@@ -85,7 +103,7 @@ func (o *overflow) take(from peer.ID) (messages []*pb.Message) {
 	clear(o.shown)
 	for _, s := range o.due[from] {
 		messages, o.shown[s.message] = append(messages, s.message), s.since
-		o.count, o.bytes = o.count-1, o.bytes-s.size
+		o.tally(s, -1)
 	}
 	delete(o.due, from)
 	return messages
@@ -97,7 +115,7 @@ func (o *overflow) forgetOld() {
 	forget := func(s spilled) bool {
 		old := time.Since(s.since) >= keepTime
 		if old {
-			o.count, o.bytes = o.count-1, o.bytes-s.size
+			o.tally(s, -1)
 		}
 		return old
 	}
@@ -108,7 +126,7 @@ func (o *overflow) forgetOld() {
 	maps.DeleteFunc(o.due, func(_ peer.ID, due []spilled) bool { return len(due) == 0 })
 }
 
-// run keeps it moving until ctx ends. A message whose sender has gone leaves no place in the queue for the next.
+// run keeps it moving until ctx ends. A message whose sender stalls leaves no place in the queue for the next.
 func (o *overflow) run(ctx context.Context) {
 	for wait(ctx, heartbeat) {
 		o.forgetOld()

@@ -13,6 +13,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/peer"
 )
 
@@ -31,6 +32,34 @@ func TestABurstThatComesFasterThanItIsValidatedArrivesWhole(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestABurstThatAwaitsValidationOutlastsItsSendersConnection(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		inBubble(t, func(t *testing.T) {
+			internet := newInternet(t)
+			author, reader := newHost(t, internet, 0, 0), &member{Host: newHost(t, internet, 1, 0)}
+			check := func(ctx context.Context, _ peer.ID, _ *pubsub.Message) bool { return wait(ctx, 40*time.Millisecond) }
+			_, blocks := subscribe(t, joinOurs(t, reader.Host, nil, pubsub.WithValidateWorkers(1), pubsub.WithDefaultValidator(check, pubsub.WithValidatorInline(true))), topic)
+			go reader.read(t.Context(), blocks)
+			from, _ := subscribe(t, joinOurs(t, author, []host.Host{reader}), topic)
+			settle()
+			for range burst {
+				must(t, from.Publish(t.Context(), make([]byte, 8)))
+			}
+			if time.Sleep(time.Second); returns {
+				must(t, author.Network().ClosePeer(reader.ID()))
+			} else {
+				must(t, author.Close())
+			}
+			time.Sleep(keepTime)
+			reader.mu.Lock()
+			defer reader.mu.Unlock()
+			if len(reader.delays) != burst || returns && len(from.ListPeers()) != 1 {
+				t.Errorf("returns %t: %d came, and the author has the peers %v", returns, len(reader.delays), from.ListPeers())
+			}
+		})
 	}
 }
 

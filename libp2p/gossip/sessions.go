@@ -34,9 +34,10 @@ const (
 type sessions struct {
 	ctx context.Context
 	// prompt asks gossipsub to open a stream to a peer, unless it has one.
-	prompt  func(peer.ID)
-	callers callerStreams
-	order   maphash.Seed
+	prompt   func(peer.ID)
+	callers  callerStreams
+	overflow *overflow
+	order    maphash.Seed
 
 	mu   sync.Mutex
 	open map[peer.ID]*session
@@ -231,6 +232,22 @@ func (s *sessions) accept(in network.Stream, handle network.StreamHandler) {
 	resetAtEnd(current, in)
 	if <-current.ready.Done(); current.Err() == nil {
 		handle(incomingStream{in, &incoming{Reader: in, nudged: current.nudged}})
+		current.end()
+		s.finish(in, handle)
+	}
+}
+
+// finish shows gossipsub the messages of a peer that has gone, which still wait in the overflow. A later session would do so itself.
+func (s *sessions) finish(ended network.Stream, handle network.StreamHandler) {
+	id := ended.Conn().RemotePeer()
+	_, some := s.overflow.holds(id)
+	s.mu.Lock()
+	next := s.live(id)
+	replaced := next != nil && next.hasIn
+	if s.mu.Unlock(); some && !replaced {
+		ctx, end := context.WithCancel(s.ctx)
+		defer end()
+		handle(&afterword{Stream: ended, Context: ctx, end: end, overflow: s.overflow})
 	}
 }
 

@@ -28,7 +28,7 @@ type tracer struct {
 
 func newTracer(h *sessionHost, remember time.Duration) *tracer {
 	return &tracer{
-		sessions: h.sessions, fetches: newFetches(), overflow: newOverflow(h.sessions.nudge), delivered: newDelivered(remember),
+		sessions: h.sessions, fetches: newFetches(), overflow: h.sessions.overflow, delivered: newDelivered(remember),
 		authored: new(authored), self: h.ID(), hasMesh: map[string]bool{},
 	}
 }

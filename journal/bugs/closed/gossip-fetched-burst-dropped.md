@@ -23,6 +23,10 @@ The oldest goes first, unless it has waited half a second. Behind a validator th
 | Stop reading the sender's stream | Its requests and announcements would wait too |
 | Take the validator out again | Signed blocks would still be lost, and others doubled |
 
+## A sender that has gone
+
+A second tester had the author close its host while its burst waited. With no stream to yield a blank RPC, the rest was lost. Gossipsub is now given a stand-in for that stream, until the sender's messages are through or it calls again: `TestABurstThatAwaitsValidationOutlastsItsSendersConnection`. Adding them to another peer's RPC would have let an attacker have that one blamed.
+
 ## Tests
 
 `TestABurstThatComesFasterThanItIsValidatedArrivesWhole`, in which 42 to 232 of 400 came before. Also `TestTheOverflowIsBoundedAndForgetsWhoeverStalls` and `FuzzNudgesChangeNoRPCOfAStream`.

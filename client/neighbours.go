@@ -7,6 +7,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -100,8 +101,9 @@ func (c *Client) receiveNeighbours(ctx context.Context, request peersample.Neigh
 	if err := request.Validate(); err != nil {
 		return err
 	}
+	var silence atomic.Int32
 	for began := clock.Now(); ; {
-		err := c.persist(ctx, func() (begun bool, err error) { return c.receiveReports(ctx, request, began, latest) })
+		err := c.persist(ctx, func() (begun bool, err error) { return c.receiveReports(ctx, request, began, &silence, latest) })
 		if err != nil {
 			return c.explain(err)
 		}
@@ -109,8 +111,8 @@ func (c *Client) receiveNeighbours(ctx context.Context, request peersample.Neigh
 }
 
 // receiveReports reads one of the daemon's streams. It returns no error once the age of its reports is in doubt.
-func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, latest chan report) (begun bool, err error) {
-	ctx, w := c.watch(ctx, 0)
+func (c *Client) receiveReports(ctx context.Context, request peersample.NeighboursRequest, began time.Duration, silence *atomic.Int32, latest chan report) (begun bool, err error) {
+	ctx, w := c.watchTry(ctx, 0, silence)
 	defer w.end()
 	defer func() { err = w.blame(err) }()
 	ctx, info := connect.NewClientContext(ctx)

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -116,8 +117,8 @@ func countLost(request any) {
 
 // openPaced returns a pipe for one stream, whose reads fail once ctx has ended, which it must with the client. The caller must leave it.
 // The first event may take so long after the request, and each later one an interval more after it is asked for.
-func (p *pipes) openPaced(ctx context.Context, takes, interval time.Duration) (*pipeEnd, error) {
-	ctx, w := p.client.watch(ctx, takes)
+func (p *pipes) openPaced(ctx context.Context, takes, interval time.Duration, silence *atomic.Int32) (*pipeEnd, error) {
+	ctx, w := p.client.watchTry(ctx, takes, silence)
 	context.AfterFunc(ctx, w.end)
 	end, err := p.open(ctx, pipe.PacedHeader+": 1\r\n")
 	if err != nil {
@@ -239,11 +240,11 @@ func (e *pipeEnd) ask(events, dropped int) {
 }
 
 // receiveEvent is receive for a paced stream. It returns why that has ended.
-func (e *pipeEnd) receiveEvent(ctx context.Context, event any) (err error) {
-	e.watch.read(func() bool {
-		err = e.receive(event)
+func (e *pipeEnd) receiveEvent(ctx context.Context, event any) error {
+	err := e.watch.read(func() (bool, error) {
+		err := e.receive(event)
 		polls, _ := event.(*pb.StreamPollsResponse)
-		return polls.GetArrived() == nil // single votes come unasked
+		return polls.GetArrived() == nil, err // single votes come unasked
 	})
 	if err != nil {
 		return e.watch.blame(broken(ctx, err))

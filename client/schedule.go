@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -64,6 +65,8 @@ type pollStream struct {
 	stopped bool
 	// slowQuery says that NextQuery took so long that it must wait for a result, or the reader might never get one.
 	slowQuery bool
+	// silence is counted across the streams.
+	silence atomic.Int32
 
 	// The rest is about the present stream, and has its numbers.
 	opening
@@ -175,7 +178,7 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 	c := s.client
 	timeout := cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)
 	// A daemon that has stalled may drop one poll without a word.
-	end, err := c.streamPolls.openPaced(ctx, timeout, 2*s.schedule.Interval)
+	end, err := c.streamPolls.openPaced(ctx, timeout, 2*s.schedule.Interval, &s.silence)
 	if err != nil {
 		return err
 	}

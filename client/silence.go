@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -29,15 +30,21 @@ type watch struct {
 
 	mu    sync.Mutex
 	timer *time.Timer
-	// stepsLeft is zero while nothing is awaited.
-	stepsLeft int
+	// steps counts the silence so far. The tries of a stream share it.
+	steps   *atomic.Int32
+	awaited bool
 	// silent says that it has ended the context, and ended that its caller has.
 	silent, ended bool
 }
 
 // watch returns a context for a call whose first reply is due in so long. The caller must end the watch.
 func (c *Client) watch(ctx context.Context, due time.Duration) (context.Context, *watch) {
-	w := &watch{client: c, stepsLeft: silenceSteps}
+	return c.watchTry(ctx, due, new(atomic.Int32))
+}
+
+// watchTry is watch for one of several tries, which go on counting the same steps. A proxy may hang up on each before it has run out.
+func (c *Client) watchTry(ctx context.Context, due time.Duration, steps *atomic.Int32) (context.Context, *watch) {
+	w := &watch{client: c, steps: steps, awaited: true}
 	ctx, w.cancel = context.WithCancel(ctx)
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -48,9 +55,9 @@ func (c *Client) watch(ctx context.Context, due time.Duration) (context.Context,
 func (w *watch) step() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch w.stepsLeft = max(w.stepsLeft-1, -1); w.stepsLeft {
-	case -1:
-	case 0:
+	switch {
+	case !w.awaited:
+	case w.steps.Add(1) >= silenceSteps:
 		w.silent = true
 		w.client.closeIdle()
 		w.cancel()
@@ -59,20 +66,19 @@ func (w *watch) step() {
 	}
 }
 
-// expect says that the next reply is due in so long, or that none is awaited.
+// expect follows a sign of the daemon. It says that the next reply is due in so long, or that none is awaited.
 func (w *watch) expect(awaited bool, due time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.steps.Store(0)
 	w.restart(awaited, due)
 }
 
 func (w *watch) restart(awaited bool, due time.Duration) {
-	if !awaited || w.ended {
-		w.stepsLeft = 0
+	if w.awaited = awaited && !w.ended; !w.awaited {
 		w.timer.Stop()
 		return
 	}
-	w.stepsLeft = silenceSteps
 	w.timer.Reset(due + silenceStep)
 }
 
@@ -127,16 +133,19 @@ func (w *pacedWatch) asked(events int) {
 }
 
 // read runs a read of the pipe, which reports whether it has had one of the events.
-func (w *pacedWatch) read(receive func() (served bool)) {
+func (w *pacedWatch) read(receive func() (served bool, _ error)) error {
 	w.mu.Lock()
 	w.reading = true
 	w.restart(w.owed > 0, w.next)
 	w.mu.Unlock()
-	served := receive()
+	served, err := receive()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.reading = false; served {
 		w.owed, w.next = max(w.owed-1, 0), w.later
 	}
-	w.restart(false, 0)
+	if w.restart(false, 0); err == nil {
+		w.steps.Store(0)
+	}
+	return err
 }

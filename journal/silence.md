@@ -30,10 +30,12 @@ The count covers the wait for a turn, the dial and all tries. Otherwise callers 
 
 A header asks for heartbeats, since a daemon of 0.9.1 refuses an unknown field in JSON. The first comes at once, which tells the client that it may rely on them.
 
-## A wrong first try
+## Wrong first tries
 
 The count at first ran whenever a stream had asked for an event. But the reader of polls stops reading while the application is busy, so a slow loop would have passed for a silent daemon. It now runs only during a read.
 
+A tester then found that the count did not span all tries, as was claimed. Behind a proxy that hangs up after 8 idle seconds, Go's streams and all of TypeScript's calls took 32 s. A TypeScript change that had waited for its turn took 19. Each try or wait had begun a count of its own. Only a message of the daemon's now starts it again, and the table has that proxy.
+
 ## The table of faults
 
-typescript/test/faults.json has seven faults. Each begins before a call, after one, or in place of one of the daemon's writes, with several callers at once. The Go test runs 462 cases in virtual time, against the real server. The TypeScript one runs 224, against a stand-in and with a mocked timer.
+typescript/test/faults.json has eight faults. Each begins before a call, after one, or in place of one of the daemon's writes, with several callers at once. The Go test runs 528 cases in virtual time, against the real server. The TypeScript one runs 256, against a stand-in and with a mocked timer.

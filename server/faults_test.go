@@ -19,7 +19,7 @@ import (
 	"github.com/tessellate/peersample/test/bubble"
 )
 
-// fault says what becomes of the connections that are open, and of new ones. They are closed, refused, held until
+// fault says what becomes of the connections that are open, and of new ones. They are closed, at once or late, refused, held until
 // the cure, lost for good, forgotten until the client next writes, or given a status of HTTP. The TypeScript client's test has the same table.
 type fault struct{ Name, Open, New string }
 
@@ -124,6 +124,8 @@ func (l *faultyLink) carry(near, from, to net.Conn) {
 		case "":
 			_, _ = to.Write(buffer[:n])
 		case "lost":
+		case "late":
+			time.AfterFunc(8*time.Second, func() { near.Close() })
 		case "forgotten":
 			if from == near {
 				return

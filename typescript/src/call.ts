@@ -9,6 +9,8 @@ export class Call {
   /** Closes the connection that the call is using. */
   hangUp?: () => void;
   #cancelled?: { reason: unknown };
+  /** The silence so far, over all waits and tries. */
+  #ticks = 0;
   #interrupt?: (reason: unknown) => void;
   readonly #onAbort = () => this.end(this.signal?.reason);
 
@@ -40,12 +42,24 @@ export class Call {
     if (this.#cancelled) throw this.#cancelled.reason;
   }
 
+  /** Waits for a message of the daemon's, which ends its silence. So does one that fails the call. */
+  async hear<T>(message: Promise<T>, dueMs: number): Promise<T> {
+    try {
+      const heard = await this.wait(message, dueMs);
+      this.#ticks = 0;
+      return heard;
+    } catch (error) {
+      if (!(error instanceof Unreachable)) this.#ticks = 0;
+      throw error;
+    }
+  }
+
   /** Waits for something that is due in so long, unless the call is cancelled or the daemon stays silent. */
   async wait<T>(event: Promise<T>, dueMs = 0): Promise<T> {
     // A stall of this process counts as one tick, so the daemon is not blamed for it.
-    let ticks = (dueMs + SILENCE_MS) / TICK_MS;
     const timer = setInterval(() => {
-      if (--ticks <= 0) this.end(new Unreachable(`the daemon has been silent for ${SILENCE_MS / 1000} s`));
+      if (dueMs === Infinity || ++this.#ticks * TICK_MS < dueMs + SILENCE_MS) return;
+      this.end(new Unreachable(`the daemon has been silent for ${SILENCE_MS / 1000} s`));
     }, TICK_MS);
     try {
       return await new Promise<T>((resolve, reject) => {

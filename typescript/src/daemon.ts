@@ -99,7 +99,7 @@ export class Daemon {
       call.hangUp = () => pipe.close();
       try {
         pipe.send(message());
-        return await call.wait(pipe.receive<Reply>(), dueMs);
+        return await call.hear(pipe.receive<Reply>(), dueMs);
       } catch (error) {
         // What has broken this pipe has probably broken the others, and each would cost a try to find that out.
         if (error instanceof Unreachable) this.#closeIdle();

@@ -45,7 +45,7 @@ function open(daemon: Daemon, call: Call, count: number): Promise<{ first: Repor
     const read = async () => {
       let m: api.StreamNeighboursResponseJson & api.FailureJson;
       do {
-        m = JSON.parse((await call.wait(lines.next(), dueMs)).value);
+        m = JSON.parse((await call.hear(lines.next(), dueMs)).value);
         if (dueMs === 0) dueMs = m.heartbeat ? HEARTBEAT_MS : Infinity; // a daemon before 0.9.2 sends none
       } while (m.heartbeat);
       if (m.code) throw decodeFailure(m);

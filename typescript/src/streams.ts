@@ -46,9 +46,9 @@ async function* paced<Message extends Timed, Event>(
         const stopwatch = new Stopwatch();
         pipe.send(request);
         pipe.owesRound = true;
-        return { pipe, stopwatch, first: await call.wait(pipe.receive<Message>(), dueMs - intervalMs) };
+        return { pipe, stopwatch, first: await call.hear(pipe.receive<Message>(), dueMs - intervalMs) };
       });
-      for (let message = first; ; message = await call.wait(pipe.receive<Message>(), dueMs)) {
+      for (let message = first; ; message = await call.hear(pipe.receive<Message>(), dueMs)) {
         const drawn = stopwatch.drawn(message.elapsedMs);
         const { event, peers } = message.refusal
           ? { event: { refusal: messages.decodeRefusal(message.refusal) }, peers: [] }

@@ -51,6 +51,8 @@ class Link {
       const fate = this.#fates.get(near);
       if (fate === "") far.write(data);
       else if (fate === "closed" || fate === "forgotten") near.destroy();
+      else if (fate === "late")
+        setInterval(() => near.destroy(), 8000); // the test moves these timers
       else if (Number(fate)) near.end(`HTTP/1.1 ${fate} Away\r\nContent-Length: 0\r\n\r\n`);
     });
     far.on("data", (data) => {
@@ -191,4 +193,14 @@ test("a change that others keep overtaking ends", async (t) => {
     pipe.send({ code: "aborted", stale: { revision: String(tries) } }, true);
   }
   await assert.rejects(change, { name: "ApiError", code: "aborted" });
+});
+
+test("a change that has waited for its turn sits the silence out once", async (t) => {
+  const fake = await Fake.start(t);
+  t.mock.timers.enable({ apis: ["setInterval"] });
+  const first = assert.rejects(fake.client.setReply("a"), Unreachable);
+  await (await fake.pipes.take()).request();
+  t.mock.timers.tick(1000);
+  const second = assert.rejects(fake.client.setReply("b"), Unreachable);
+  assert.ok((await secondsUntil(t, Promise.all([first, second]), () => true)) <= 12);
 });

@@ -120,7 +120,7 @@ func (c *Client) TakeQueries(ctx context.Context, answers []Answer) ([]Query, er
 // query too, and the first such is reported to the default logger.
 //
 // It first calls the source's ClearReply, which a node, its clients and the client of a daemon have.
-// After a call has lost its daemon, the next with the same client carries on from it instead, and so undoes no reply that another has set.
+// After a call has lost its daemon, the next with the same client carries on from it instead, and so undoes no reply. To begin anew, call ClearReply first.
 // It runs until ctx ends or something fails, and returns why: ErrReplyStands if a reply has been set since.
 // Callers wait for under a second as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {

@@ -25,9 +25,6 @@ func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duratio
 	}
 	request := &pb.SetReplyRequest{Reply: reply, ExpiresIn: durationpb.New(expiry)}
 	_, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
-	if err == nil {
-		c.interrupted.forget()
-	}
 	return err
 }
 
@@ -41,6 +38,8 @@ func (c *Client) ClearReply(ctx context.Context) error {
 	reply, err := change(ctx, c, c.reply, c.setReply, request, &request.IfRevision)
 	if err == nil {
 		*term.Of(ctx) = term.Term(reply.GetTerm())
+	}
+	if err == nil && !term.IsKept(ctx) {
 		c.interrupted.forget()
 	}
 	return err
@@ -97,7 +96,7 @@ func (i *interrupted) resume(t *term.Term) bool {
 	return true
 }
 
-// forget follows the client's own change of the reply, of which its application needs no telling.
+// forget follows the application's own clear, by which it says that it wants to take queries.
 func (i *interrupted) forget() {
 	i.mu.Lock()
 	defer i.mu.Unlock()

@@ -106,3 +106,29 @@ func TestAnAnswererThatWasCutOffUndoesNoReply(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientsOwnReplyEndsItsAnswererBetweenTwoTries(t *testing.T) {
+	for _, clears := range []bool{false, true} {
+		bubble.Run(t, fmt.Sprint(clears), func(t *testing.T) {
+			node := harness.NewNetwork(t).Start(harness.Address(0), harness.Member()).Node
+			withNode := func(s *service) { s.node = node }
+			r := newRig(t, withNode)
+			time.AfterFunc(time.Second, r.stop)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if err := peersample.AnswerQueries(ctx, r.client, nil); ctx.Err() != nil {
+				t.Fatal(err)
+			}
+			r.stop()
+			newRigAt(t, r.path, withNode)
+			want := peersample.ErrReplyStands
+			if check(t, r.client.SetReply(ctx, []byte("new"), time.Hour)); clears {
+				check(t, r.client.ClearReply(ctx))
+				want = context.DeadlineExceeded
+			}
+			if err := peersample.AnswerQueries(ctx, r.client, nil); !errors.Is(err, want) {
+				t.Errorf("the next try gives %v", err)
+			}
+		})
+	}
+}

@@ -118,11 +118,12 @@ export class Client {
   /** Ends the reply of `setReply`, if one stands. */
   async clearReply({ signal }: types.Cancellable = {}): Promise<void> {
     await this.#changeReply({ clear: true }, signal);
+    this.#interrupted = []; // the application has said that it wants to take queries
   }
 
   /**
    * Ends any reply that stands, and answers each query until it is cancelled or something fails.
-   * After `Unreachable` the next call carries on from this one, and so undoes no reply that another has set meanwhile.
+   * After `Unreachable` the next call carries on from this one, and so undoes no reply, unless you call `clearReply` first.
    * A later `setReply` ends it with an `ApiError`. A reply of over 1,024 bytes declines its query, with a warning.
    */
   async answer(answerer: types.Answerer, { signal }: types.Cancellable = {}): Promise<never> {
@@ -164,10 +165,8 @@ export class Client {
     this.#daemon.close();
   }
 
-  async #changeReply(change: api.SetReplyRequestJson, signal?: AbortSignal): Promise<api.SetReplyResponseJson> {
-    const reply = await this.#daemon.change<api.SetReplyResponseJson>("SetReply", this.#reply, change, signal);
-    this.#interrupted = []; // the application needs no telling of its own change
-    return reply;
+  #changeReply(change: api.SetReplyRequestJson, signal?: AbortSignal): Promise<api.SetReplyResponseJson> {
+    return this.#daemon.change("SetReply", this.#reply, change, signal);
   }
 
   /** Makes a call that draws a round, which takes up to so long, and keeps count of those that are lost. */

@@ -66,11 +66,14 @@ test("an answerer that has lost the daemon goes on with its term, and clears not
   const takes = await fake.pipes.take();
   await takes.serve({ code: "unavailable", message: "the daemon is stopping" }, true);
   await assert.rejects(answering, { name: "Unreachable" });
+  const ownReply = fake.client.setReply("new");
+  const changes = await fake.pipes.take();
+  await Promise.all([ownReply, changes.serve({ revision: "2" })]);
   answering = fake.client.answer(() => "");
   assert.equal((await takes.serve({ code: "failed_precondition", message: "reply_stands" }, true)).term, "7");
   await assert.rejects(answering, { code: "failed_precondition" });
   answering = fake.client.answer(() => "");
-  assert.equal((await (await fake.pipes.take()).request()).clear, true);
+  assert.equal((await changes.request()).clear, true);
   fake.client.close();
   await assert.rejects(answering, { name: "AbortError" });
 });

@@ -1807,7 +1807,7 @@ type TakeQueriesRequest struct {
 	// Deprecated: Marked as deprecated in peersample/v1/sampler.proto.
 	Call *CallID `protobuf:"bytes,3,opt,name=call,proto3" json:"call,omitempty"`
 	// From the reply to your clear, if that has one. The call then fails with reply_stands if any reply has been
-	// set since, even one that is gone again, and as unavailable if the daemon has restarted.
+	// set since, even one that is gone again. After a lost connection or a restart, go on with it, and don't clear again.
 	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

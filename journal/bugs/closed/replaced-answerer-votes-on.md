@@ -23,16 +23,16 @@ Two other ways were considered:
 
 A tester found that the first version failed when the daemon was rolled back to 0.9.1 during TypeScript's `answer`. The take was sent again with its term, and ended with an `ApiError`. It now ends as `Unreachable`, as at any restart. Go's binary messages let the old daemon ignore the term, and answer.py drops it.
 
-Another tester found that the new loops around `AnswerQueries` brought the bug back. An answerer was replaced while its tunnel was down for 2 s. Its next call cleared the reply, and it gave 12 of 12 votes, in each language. A client now keeps the term of an answerer that has lost the daemon, and the next call goes on with that and clears nothing. The client's own `SetReply` or `ClearReply` forgets it. In the first version a restart failed the take, and so led to such a clear too.
+Another tester found that the new loops around `AnswerQueries` brought the bug back. An answerer was replaced while its tunnel was down for 2 s. Its next call cleared the reply, and it gave 12 of 12 votes, in each language. A client now keeps the term of an answerer that has lost the daemon, and the next call goes on with that and clears nothing. Only the application's own `ClearReply` forgets it. Its own `SetReply` did too at first, and the same tester showed that the sleeping loop then cleared that reply. In the first version a restart failed the take, and so led to such a clear too.
 
 ## Tests
 
-`TestAReplyEndsTheAnswerersBeforeItHoweverBrieflyItStands`, `TestADaemonsAnswererLearnsWhatHasHappenedSinceItsClear`, `TestAnAnswererThatWasCutOffUndoesNoReply`, `TestABriefReplyEndsThePythonAnswererThoughItWasCutOff`, and typescript/test/answers.test.ts.
+`TestAReplyEndsTheAnswerersBeforeItHoweverBrieflyItStands`, `TestADaemonsAnswererLearnsWhatHasHappenedSinceItsClear`, `TestAnAnswererThatWasCutOffUndoesNoReply`, `TestAClientsOwnReplyEndsItsAnswererBetweenTwoTries`, `TestABriefReplyEndsThePythonAnswererThoughItWasCutOff`, and typescript/test/answers.test.ts.
 
 ## Cost
 
 An answerer that is replaced and never hears of it before its daemon restarts goes on, unless a reply has been set since: a daemon saves no terms. So does one that makes a new client for each try.
 
-A new answerer on a client whose last one was cut off can get `ErrReplyStands` once, for a reply that is older than its call.
+A new answerer on a client whose last one was cut off can get `ErrReplyStands` once, for a reply that is older than its call. A client can't tell it from the old one's next try, so an application that replaces its own answerer with another must cancel the old one.
 
 Two fields of the API. A client of 0.9.1 names no term, so it is ended only if it waits in a take at some time while the reply stands.

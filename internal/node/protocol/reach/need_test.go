@@ -91,3 +91,15 @@ func TestNoNodeStartsJustUnderTheUnfairShare(t *testing.T) {
 		r.while(false, 3*time.Minute)
 	}
 }
+
+// The earlier tries would prove the floor, which the memory has since fallen under.
+func TestNodeThatJustMissesAProofOfItsFloorProvesItsLine(t *testing.T) {
+	r := newRig(t, 1, 89, 91, 91)
+	r.SetDrawn(1)
+	for range 30 * time.Second / step {
+		r.Meter.barred = r.Meter.newest
+		r.step()
+	}
+	r.population, r.live = 87, 87
+	r.until(true, 15*time.Second)
+}

@@ -12,7 +12,8 @@ import (
 // to a proof. All nodes are in doubt together, so one budget of packets pays for every sounding.
 
 const (
-	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds savedSeconds of the first.
+	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds savedSeconds of
+	// them, and there half as many again, since a proof of the line takes as many tries in any network.
 	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 45
 	// A node that refuses earns refusingEarns of them, and pays for its draws too. One that serves earns only servingEarns a second.
 	refusingEarns, servingEarns = 0.45, 4
@@ -56,7 +57,7 @@ func (g *Gate) mostPackets() float64 {
 	return mostPackets
 }
 
-func (g *Gate) budget() float64 { return savedSeconds * mostPackets }
+func (g *Gate) budget() float64 { return savedSeconds * (mostPackets + g.mostPackets()) / 2 }
 
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
 func (g *Gate) Spend(sounded, drawn int) {
@@ -178,7 +179,7 @@ func (g *Gate) hope() (urgency float64) {
 	run := m.present()
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
-		return t.live() >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
+		return min(t.live(), m.population) >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
 	switch {
 	case run.tries < hopeTries || run.liesUnder(line, vainSurprise) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):

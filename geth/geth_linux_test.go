@@ -36,9 +36,10 @@ func connected(a, b *p2p.Server) bool {
 	return slices.ContainsFunc(a.Peers(), func(p *p2p.Peer) bool { return p.ID() == b.Self().ID() })
 }
 
+// await gives up before a server would dial a second time.
 func await(t *testing.T, what string, done func() bool) {
 	t.Helper()
-	for end := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(30 * time.Second); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("in vain: " + what)
 		}

@@ -64,6 +64,8 @@ type pollStream struct {
 	stopped bool
 	// slowQuery says that NextQuery took so long that it must wait for a result, or the reader might never get one.
 	slowQuery bool
+	// busy says that the reader took long over the last event.
+	busy bool
 
 	// The rest is about the present stream, and has its numbers.
 	opening
@@ -91,10 +93,11 @@ type opening struct {
 }
 
 // skip moves on to the next stream, and returns how long it is until that may begin. It makes up for the polls that a step of the date has cost.
+// So it does if a prompt reader's stream has long been good: the daemon's clock may run slow, and its results then look ever older.
 func (s *pollStream) skip() time.Duration {
 	interval, elapsed := s.schedule.Interval, clock.Now()-s.asked.at+s.schedule.Behind
 	due, again := max(s.last, uint64(elapsed/interval)+1), uint64(0)
-	if s.client.frozenSince(s.asked) {
+	if s.client.frozenSince(s.asked) || s.heard && !s.busy && elapsed > 2*peersample.MaxAhead {
 		again = min(due-s.last, uint64(peersample.MaxAhead/interval))
 	}
 	s.skipped, s.schedule.Behind = s.skipped+due-again, time.Duration(again)*interval
@@ -291,5 +294,7 @@ func (s *pollStream) giveUp(before uint64) {
 func (s *pollStream) show(event peersample.PollEvent, began moment) {
 	s.heard, s.last = true, max(s.last, event.Number)
 	event.Number, event.Elapsed = event.Number+s.skipped, began.at-s.began
+	shown := clock.Now()
 	s.stopped = s.stopped || !s.yield(event, nil)
+	s.busy = s.slowQuery || clock.Now()-shown > min(s.schedule.Interval, fresh.Grace/2)
 }

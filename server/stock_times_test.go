@@ -13,6 +13,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/test/bubble"
 )
 
@@ -181,4 +182,47 @@ func TestACallThatIsSentAgainReportsTheReplyThatWasLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// slewed is a user whose clock loses a twelfth. Its polls keep their true pace, and take half a second.
+type slewed struct{ user }
+
+func slowly(span time.Duration) time.Duration { return span / 12 * 11 }
+
+func (s slewed) Polls(ctx context.Context, schedule peersample.PollSchedule) iter.Seq2[peersample.PollEvent, error] {
+	return func(yield func(peersample.PollEvent, error) bool) {
+		began := time.Now()
+		for number := uint64(1); ; number++ {
+			elapsed := max(time.Duration(number-1)*schedule.Interval-schedule.Behind, 0)
+			if sleep(ctx, time.Until(began.Add(elapsed+time.Second/2))); ctx.Err() != nil {
+				yield(peersample.PollEvent{}, ctx.Err())
+				return
+			}
+			result, err := s.Poll(ctx, schedule.PollRequest)
+			if !yield(peersample.PollEvent{Number: number, Elapsed: slowly(elapsed), PollResult: result}, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestAClientLosesNoPollWhileOnlyItsDaemonsClockIsSlewed(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		r := newRig(t, wrapping(func(u user) user { return slewed{u} }), func(s *service) {
+			s.now = func() time.Duration { return slowly(clock.Now()) }
+		})
+		const due = 360
+		results, end := 0, time.Now().Add(due*peersample.DefaultInterval)
+		for event, err := range r.client.Polls(t.Context(), peersample.PollSchedule{PollRequest: asking(20, "")}) {
+			if check(t, err); event.Refusal == nil {
+				results++
+			}
+			if time.Now().After(end) {
+				break
+			}
+		}
+		if results < due*98/100 || results > due*102/100 {
+			t.Errorf("%d of %d results came", results, due)
+		}
+	})
 }

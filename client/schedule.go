@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tessellate/peersample"
@@ -66,6 +67,8 @@ type pollStream struct {
 	slowQuery bool
 	// busy says that the reader took long over the last event.
 	busy bool
+	// silence is counted across the streams.
+	silence atomic.Int32
 
 	// The rest is about the present stream, and has its numbers.
 	opening
@@ -178,7 +181,7 @@ func (s *pollStream) receive(ctx context.Context, request *pb.StreamPollsRequest
 	c := s.client
 	timeout := cmp.Or(s.schedule.Timeout, peersample.DefaultPollTimeout)
 	// A daemon that has stalled may drop one poll without a word.
-	end, err := c.streamPolls.openPaced(ctx, timeout, 2*s.schedule.Interval)
+	end, err := c.streamPolls.openPaced(ctx, timeout, 2*s.schedule.Interval, &s.silence)
 	if err != nil {
 		return err
 	}

@@ -35,13 +35,15 @@ Reaching all the limits at once showed three more holders of memory:
 | **And 15 MiB and 1** | **84, 78, 78 and 94**, the last two with the later loads. 78 with only the large polls, unread rounds and names |
 | And a soft limit of 72 MiB for 64 | 86. Not kept |
 
-150 s later the daemon has 35 to 39 MiB, for 23 before the load. The script allows 15 more, and so failed in its last run. That rest was not traced. It keeps the names and the slots of its largest view, and has read more of its program.
+150 s later the daemon has 35 to 39 MiB, for 23 before the load. The script allows 15 more, and so failed in its last run. In profiled runs the live heap was back at 5 MiB, for 2, of which the 2,560 names are 2.3. The rest is the runtime's own tables, and pages of the program.
 
 The first three rows differ mostly by how much load got through. For that reason 0.9.1 shows only 102 here, on busy cores: its callers of many names were too slow to fill their records. The last step gains more than its 6 MiB. With a live heap near the soft limit the collector took half of the thread, the runtime then throttled it, and the heap overshot.
 
 A second tester then reached 124 MiB at the third row's code, with [idle pipes and waiting schedules](bugs/closed/waiting-schedules-keep-results.md). That case now gives 78. So the bound is measured on two mixes of load, and is not a sum of budgets that is known to be under 100.
 
 Counting large records three times over was considered, so as to keep 20 MiB for usual callers. It would have passed this script, and not callers of rounds of 50.
+
+By reading, one holder is in no budget: a name keeps about 300 bytes for each of up to 128 streams that it has had open at once. Filling all names so would take some 300,000 streams. That was not run.
 
 ## Descriptors
 

@@ -14,8 +14,8 @@ import (
 const (
 	// A call outlasts its challenges, and is judged only at its end. So speed buys no slot, nor an early start.
 	callTime = 5 * time.Second
-	// A live prefix is called again after renewAfter. That leaves time for two calls within the promised 30 s.
-	renewAfter = 15 * time.Second
+	// A live prefix is called again after renewAfter. That leaves time for two calls, which each wait for a pass, before its stated age nears 30 s.
+	renewAfter = 13 * time.Second
 	// A silent one is called again after retryAfter, if it would take a slot.
 	retryAfter = 30 * time.Second
 )

@@ -12,8 +12,12 @@ A silent holder is dropped 25 to 26 s after its proof. With the wider margin it 
 
 ## Fix
 
-Holders are renewed sooner by as much as the margin has widened.
+Holders are renewed sooner by as much as the margin has widened. That alone left 2 spells of 0.8 s, since each call also waits for a step. So they are now renewed after 13 s, for 15.
 
 ## Test
 
 `TestANeighbourThatLeavesCausesNoRefusalUnderAWideMargin`.
+
+## Cost
+
+Neighbours take 15% more challenges.

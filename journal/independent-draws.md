@@ -42,14 +42,15 @@ This judges callers again, which [an earlier entry](stated-pace.md) had ended. T
 
 ## What the simulator showed
 
-The new line is nearer to the promised loss in whole prefixes, and four things that had not mattered did.
+The new line is nearer to the promised loss in whole prefixes, and three things that had not mattered did.
 
 | How it showed | Change | After it |
 |---|---|---|
 | Among 112 prefixes at 24% lost, a node that dropped two live ones for a moment's silence had too small a memory, and stopped at once. In the worst 5 s, 81% of the rounds were served | A pressed node whose memory is under its floor keeps its proven hosts | Every round, in the same run |
-| Among up to 2,500 prefixes a node had half the budget of soundings, and a proof takes about 1,900 tries. One start of 500 nodes took over 69 s | It saves half as much again. Twice as much made a halt send 103 packets a second | With the first change, none of 61 starts took over 45 s. We did not run it alone |
 | Among 13 nodes that started together, one step's 17 to 21 hasty draws were all unanswered, and stopped a node in 3% of the runs. Why they were lost was not traced | A run is no shortfall if the open tries have already made up for it | None of 120 runs |
 | A start took 64 s. Its earlier tries lay over the floor, so it made no soundings, and its memory had fallen under it | A memory under the floor gives no hope of proving that | The same run passes |
+
+A larger budget of soundings for small networks was tried for slow starts, and taken back: a halt just under the line then sent 103 packets a second, for a limit of 100.
 
 ## What it costs
 

@@ -12,8 +12,7 @@ import (
 // to a proof. All nodes are in doubt together, so one budget of packets pays for every sounding.
 
 const (
-	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds savedSeconds of
-	// them, and there half as many again, since a proof of the line takes as many tries in any network.
+	// Over minutes a node may send mostPackets a second, or half as many among up to fewPrefixes. Its budget holds those of savedSeconds.
 	mostPackets, fewPrefixes, savedSeconds = 200, 2500, 45
 	// A node that refuses earns refusingEarns of them, and pays for its draws too. One that serves earns only servingEarns a second.
 	refusingEarns, servingEarns = 0.45, 4
@@ -27,7 +26,7 @@ const (
 	// Among the dead a node that serves makes up to mostSpeedup times as many, for the same part of its budget.
 	mostSpeedup = 4
 	// Doubt begins with a run that chance gives once in leastOdds tries. That rises to
-	// changeOdds as savedSeconds of its packets are spent, so chance never uses up the soundings that a cut would need.
+	// changeOdds as the budget is spent, so chance never uses up the soundings that a cut would need.
 	leastOdds = 3e3
 	// Hope begins with a rise that it gives once in riseOdds, which is a quarter of an hour at a node that refuses.
 	riseOdds = 1e4
@@ -57,7 +56,7 @@ func (g *Gate) mostPackets() float64 {
 	return mostPackets
 }
 
-func (g *Gate) budget() float64 { return savedSeconds * (mostPackets + g.mostPackets()) / 2 }
+func (g *Gate) budget() float64 { return savedSeconds * g.mostPackets() }
 
 // Spend takes the challenges that the node has sent off its budget: those of soundings, and those of draws.
 func (g *Gate) Spend(sounded, drawn int) {
@@ -126,7 +125,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if g.Pressed() {
 		marks = marks[:1]
 	}
-	least := math.Log(leastOdds) + math.Log(changeOdds/leastOdds)*math.Pow(min(g.spent/(savedSeconds*g.mostPackets()), 1), 2)
+	least := math.Log(leastOdds) + math.Log(changeOdds/leastOdds)*math.Pow(g.spent/g.budget(), 2)
 	before, top := m.latest(changeTicks, history), marks[len(marks)-1]
 	if top.most = top.borne; before.tries > 0 {
 		// Any fall from what it is used to counts, unless attackers can cause it alone.

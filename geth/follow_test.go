@@ -160,6 +160,35 @@ func TestAttackersHaveNoMoreOutboundPlacesThanSlotsWhateverTheyPublish(t *testin
 	}
 }
 
+// Attackers connect at once and never fail, and honest servers are all down. Slots change hands every 5 minutes in the mean.
+func TestHandoversGainAttackersUnderTwoPointsOfThePlaces(t *testing.T) {
+	for _, maxPeers := range []int{3, 12} {
+		inWorld(t, func(w *world) {
+			k := &tricks{world: w, Rand: rand.New(rand.NewPCG(uint64(maxPeers), 89)), server: w.start(address(10, 0, 0, 1), maxPeers)}
+			source := w.follow(k.server)
+			k.slots = make([]slot, k.server.MaxDialedConns())
+			var places, hostileSlots, hostilePlaces int
+			for step := range 3000 {
+				for i := range k.slots {
+					if step == 0 || k.IntN(100) == 0 {
+						if k.slots[i] = k.draw(); !k.slots[i].hostile() {
+							w.stop(k.slots[i].host)
+						}
+					}
+				}
+				tell(source, k.published()...)
+				time.Sleep(3 * time.Second)
+				slots, connections := k.hostile()
+				places, hostileSlots, hostilePlaces = places+len(k.slots), hostileSlots+slots, hostilePlaces+connections
+			}
+			w.t.Logf("of %d places, attackers had the slots of %d and connections in %d", places, hostileSlots, hostilePlaces)
+			if hostileSlots == 0 || hostilePlaces < hostileSlots || hostilePlaces > hostileSlots+places/50 {
+				w.t.Error("they have lost connections, or gained too many")
+			}
+		})
+	}
+}
+
 func TestAServerKeepsAPeerWhileItsNextNeighbourConnects(t *testing.T) {
 	inWorld(t, func(w *world) {
 		server, first, next := w.start(address(10, 0, 0, 1), 3), w.start(address(20, 1, 0, 1), 10), w.start(address(20, 2, 0, 1), 10)

@@ -23,3 +23,5 @@ A field of `Options` for the ID's function would have left the default wrong, an
 ## Cost
 
 Unsigned messages of an application with no validator now pass through gossipsub's 32 places for validation, as all others do. That [lost blocks](gossip-fetched-burst-dropped.md), until the overflow was kept. A late copy that differs in its bytes reaches the application's validators, as with plain gossipsub. A host that itself publishes an ID again after two minutes still gets it from itself, since the only way to stop that is to fail `Publish`.
+
+By reading, an own block that was sent to no peer is not noted, and could come once more from others.

@@ -14,6 +14,8 @@ The function that replaces the daemon's dates also judges ages, and was skipped 
 
 Every report is dated first. The TypeScript client dates peers as it decodes them, and did not have the fault.
 
-## Test
+A second tester saw the node itself do much the same. After a freeze had voided its proofs, it gave the refused neighbours their old ages. They are now said to have expired.
 
-`TestTheNeighboursOfARefusalAreDatedByTheClientsClock`.
+## Tests
+
+`TestTheNeighboursOfARefusalAreDatedByTheClientsClock` and `TestTheNeighboursOfARefusalAfterAFreezeAreSaidToHaveExpired`.

@@ -277,3 +277,20 @@ func TestANeighbourThatLeavesCausesNoRefusalUnderAWideMargin(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNeighboursOfARefusalAfterAFreezeAreSaidToHaveExpired(t *testing.T) {
+	t.Parallel()
+	a := newAges(t, 300, 1, dates["right dates"])
+	a.run(Validity)
+	a.freeze(time.Minute, false, 0)
+	a.passUntil(false, 6*time.Second)
+	neighbours, refusal := a.victim.Neighbours(a.now, 4, nil)
+	if len(neighbours) != 4 || refusal == nil {
+		t.Fatalf("%d neighbours, and the refusal %v", len(neighbours), refusal)
+	}
+	for _, p := range neighbours {
+		if age := a.now - p.Challenged + a.victim.Uncounted(p.Challenged); age < Validity {
+			t.Errorf("one is said to be %v old", age)
+		}
+	}
+}

@@ -15,8 +15,13 @@ func (c *Core) DateStepped(now Instant, gain time.Duration) { c.freeze.Stepped(n
 // Doubting reports whether the node still waits for that.
 func (c *Core) Doubting() bool { return c.freeze.Doubting() }
 
-// Uncounted returns how much older than it seems a proof from an instant may be.
-func (c *Core) Uncounted(since Instant) time.Duration { return c.freeze.Uncounted(since) }
+// Uncounted returns how much older than it seems a proof from an instant may be. One that is void has expired.
+func (c *Core) Uncounted(since Instant) time.Duration {
+	if since < c.validFrom {
+		return Validity
+	}
+	return c.freeze.Uncounted(since)
+}
 
 // expire comes before every round, whose peers are needed for so long. It alone decides which are too old for that.
 func (c *Core) expire(now Instant, needed time.Duration) {

@@ -69,7 +69,7 @@ func (c *clocks) thaw(frozen time.Duration, dateIsSet bool) (stale time.Duration
 			round.Peers = append(round.Peers, &neighbours[i])
 		}
 		for _, p := range round.Peers {
-			if p.Challenged <= thawed && c.victim.Uncounted(p.Challenged) < frozen {
+			if p.Challenged <= thawed && c.victim.freeze.Uncounted(p.Challenged) < frozen {
 				stale = c.now - thawed + Step
 			}
 		}

@@ -35,7 +35,7 @@ Reaching all the limits at once showed three more holders of memory:
 | **And 15 MiB and 1** | **84, 78, 78 and 94**, the last two with the later loads. 78 with only the large polls, unread rounds and names |
 | And a soft limit of 72 MiB for 64 | 86. Not kept |
 
-150 s later the daemon has 35 to 39 MiB, for 23 before the load. The script allows 15 more, and so failed in its last run. In profiled runs the live heap was back at 5 MiB, for 2, of which the 2,560 names are 2.3. The rest is the runtime's own tables, and pages of the program.
+150 s later the daemon has 35 to 39 MiB, for 23 before the load. The script allows 15 more, and so failed in its last run. One more run, with a profiler, peaked at 90 and ended at 44. In profiled runs the live heap was back at 5 MiB, for 2, of which the 2,560 names are 2.3. The rest is the runtime's own tables, and pages of the program.
 
 The first three rows differ mostly by how much load got through. For that reason 0.9.1 shows only 102 here, on busy cores: its callers of many names were too slow to fill their records. The last step gains more than its 6 MiB. With a live heap near the soft limit the collector took half of the thread, the runtime then throttled it, and the heap overshot.
 

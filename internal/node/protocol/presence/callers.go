@@ -21,6 +21,8 @@ type Callers struct {
 	LastSeated time.Duration
 	// Seating counts the prefixes from which that has happened within SeatedTime, up to MostSeating.
 	Seating int
+	// StoodBy says that the node has been on standby within SeatedTime, and so has asked not to be seated.
+	StoodBy bool
 	// LastStranger is when a ping or a challenge last came from an IP address that was not among the contacts, if HadStranger.
 	HadStranger  bool
 	LastStranger time.Duration
@@ -48,6 +50,7 @@ func (p *Presence) NoteSeating(from prefix.Host) {
 
 // Callers returns what the node has seen.
 func (p *Presence) Callers() (c Callers) {
+	c.StoodBy = p.x.Now() < p.stoodBy+SeatedTime
 	if p.stranger != longAgo {
 		c.HadStranger, c.LastStranger = true, p.stranger
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Peers would reach such an address through the holes of the node's own calls, and count it for newcomers, who can't.
@@ -79,4 +80,56 @@ func TestAnAddressThatIsClosedLaterIsStillVerifiedThroughItsHoles(t *testing.T) 
 	l.run(10 * time.Minute)
 	l.wantOutcome(home, Unconfirmed)
 	knownbug.Shows(t, "closed-later-stays-counted", l.now-l.sampled[home] < time.Second, "it last answered %v ago", l.now-l.sampled[home])
+}
+
+// A newcomer's first lists are its seeds', whose firewalls may drop their knocks. One announcement is for good.
+func TestAFewPeersThatCannotKnockHaveNoClosedAddressAnnounced(t *testing.T) {
+	for mute := 1; mute <= 5; mute++ {
+		l := newLine(t, 14, none)
+		l.direct = true
+		for range mute {
+			l.NoteList(wire.OnePort)
+			l.draw()
+		}
+		l.run(promised)
+		l.wantUnannounced()
+	}
+}
+
+// idle passes time in which no peer replies.
+func (l *line) idle(span time.Duration, each func()) {
+	for end := l.now + span; l.now < end; each() {
+		l.now += time.Second
+		l.x.Begin(l.now, l)
+		l.Advance(l.remembered, l.required, false)
+	}
+}
+
+func TestANodeAsksForKnocksHoweverLateItsSeedComes(t *testing.T) {
+	for _, late := range []time.Duration{0, 70 * time.Second, time.Hour} {
+		l := newLine(t, 1, none)
+		l.direct, l.forwarded = true, home
+		l.idle(late, func() {})
+		l.run(time.Second)
+		l.wantSampled(home)
+	}
+}
+
+func TestAnOutageIsNotBlamedOnAnOpenPort(t *testing.T) {
+	for _, outage := range []time.Duration{30 * time.Second, 135 * time.Second, time.Hour} {
+		l := newLine(t, 14, none)
+		l.direct, l.forwarded = true, home
+		check := func() {
+			if _, outcome := l.Outcome(); outcome == Unconfirmed {
+				t.Fatalf("an outage of %v has it unconfirmed", outage)
+			}
+		}
+		l.run(100 * time.Second)
+		l.idle(outage, check)
+		for range 120 {
+			l.run(time.Second)
+			check()
+		}
+		l.wantSampled(home)
+	}
 }

@@ -87,7 +87,10 @@ func TestAnOpenPortIsNotBlamedForTheSilenceOfStandby(t *testing.T) {
 			}
 			l.forwarded = none
 			l.SetStandby(false, 0)
-			l.run(promised)
+			if l.run(time.Minute); !l.Callers().StoodBy {
+				t.Errorf("%s, among %d: its standby is forgotten after a minute", name, peers)
+			}
+			l.run(promised - time.Minute)
 			if at, outcome := l.Outcome(); outcome != Unconfirmed {
 				t.Errorf("%s, among %d, once it is closed: %v is %v", name, peers, at, outcome)
 			}

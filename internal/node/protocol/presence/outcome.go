@@ -84,7 +84,7 @@ func (p *Presence) outcomeAt(h prefix.Host) Outcome {
 	case h.IsZero():
 	case p.stands(p.door(h).entered):
 		return Confirmed
-	case p.isOpen(h), !p.Offered() && p.isHeldBack(h):
+	case p.isOpen(h), p.isHeldBack(h) && (!p.Offered() || p.isUnanswered()):
 		// Its probation goes on, or nobody can come, or the node asks nobody to.
 		return Pending
 	}

@@ -169,9 +169,7 @@ func (p *Presence) PullFlags(peer exchange.Contact) wire.Flags {
 // that the peer has asked for the node's address.
 func (p *Presence) Greet(peer exchange.Contact, wanted bool) {
 	p.noteReply(peer)
-	if !p.answered {
-		p.answered, p.began = true, p.x.Now()
-	}
+	p.noteAnswered()
 	if !p.Offered() {
 		return
 	}

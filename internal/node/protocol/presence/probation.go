@@ -40,7 +40,10 @@ const (
 	// Only notedStrangers a second become contacts, or a flood would fill the filters.
 	notedStrangers = 20
 	// The share of peers that knock is taken over the last knockLists lists.
-	knockLists = 32
+	// Under fewestLists may all be from seeds, and say nothing of the network.
+	knockLists, fewestLists = 32, 8
+	// After silenceTime without a reply, it is the link that keeps knocks away.
+	silenceTime = 10 * time.Second
 	// spareTime is enough to ask a seed twice for a stranger, though both rest before they read a request.
 	spareTime = 4 * time.Second
 	// No node serves among under fewestPeers prefixes. Their knocks are awaited only for launchWait, since
@@ -64,6 +67,8 @@ type probation struct {
 	// answered says that some peer has replied, and began is when one first did, or else when the node started.
 	answered bool
 	began    time.Duration
+	// replied is when one last did.
+	replied time.Duration
 	// knocking and onePort are the shares of the latest lists that have each of those flags.
 	knocking, onePort, lists float64
 	// asking limits how often the node asks for help, and noting how many strangers it notes.
@@ -86,10 +91,11 @@ func (s sighting) of(h prefix.Host) time.Duration {
 
 func newProbation(now time.Duration) probation {
 	return probation{
-		forgot: now,
-		began:  now,
-		asking: limit.NewBucket(now, eagerRate, eagerBurst),
-		noting: limit.NewBucket(now, notedStrangers, notedStrangers),
+		forgot:  now,
+		began:   now,
+		replied: longAgo,
+		asking:  limit.NewBucket(now, eagerRate, eagerBurst),
+		noting:  limit.NewBucket(now, notedStrangers, notedStrangers),
 	}
 }
 
@@ -131,7 +137,7 @@ func (p *Presence) NoteList(flags wire.Flags) {
 func (p *Presence) peersKnock() bool { return p.knocking > 0.5 }
 
 // nobodyKnocks reports whether an open port of a small network gets the same packets as a closed one.
-func (p *Presence) nobodyKnocks() bool { return p.lists >= knockLists/4 && p.onePort > 2.0/3 }
+func (p *Presence) nobodyKnocks() bool { return p.lists >= fewestLists && p.onePort > 2.0/3 }
 
 // awaitsKnocks reports whether an address must be tested before it is announced. In a small network a closed one would
 // stay for good: the node's own calls keep it open to every peer, and they would count it in the size that newcomers must reach.
@@ -141,11 +147,25 @@ func (p *Presence) awaitsKnocks() bool {
 		return false
 	case p.remembered < fewestPeers && p.answered && p.x.Now() >= p.began+launchWait:
 		return false
-	case p.lists == 0:
-		return p.knocker.knock != nil // the peers of a node that can't knock seldom can
+	case p.lists < fewestLists && p.knocker.knock != nil:
+		return true // the peers of a node that can't knock seldom can
 	}
-	return p.peersKnock()
+	return p.knocking > 1.0/3
 }
+
+// noteAnswered begins the probation anew after a silence, in which no knock could be asked for.
+func (p *Presence) noteAnswered() {
+	now := p.x.Now()
+	if p.isUnanswered() && p.awaitsKnocks() {
+		p.Renew()
+	}
+	if !p.answered {
+		p.answered, p.began = true, now
+	}
+	p.replied = now
+}
+
+func (p *Presence) isUnanswered() bool { return p.x.Now() >= p.replied+silenceTime }
 
 // isHeldBack reports whether an address would be announced, if the node awaited no knock.
 func (p *Presence) isHeldBack(h prefix.Host) bool { return p.isVouched(h) && p.awaitsKnocks() }
@@ -209,7 +229,7 @@ func (p *Presence) wantsStranger(peer exchange.Contact) bool {
 		return p.mayAsk(longAgo)
 	}
 	// To a node without a NAT they mostly come unasked, so it waits for half of the probation.
-	if peer.Direct && p.x.Now() < p.probationEnds(door.due)-probationTime/2 {
+	if peer.Direct && p.isOpen(peer.Observed) && p.x.Now() < p.probationEnds(door.due)-probationTime/2 {
 		return false
 	}
 	return p.mayAsk(door.due)

@@ -49,7 +49,7 @@ func (s *Facts) callersFault() string {
 	case s.Probation == presence.Pending && s.PortRewritten && !proposed:
 		// Few people forward a port before they are told to, so this does not wait for the probation to end.
 		return "Peers have not confirmed this node's address, and a NAT rewrites its port: " + forwardTo(port)
-	case !s.Standing.Standby && !s.seatedLately() && s.Now-s.Started >= presence.SeatedTime:
+	case !s.StoodBy && !s.seatedLately() && s.Now-s.Started >= presence.SeatedTime:
 		return fmt.Sprintf("Nobody has sampled this node for 2 minutes%s: check that UDP port %d is open and any advertised address is right, or move it out of a crowded prefix.", s.seenAt(), port)
 	}
 	return ""

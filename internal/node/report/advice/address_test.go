@@ -62,7 +62,7 @@ func TestANeighbourIsSuspectedOnlyIfPacketsLeaveByAnotherPort(t *testing.T) {
 func TestANodeOnStandbyIsNotSentToItsPortForLackOfSamples(t *testing.T) {
 	for _, standby := range []bool{false, true} {
 		s := settled()
-		s.Seated, s.Standing.Standby, s.Started = false, standby, s.Now-presence.SeatedTime
+		s.Seated, s.Standing.Standby, s.StoodBy, s.Started = false, standby, standby, s.Now-presence.SeatedTime
 		if got := s.Advice(); strings.Contains(got, "is open") == standby || strings.Contains(got, "standby") != standby {
 			t.Errorf("on standby %v: %q", standby, got)
 		}

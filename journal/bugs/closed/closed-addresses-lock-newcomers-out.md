@@ -21,7 +21,7 @@ Where peers knock, no address is announced before a knock or a stranger has reac
 Three cases still announce untested, since no knock is to be had:
 
 - The floor or the memory is of 4,096 prefixes or more. Holes then reach few peers. The floor counts too because every memory is small in a launch, when attackers could hold up announcements by promising knocks.
-- Most lists say that their senders don't knock.
+- Over two thirds of the lists say that their senders don't knock.
 - The node knows under 8 prefixes after 10 s. A lone seed whose firewall drops its knocks learns that only from an announced peer, so such a launch would never begin.
 
 ## Options
@@ -41,3 +41,13 @@ Three cases still announce untested, since no knock is to be had:
 - In a small network a public node is announced one knock later, which is two round trips.
 - A network whose floor counts firewalled servers loses each one that its peers forget, and gains no new one. The changelog has the step.
 - **An address can still be counted though it is closed:** if its port is closed after it has passed, if its node runs 0.9.1, or if it is among the first seven of a slow launch. [That stays open](../open/closed-later-stays-counted.md).
+
+## What the fix's tester found
+
+| Script | What happened | Now |
+|---|---|---|
+| `mute-seed-announces-closed` | A newcomer went by its first list. If that was from a seed that can't knock, all 8 closed nodes were announced | Knocks are awaited until 8 lists have come, and while a third of them promise one |
+| `late-seed-announces-closed` | Nodes that had waited a minute for their seed had used up their eager asking, so the 10 s ran out unasked | The probation begins anew with the first reply after a silence |
+| `outage-blames-port` | A regression: an open public node whose link was down for 2 minutes was told to open its port | No such address is judged while no peer replies |
+
+Each has a test in closed_test.go that failed before.

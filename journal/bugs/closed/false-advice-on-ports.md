@@ -13,7 +13,7 @@ Both lay in `outcomeIn`. An address whose visits passed, through old flows, and 
 
 ## Fix
 
-Knocks have a minute from when the visits pass. On standby, and for a minute after, only the pings that a node has sent for judge its port. The advice and the alert say nothing of missing samples on standby.
+Knocks have a minute from when the visits pass. On standby, and for a minute after, only the pings that a node has sent for judge its port. The alert says nothing of missing samples on standby. Nor does the advice, for 2 minutes more: the fix's tester saw it blame the port as soon as the application had started (`standby-end-blames-port`).
 
 ## Test
 

@@ -22,7 +22,7 @@ Three cases still announce untested, since no knock is to be had:
 
 - The floor or the memory is of 4,096 prefixes or more. Holes then reach few peers. The floor counts too because every memory is small in a launch, when attackers could hold up announcements by promising knocks.
 - Over two thirds of the lists say that their senders don't knock.
-- The node knows under 8 prefixes after 10 s. A lone seed whose firewall drops its knocks learns that only from an announced peer, so such a launch would never begin.
+- The node has never known 8 prefixes, 10 s after its first reply. A lone seed whose firewall drops its knocks learns that only from an announced peer, so such a launch would never begin.
 
 ## Options
 
@@ -47,6 +47,8 @@ Three cases still announce untested, since no knock is to be had:
 | Script | What happened | Now |
 |---|---|---|
 | `mute-seed-announces-closed` | A newcomer went by its first list. If that was from a seed that can't knock, all 8 closed nodes were announced | Knocks are awaited until 8 lists have come, and while a third of them promise one |
+| `seed-outage-announces-closed` | The same, after an outage had made the seed doubt its knocks | The same |
+| `outage-announces-closed` | An outage shrank a memory under 8, which passed for a launch | A launch ends for good once the memory has had 8 |
 | `late-seed-announces-closed` | Nodes that had waited a minute for their seed had used up their eager asking, so the 10 s ran out unasked | The probation begins anew with the first reply after a silence |
 | `outage-blames-port` | A regression: an open public node whose link was down for 2 minutes was told to open its port | No such address is judged while no peer replies |
 

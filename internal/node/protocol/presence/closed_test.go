@@ -133,3 +133,13 @@ func TestAnOutageIsNotBlamedOnAnOpenPort(t *testing.T) {
 		l.wantSampled(home)
 	}
 }
+
+// A node forgets silent hosts until it has noticed its cut.
+func TestAMemoryThatShrinksIsNoLaunch(t *testing.T) {
+	l := newLine(t, 14, none)
+	l.direct = true
+	l.run(promised)
+	l.peers = 3
+	l.run(promised)
+	l.wantUnannounced()
+}

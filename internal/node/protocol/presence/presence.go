@@ -121,6 +121,7 @@ func (p *Presence) Advance(remembered int, required float64, fair bool) {
 		p.stoodBy = p.x.Now()
 	}
 	p.remembered, p.required, p.fair = remembered, required, fair
+	p.launched = p.launched || remembered >= fewestPeers
 	p.followKnocks()
 	if fair && !p.tooFew {
 		p.couldVote = p.x.Now()

@@ -57,6 +57,8 @@ type probation struct {
 	// remembered is the number of prefixes in the memory, and required that of those which the node must reach.
 	remembered int
 	required   float64
+	// launched says that the memory has had fewestPeers.
+	launched bool
 	// awaitedKnocks is what awaitsKnocks last said.
 	awaitedKnocks bool
 	// forgot is when the node last wrote to a host that it has not noted, as it may have before its start.
@@ -145,7 +147,7 @@ func (p *Presence) awaitsKnocks() bool {
 	switch {
 	case max(float64(p.remembered), p.required) >= smallNetwork:
 		return false
-	case p.remembered < fewestPeers && p.answered && p.x.Now() >= p.began+launchWait:
+	case !p.launched && p.answered && p.x.Now() >= p.began+launchWait:
 		return false
 	case p.lists < fewestLists && p.knocker.knock != nil:
 		return true // the peers of a node that can't knock seldom can

@@ -70,7 +70,9 @@ The other costs:
 
 ## Tests
 
-In one run under stalls, on loaded cores, a Go client's `Polls` got no result for a minute in `TestNothingStalePassesInRealTime`. Seven schedules then asked a stalling node for four polls a second each. **That was not traced.** They now ask once a second, and eight runs under stalls passed.
+In one run under stalls, on loaded cores, a Go client's `Polls` got no result for a minute in `TestNothingStalePassesInRealTime`. Seven schedules then asked a stalling node for four polls a second each. **That was not traced.** It did not come again in twelve such runs. They now ask once a second, and ten of ten runs under stalls passed.
+
+For a while the node of these tests refused for 3 to 7 s as its 21 readers began, in about 3% of the runs. That came and went with changes to the gate, and was not traced either: 210 later runs had none. The test of pace has since counted from 20 s after its readers begin.
 
 `TestNoPeerIsOlderThanIsStated` holds each sample and neighbour to the true time since its challenge. It varies freezes, steps, slews, round trips of up to 3 s, wrong dates, peers without clocks, and the time needed.
 

@@ -180,11 +180,11 @@ func (c *Core) appeared(host prefix.Host) {
 // Sample deals a round into buf, or refuses with a *Refusal. It never waits.
 func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 	c.expire(now, req.Needed)
-	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace(req.Count)
+	tooSlow := c.proven(now) && req.Pace > 0 && req.Pace < c.leastPace()
 	partial := req.AllowPartial && !c.Doubting() && (c.cutOff() || tooSlow)
 	if tooSlow && !partial {
 		c.x.Counters.Refusals++
-		return Round{}, c.tooSlow(req.Count)
+		return Round{}, c.tooSlow()
 	}
 	if !c.proven(now) && !partial {
 		c.view.NoteAsked(now, req.Count)
@@ -205,11 +205,10 @@ func (c *Core) Sample(now Instant, req Request, buf []*Peer) (Round, error) {
 		return Round{}, &Refusal{Reason: ErrTooFewPeers, Have: dealt.Distinct, Need: need}
 	}
 	c.view.NoteAsked(now, dealt.Distinct)
-	// The round is dealt all the same, so that the view sees when such a caller has mended its ways.
-	if !partial && !c.view.Spread(req.Client, cmp.Or(req.Pace, reach.UsualPace)) {
+	if c.view.Uneven(now, &dealt, cmp.Or(req.Pace, UsualPace)) && !partial {
 		if partial = req.AllowPartial; !partial {
 			c.x.Counters.Refusals++
-			return Round{}, c.tooSlow(req.Count)
+			return Round{}, c.tooSlow()
 		}
 	}
 	c.x.Counters.Samples += uint64(len(dealt.Peers))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,15 +16,15 @@ import (
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
-var marginCases = flag.Uint64("margins", 21, "so many cases of the deepest loss")
+var marginCases = flag.Uint64("margins", 28, "so many cases of a loss")
 
 // custom is how some callers of one node ask.
 type custom struct {
 	callers, count int
-	// Each takes pace samples a second, and states that or nothing. They come together once in burst.
-	pace   int
-	states bool
-	burst  time.Duration
+	// Each takes pace samples a second, and states that or nothing. They come together once in burst, and that takes so long.
+	pace         int
+	states       bool
+	burst, takes time.Duration
 	// Each keeps a name for so long. At zero it has none.
 	name time.Duration
 }
@@ -46,9 +47,11 @@ type taker struct {
 	hostile, plain, all float64
 }
 
-// deepCase is a network of a size, as its map counts it, in the deepest loss that a node serves through.
+// deepCase is a network of a size, as its map counts it, in the deepest loss that a node serves through, or the deepest that leaves it its floor.
 type deepCase struct {
 	size int
+	// reach is what is left of it.
+	reach float64
 	// Capped providers have a part of that size, and so many times their caps in prefixes.
 	capped  float64
 	times   int
@@ -60,6 +63,7 @@ type deepCase struct {
 func newDeepCase(seed uint64) deepCase {
 	random := rand.New(rand.NewPCG(seed, 85))
 	c := deepCase{size: []int{20, 40, 100, 400, 2000, 12_000, 50_000}[seed%7], standby: oneOf(random, 0, 0, 3, 5)}
+	c.reach = choose(seed%4 == 3, FloorShare+0.01, LeastShare+0.002)
 	if c.size >= 100 && c.size <= 12_000 && random.IntN(2) == 0 {
 		c.capped, c.times = oneOf(random, 0.2, 0.6), oneOf(random, 2, 2+8*oneIf(c.size <= 400))
 	}
@@ -70,17 +74,14 @@ func newDeepCase(seed uint64) deepCase {
 	for range 1 + random.IntN(2) {
 		c.customs = append(c.customs, custom{
 			callers: oneOf(random, 1, 1, 3, 10), count: oneOf(random, 1, 8, 20, 20, 200), pace: oneOf(random, 20, 60, 80, 80, 80, 107, 400),
-			states: random.IntN(2) == 0, burst: oneOf(random, Step, Step, Step, Step, 5*time.Second, time.Minute),
+			states: random.IntN(2) == 0, burst: oneOf(random, Step, Step, Step, Step, 5*time.Second, time.Minute, 100*time.Second),
 			name: oneOf(random, 0, 0, never, never, 2*time.Second, 30*time.Second),
 		})
 		h := &c.customs[len(c.customs)-1]
 		h.states = h.states || h.pace < 80
-		h.count = min(max(h.count, h.callers*h.pace/100), max(c.size/2, 20))
+		h.count = max(h.count, h.callers*h.pace/100)
 		if h.burst > Step {
 			h.callers, h.pace = min(h.callers, 3), min(h.pace, 107)
-		}
-		if h.name != 0 && h.name != never {
-			h.burst = Step // the next test has bursts under new names
 		}
 	}
 	return c
@@ -95,7 +96,7 @@ func (c deepCase) suffer(t *testing.T, seed uint64) (callers []*taker, live int,
 	clouds := int(c.capped * float64(c.size) / limit)
 	tenants, lone := int(float64(clouds*c.times)*limit), c.size-c.size/10-int(math.Round(float64(clouds)*limit))
 	r.extra = tenants + lone - (c.size - c.size/10)
-	live = int(math.Ceil(float64(r.floor) / FloorShare * (LeastShare + 0.002)))
+	live = int(math.Ceil(float64(r.floor) / FloorShare * c.reach))
 	firstLive := c.size*traders.stock/1000 + c.size - live
 	firstTenant := firstLive - (c.size - live) + lone
 	if clouds > 0 {
@@ -127,7 +128,10 @@ func (c deepCase) suffer(t *testing.T, seed uint64) (callers []*taker, live int,
 			}
 			var seats []int32
 			refused, each := false, time.Duration(u.count)*time.Second/time.Duration(u.pace)
-			for u.owed += Step; u.owed >= each && r.now%u.burst == 0; u.owed -= each {
+			if takes := max(u.takes, Step); r.now%u.burst < takes {
+				u.owed += u.burst / (takes / Step)
+			}
+			for ; u.owed >= each; u.owed -= each {
 				round, err := r.victim.Sample(r.now, Request{Count: u.count, Pace: u.pace * oneIf(u.states), Client: u.client}, nil)
 				if refused = refused || err != nil && r.serving(); r.blocked == 0 {
 					continue
@@ -188,7 +192,7 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 			// An earlier window has seats from before the loss, of which attackers are due less.
 			for from := settling; from+steps <= len(u.seats); from += settling / 3 {
 				deviation, samples := u.deviation(u.seats[from:from+steps], live, due)
-				if samples >= 0.99*300*float64(u.pace)*min(float64(live)/float64(u.count), 1) {
+				if samples >= 0.99*300*float64(u.pace)*min(float64(live)/float64(u.count), 1) && !slices.Contains(u.refused[from:from+steps], true) {
 					least, full = min(least, (0.15-due)/deviation), true
 				}
 			}
@@ -214,10 +218,10 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 	})
 }
 
-// A name's first burst can't be told from the start of a fast and even caller.
-func TestANewNameForEachBurstIsServedWithoutItsMargin(t *testing.T) {
+// A name that takes 240 samples a second for 20 s can't be told from the start of a fast and even caller.
+func TestANewNameForEachLongBurstIsServedWithoutItsMargin(t *testing.T) {
 	t.Parallel()
-	c := deepCase{size: 2000, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, name: time.Minute}}}
+	c := deepCase{size: 2000, reach: LeastShare + 0.002, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, takes: 20 * time.Second, name: time.Minute}}}
 	var samples, margin float64
 	// At its line a node may stop by chance.
 	for seed := *sweepSeed; samples < 23_000 && seed < *sweepSeed+10; seed++ {
@@ -235,7 +239,7 @@ func TestOldNodeServesThroughALossOf24PercentUnderChurn(t *testing.T) {
 	var lock sync.Mutex
 	var served odds
 	t.Cleanup(func() { served.wantServed(t, 95, 100) })
-	onSeeds(t, "case", *marginCases*2/3, func(t *testing.T, seed uint64) {
+	onSeeds(t, "case", *marginCases/2, func(t *testing.T, seed uint64) {
 		size := []int{21, 33, 46, 120, 500, 2000, 12_000}[seed%7]
 		r := newTrial(t, size, seed)
 		age := oneOf(r.random, 0, time.Minute, 5*time.Minute, time.Hour, 3*time.Hour)

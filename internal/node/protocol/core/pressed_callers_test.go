@@ -199,20 +199,55 @@ func TestUsualPaceWillDoInANetworkThatIsSmallerThanARound(t *testing.T) {
 	}
 }
 
-func TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
+func TestUsualPaceWillDoInRoundsThatAreLargerThanTheNetwork(t *testing.T) {
 	t.Parallel()
-	const count = 50
-	o, user := newOutage(t, 30, *sweepSeed), new(Client)
-	o.settle(Config{})
-	o.blocked = 7
-	o.during(time.Minute)
-	_, err := o.victim.Sample(o.now, Request{Count: count, Pace: 50, Client: user}, nil)
-	refusal, refused := errors.AsType[*Refusal](err)
-	if !refused {
-		t.Fatal("its repeats count as samples")
+	for prefixes, count := range map[int]int{25: 40, 30: 50, 50: 100, 200: 1000} {
+		o, user := newOutage(t, prefixes, *sweepSeed), new(Client)
+		o.ask = func() {}
+		o.settle(Config{})
+		o.lose(24)
+		o.during(time.Minute)
+		var got share
+		for range 24_000 / count {
+			o.during(time.Duration(count) * time.Second / 80)
+			round, err := o.victim.Sample(o.now, Request{Count: count, Pace: 80, Client: user}, nil)
+			if got.add(round.Peers, o.isHostile); err != nil {
+				t.Fatalf("among %d: %v", prefixes, err)
+			}
+		}
+		got.wantAtMost(t, 100*float64(o.hostile)/float64(o.live())+0.5)
 	}
-	if _, err = o.victim.Sample(o.now, Request{Count: count, Pace: refusal.Pace, Client: user}, nil); err != nil {
-		t.Fatalf("at the %d a second that it was told: %v", refusal.Pace, err)
+}
+
+func TestOneNamelessBurstCostsANamelessUsualCallerOnlySeconds(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, "", 3, func(t *testing.T, seed uint64) {
+		o := newOutage(t, 3000, seed)
+		o.ask = func() { o.round(nil) }
+		o.settle(Config{})
+		o.lose(24)
+		o.during(2 * time.Minute)
+		o.take(nil, 5, 1000)
+		o.during(15 * time.Second)
+		o.during(4*time.Minute).wantServed(t, 99, 100)
+	})
+}
+
+// Its first seconds look like a burst's.
+func TestFastCallerThatBeginsInALossAndStatesNoPaceIsServedOnceItHasAskedEvenly(t *testing.T) {
+	t.Parallel()
+	for _, depth := range []float64{18, 24} {
+		o, user := newOutage(t, 3000, *sweepSeed), new(Client)
+		o.settle(Config{})
+		o.lose(depth)
+		o.during(2 * time.Minute)
+		o.ask = func() {
+			for range 5 {
+				o.round(user)
+			}
+		}
+		o.during(16 * time.Second)
+		o.during(4*time.Minute).wantServed(t, 100, 100)
 	}
 }
 

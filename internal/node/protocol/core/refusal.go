@@ -57,17 +57,13 @@ func (c *Core) cutOff() bool {
 	return c.barred || c.gate.CutOff() && c.gate.Meter.Short() < math.Ceil(c.gate.Size.Required())
 }
 
-// leastPace returns the slowest pace that is fair in rounds of a size, or zero if any is.
-func (c *Core) leastPace(count int) int {
-	// A round that is larger than the network only repeats itself. A usual one counts all the same, since it leaves nothing to luck.
-	const usualRound = 20
-	counted := min(float64(count), max(c.gate.Size.Required(), usualRound))
-	return int(math.Ceil(c.gate.Pace() * (float64(count) / counted)))
-}
+// leastPace returns the slowest pace that is fair, or zero if any is. A round that is larger than the
+// network repeats itself, but counts whole, since it leaves next to nothing to luck.
+func (c *Core) leastPace() int { return int(math.Ceil(c.gate.Pace())) }
 
 // tooSlow explains why a node that serves refuses one caller.
-func (c *Core) tooSlow(count int) *Refusal {
-	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: c.leastPace(count)}
+func (c *Core) tooSlow() *Refusal {
+	return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live()), Need: int(math.Ceil(c.gate.Size.Required())), Pace: c.leastPace()}
 }
 
 // refusal explains why a node is not serving.

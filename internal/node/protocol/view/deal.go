@@ -27,6 +27,9 @@ type Dealt struct {
 	Distinct int
 	// TooSoon is how many stand in for new or rested seats, of which the caller had none left.
 	TooSoon int
+
+	user  *user
+	spent []turn
 }
 
 // Distinct counts the prefixes that a round could hold, up to limit.
@@ -77,7 +80,6 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 		since = v.lastNumber
 	}
 	spent := v.dealSeats(u, r, count, since)
-	v.noteReuse(now, u, count, spent)
 	v.addSpares(now, r, min(count, need))
 	if client != nil {
 		if !client.kin().known {
@@ -94,7 +96,7 @@ func (v *View) Deal(now time.Duration, client *Client, count, need int, buf []*P
 	for len(peers) < count {
 		peers = append(peers, r.peers[:min(len(r.peers), count-len(peers))]...)
 	}
-	return Dealt{peers, len(r.peers), r.tooSoon}
+	return Dealt{peers, len(r.peers), r.tooSoon, u, spent}
 }
 
 // wantDistinct asks for twice the seats for a round that they are too few for, unless the network is.

@@ -28,7 +28,8 @@ type need struct {
 	// draws a second are wanted, and pressed says whether the node must stop without them.
 	draws   int
 	pressed bool
-	// began is when it was last not pressed.
+	// worth is the independent samples a second that a caller must get, or zero. Its account counts from began.
+	worth float64
 	began time.Duration
 	// lacked is how many seats a second have lately been short of that, as of the last report.
 	lacked   float64
@@ -68,8 +69,12 @@ func (v *View) weighNeed() {
 	if n.asked.at(v.x.Now()) > float64(standingDraws) {
 		spared = n.spared
 	}
+	wasPressed := n.pressed
 	n.reported, n.draws, n.pressed = v.x.Now(), int(math.Ceil(v.gate.Wanted(spared))), v.gate.Pressed()
-	if !n.pressed {
+	if n.worth = v.gate.Pace(); !n.pressed {
+		n.worth = min(n.worth, leastWorth*float64(n.draws))
+	}
+	if n.worth == 0 || n.pressed != wasPressed {
 		n.began = v.x.Now()
 	}
 	if !n.pressed && n.draws > standingDraws {

@@ -38,7 +38,7 @@ type user struct {
 	kin    *Kin
 	// A user that has retired is not expected to ask again.
 	stated, retired bool
-	asked           time.Duration
+	born, asked     time.Duration
 	usage           usage
 	// wants is how many seats it needs, and since is the newest seat of the time when the record began.
 	wants int
@@ -105,7 +105,7 @@ func (v *View) userOf(now time.Duration, c *Client) *user {
 // enter returns a client's own record, which it begins if there is none.
 func (v *View) enter(now time.Duration, c *Client) *user {
 	if c.user == nil {
-		u := &user{client: c, kin: c.kin(), stated: c != &v.unstated, usage: usage{began: now}, since: v.lastNumber}
+		u := &user{client: c, kin: c.kin(), stated: c != &v.unstated, born: now, usage: usage{began: now}, since: v.lastNumber}
 		c.user, v.users, u.kin.users = u, append(v.users, u), append(u.kin.users, u)
 		v.recallUnstated(u)
 	}

@@ -1,8 +1,8 @@
 # A shallow cut can take over 20 s to notice
 
-Open on a link that is slow or full, and in one or two cuts of 100 where half of the remembered hosts or more are dead. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
+Open on a link that is slow or full. Among the dead it went with [the line of 74%](../../independent-draws.md) and [the rule of recent tries](../../recent-evidence.md): the slowest of 300 cuts among two thirds dead takes 16.5 s. It was a known limit. The first figures are those of a node that stops at its floor, and [the last](#since-open-tries-count) those of today.
 
-With laps the line is 4 points deeper, and so is the cut that these figures are about: [a later entry](../../one-budget.md#noticing-a-cut) has those of 34%.
+Under laps the line was 4 points deeper: [a later entry](../../one-budget.md#noticing-a-cut) has those of 34%.
 
 ## How it showed
 
@@ -59,4 +59,4 @@ A node that sees a third of its replies come late makes no more tries, since [it
 
 ## Tests
 
-`TestCutOfThreeTenthsIsNoticedInTwentySeconds`, `TestShallowestDeepCutsAreNoticedInTime`, `TestDeadHostsSeldomDelayTheNoticeOfACut`, `TestSoundingsCostLittleWithoutACut` and `TestSoundingsAskEveryHostOfAPrefix`. `TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeAmongGhosts` shows what is left.
+`TestCutOfThreeTenthsIsNoticedInTwentySeconds`, `TestShallowestDeepCutsAreNoticedInTime`, `TestDeadHostsSeldomDelayTheNoticeOfACut`, `TestSoundingsCostLittleWithoutACut` and `TestSoundingsAskEveryHostOfAPrefix`. `TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeOnASlowLink` shows what is left.

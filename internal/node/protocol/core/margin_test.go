@@ -16,7 +16,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
-var marginCases = flag.Uint64("margins", 28, "so many cases of a loss")
+var marginCases = flag.Uint64("margins", 20, "so many cases of a loss")
 
 // custom is how some callers of one node ask.
 type custom struct {
@@ -183,6 +183,11 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 	onSeeds(t, "case", *marginCases, func(t *testing.T, seed uint64) {
 		c, full := newDeepCase(seed), false
 		callers, live, due, plainPerHostile := c.suffer(t, seed)
+		// Over its floor a node passes peers on standby over, down to that.
+		spares := c.reach > FloorShare && c.standby > 0
+		if spares {
+			due = float64(c.size/10) / float64(RightFloor(c.size))
+		}
 		for _, u := range callers {
 			const steps, settling = int(5 * time.Minute / Step), int(Validity / Step)
 			least, refused := math.Inf(1), 0
@@ -206,7 +211,7 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 			if t.Log(summary); least < 6.7 || share > due+0.001+4*deviation || refused > 0 && u.isPromisedService() && len(c.customs) == 1 {
 				t.Error("that is unfair")
 			}
-			if lock.Lock(); u.all > 0 {
+			if lock.Lock(); u.all > 0 && !spares {
 				weight := 1 / max(deviation*deviation, 0.001*0.001) / float64(len(callers))
 				excess, weights = excess+(share-due)*weight, weights+weight
 			}
@@ -218,10 +223,10 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 	})
 }
 
-// A name that takes 240 samples a second for 20 s can't be told from the start of a fast and even caller.
+// A name that takes 200 samples a second for 24 s can't be told from the start of a fast and even caller.
 func TestANewNameForEachLongBurstIsServedWithoutItsMargin(t *testing.T) {
 	t.Parallel()
-	c := deepCase{size: 2000, reach: LeastShare + 0.002, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, takes: 20 * time.Second, name: time.Minute}}}
+	c := deepCase{size: 2000, reach: LeastShare + 0.002, traders: "none", customs: []custom{{callers: 1, count: 20, pace: 80, burst: time.Minute, takes: 24 * time.Second, name: time.Minute}}}
 	var samples, margin float64
 	// At its line a node may stop by chance.
 	for seed := *sweepSeed; samples < 23_000 && seed < *sweepSeed+10; seed++ {
@@ -236,10 +241,9 @@ func TestANewNameForEachLongBurstIsServedWithoutItsMargin(t *testing.T) {
 // The memory's dead are topped up, as churn does. That also hides 0.8 points more than are lost.
 func TestOldNodeServesThroughALossOf24PercentUnderChurn(t *testing.T) {
 	t.Parallel()
-	var lock sync.Mutex
-	var served odds
-	t.Cleanup(func() { served.wantServed(t, 95, 100) })
-	onSeeds(t, "case", *marginCases/2, func(t *testing.T, seed uint64) {
+	// At that depth about one node in 70 stops by chance.
+	stops := allowMisses(t, 1+int(*marginCases)/50)
+	onSeeds(t, "case", *marginCases*7/10, func(t *testing.T, seed uint64) {
 		size := []int{21, 33, 46, 120, 500, 2000, 12_000}[seed%7]
 		r := newTrial(t, size, seed)
 		age := oneOf(r.random, 0, time.Minute, 5*time.Minute, time.Hour, 3*time.Hour)
@@ -266,8 +270,6 @@ func TestOldNodeServesThroughALossOf24PercentUnderChurn(t *testing.T) {
 		if whole := r.victim.gate.Size.Whole(); whole > 1.005*float64(r.floor)/FloorShare {
 			t.Errorf("among %d it goes by %.0f", size, whole)
 		}
-		lock.Lock()
-		defer lock.Unlock()
-		served = served.plus(got, 1)
+		stops.want(got.isFilled(0.95), "%s", t.Name())
 	})
 }

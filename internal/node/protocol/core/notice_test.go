@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
@@ -28,6 +29,19 @@ func TestShallowestDeepCutsAreNoticedInTime(t *testing.T) {
 			late.want(took <= c.limit, "%+v, siege %d takes %v", c, s.salt, took)
 		}
 	}
+}
+
+func TestCutOfThreeTenthsCanTakeOverTwentySecondsToNoticeOnASlowLink(t *testing.T) {
+	t.Parallel()
+	var longest time.Duration
+	for seed := uint64(0); seed < 30 && longest <= 20*time.Second; seed++ {
+		s := newSiege(t, 2000, seed)
+		s.lag = time.Second
+		s.settle(Config{})
+		s.blocked = s.prefixes * 3 / 10
+		longest = max(longest, s.passUntil(false, 2*time.Minute))
+	}
+	knownbug.Shows(t, "k21-late-notice", longest > 20*time.Second, "it takes %v", longest)
 }
 
 // askEvery gives the victim a client.

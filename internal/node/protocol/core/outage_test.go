@@ -182,11 +182,12 @@ func TestNodeThatIsPressedLateRefusesAtFirstAPaceThatItCanServe(t *testing.T) {
 	for seed := uint64(0); seed < 30 && refused == 0; seed++ {
 		o := newOutage(t, 3000, seed)
 		o.settle(Config{})
-		o.askAt(40)
+		o.askAt(38)
 		o.lose(21)
 		o.awaitPressed(10 * time.Minute)
-		got := o.during(90 * time.Second)
-		refused = (got.asked - got.all) / 40
+		if got := o.during(90 * time.Second); o.during(time.Minute).isFilled(1) {
+			refused = (got.asked - got.all) / 38
+		}
 	}
 	knownbug.Shows(t, "pace-overshoots", refused > 0, "it refuses for %.0f s", refused)
 }

@@ -46,7 +46,7 @@ func TestStallsAreNotTakenForACut(t *testing.T) {
 	}
 }
 
-// Attackers answer first, so such a node would otherwise seat only them.
+// Attackers answer first, so such a node would otherwise seat only them. It may lose as many slow peers as its floor allows.
 func TestANodeWhoseChallengesAllLeaveLateServesOnlyIfItsPeersAreStillInTime(t *testing.T) {
 	t.Parallel()
 	for late := SendTime + Step; late < 8*time.Second; late += 2 * Step {
@@ -64,8 +64,8 @@ func TestANodeWhoseChallengesAllLeaveLateServesOnlyIfItsPeersAreStillInTime(t *t
 				got.add(s.victim.sample(), s.isHostile)
 			}
 		}
-		if got.all > 2000 {
-			got.wantAtMost(t, 15)
+		if got.all > 2000 || late == SendTime+Step {
+			got.wantAtMost(t, 12.5)
 		}
 	}
 }

@@ -53,8 +53,8 @@ type Gate struct {
 	full time.Duration
 	// hampered is until when it counts as unable to make all the soundings that it wants.
 	hampered time.Duration
-	// shown is when the latest tries began that rule out a deep cut: see recent.go.
-	shown time.Duration
+	// shown is when the latest tries began that rule out a deep cut: see recent.go. Reused is as in SetReused.
+	shown, reused time.Duration
 	// Until stalled, a shortfall may be of tries that a stall has cost their time.
 	stalled time.Duration
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.

@@ -12,6 +12,9 @@ func TestLineLeavesRoomForThePromisedLossAndNoneForLuck(t *testing.T) {
 		t.Errorf("the line is %.4f", line)
 	}
 	for part := 0.05; part <= 1; part += 0.05 {
+		if reach := LeastShare + part/10; lineFor(part/2) < lineFor(part) || samplesFor(reach+0.01) > samplesFor(reach) {
+			t.Errorf("at %.2f, fewer draws lower the line, or more reach raises the pace", part)
+		}
 		// A node that uses up its allowance serves a window 0.3 points under its line.
 		p, n := 0.1/(lineFor(part)-0.003), min(part*96*8/9, 80)*300
 		if z := (0.15 - p) / math.Sqrt(p*(1-p)/n); z < 6.7 {

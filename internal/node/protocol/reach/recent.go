@@ -17,13 +17,16 @@ const (
 	agingTime = 7 * time.Second
 )
 
+// SetReused says how old an answer the latest tries may have taken for their own.
+func (g *Gate) SetReused(age time.Duration) { g.reused = age }
+
 // renew notes the first tick of the latest run that rules out a deep cut. Open tries can only gain answers, so they count as they are.
 func (g *Gate) renew() {
 	m, deep := &g.Meter, g.Needed()*deepShare/FloorShare
 	g.shown = max(g.shown, g.advanced-recentTime-tick)
 	for _, age := range []int64{1, usualAnswer, 2 * usualAnswer, 4 * usualAnswer, m.patience} {
 		for first, run := range m.runs(age) {
-			began := time.Duration(first) * tick
+			began := time.Duration(first)*tick - g.reused
 			if began <= g.shown {
 				break
 			}

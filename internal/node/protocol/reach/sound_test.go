@@ -33,6 +33,12 @@ func TestDeadHostsSeldomDelayTheNoticeOfACut(t *testing.T) {
 	}
 }
 
+func TestCutOfThreeTenthsIsNoticedInTwentySecondsThoughTwoThirdsOfTheMemoryAreDead(t *testing.T) {
+	if longest := slowestNotice(t, 6000, 2000, time.Minute); longest > 20*time.Second {
+		t.Errorf("the slowest of 300 takes %v", longest)
+	}
+}
+
 // They would hide a cut if only the silent ones were taken back, and show one if only the answered.
 func TestSoundingsThatAreCalledOffCountForNothing(t *testing.T) {
 	r := newRig(t, 1, 1600, 2000, 2000)

@@ -81,6 +81,9 @@ func (v *View) weighNeed() {
 		// Users of one caller are dealt different seats, so each one's demand must grow as the usual one does.
 		n.draws = max(n.draws, n.draws*v.ofSeveral/standingSlots)
 	}
+	if v.gate.SetReused(0); v.amongFew() && max(n.draws, v.leastDraws) > standingDraws {
+		v.gate.SetReused(reuseTime)
+	}
 	switch {
 	case n.pressed:
 		n.lacked += seconds * float64(n.draws) / lackedTime.Seconds()

@@ -38,6 +38,8 @@ A pressed node draws 96 a second, and more on demand. An even caller that is fas
 
 We first meant to refuse only the rounds that would repeat a seat. That leaves a caller the same seats and fewer samples, which is no fairer. So it is refused wholly. Its rounds are still dealt and thrown away, so that the sum shows when it has changed its ways. It is held to its worst for 150 s, or each burst would end in a spell of service.
 
+A tester then found that this [missed first bursts and those over the floor](bugs/closed/bursts-served-without-margin.md), and that [one nameless burst stopped the others](bugs/closed/one-burst-refuses-nameless.md).
+
 This judges callers again, which [an earlier entry](stated-pace.md) had ended. The difference is that it counts repeats and not speed. A caller that repeats no seat is never refused by it, however slow.
 
 ## What the simulator showed
@@ -58,7 +60,7 @@ A larger budget of soundings for small networks was tried for slow starts, and t
 - A pressed node among up to 750 prefixes [sends twice the packets](bugs/open/loud-in-a-loss.md).
 - A caller of 40 samples a second is served to 21% lost, for 22%.
 
-Two holes remain: [trades within the seconds of a draw](bugs/open/traders-catch-repeats.md), and [a new name for each burst](bugs/open/new-name-for-each-burst.md).
+Two holes remain: [trades within the seconds of a draw](bugs/open/traders-catch-repeats.md), and [long bursts](bugs/open/new-name-for-each-burst.md).
 
 ## Repeating this
 

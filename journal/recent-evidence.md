@@ -10,7 +10,7 @@ A node served until its tries showed a shortfall. So whatever kept it from makin
 
 > A node serves only if some run of its tries that began in the last 17 s rules out a reach of 60%, at 10,000 to one.
 
-The other 3 s are for rounds that are dealt ahead. About 25 tries do in a whole network, and 180 at the line, so a healthy node's run is 2 or 3 s old. Open tries count as they stand, since they can only gain answers.
+The other 3 s are for rounds that are dealt ahead. About 25 tries do in a whole network, and 180 at the line, so a healthy node's run is 2 or 3 s old. Open tries count as they stand, since they can only gain answers. Among up to 128 prefixes an extra draw may take an answer of 3 s ago, so there a run counts as that much older while the node makes such tries. Before that, a tester saw a round after 17.6 s.
 
 When the run is too old the node says `catching_up`, but keeps its proof and its seats. It serves again as soon as it has a new run, for which it makes soundings from 7 s on.
 

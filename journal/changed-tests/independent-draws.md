@@ -42,3 +42,18 @@ Each keeps its limits, and has the same place beside the new line.
 ## Gone with laps
 
 `TestTradersStayUnderTheBound`, `TestSlowCallerIsRefusedWhereTradersCouldPassTheBound` and the measuring `TestLapsTrading`. `TestTradersGainNothing` and the seeded property replace them. The other measuring tests are now `TestTrialMargins` and `TestTrialTimes`.
+
+## After a second reading
+
+A second reader found no test loosened to hide a failure, and these points.
+
+| Point | What was done |
+|---|---|
+| `TestLineLeavesRoomForThePromisedLossAndNoneForLuck` had lost two checks | They are back |
+| `TestOldNodeServesThroughALossOf24PercentUnderChurn` pooled its nodes | Each must serve 95%, but for one of 14, since about one in 70 stops by chance. It has no map, and its oldest node is 3 hours old |
+| `TestASizeIsNearTheTruthHoweverDeadTheMemory` lets a young node be 1 or 2% over the truth, and has 10 runs of a day for 20 | Left. The size is now a mean, and was a low end |
+| The lab's limit of 200 requests is loose for a need of 130 | Left. The loudest simulated node sent 175 |
+| Not listed: the audit's check of a loss of 28% and its test are gone, and the audit's trials, the judge, `gradual-loss` and `losses-12000` follow the new depths | The check that stays allows no refusal, and both judges demand one under 70% |
+| Not listed: `TestOnlyThePaceThatARequestStatesDecidesWhetherItIsServed` tries 40 for 76, and a window's variance has no case for clouds | Both were of laps |
+
+Two tests changed after that reading. `TestStatedPaceWillDoInRoundsThatAreLargerThanTheNetwork` demanded [a refusal that was a bug](../bugs/closed/large-round-stream-refused.md), and its successor demands service and a fair share. The known bug of the overshooting pace is sought at 38 samples a second, for 40, and must end within 90 s to count.

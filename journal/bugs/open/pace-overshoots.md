@@ -10,7 +10,7 @@ With 21% of 3,000 prefixes lost, a node requires a pace of 34 to 38. But 5 of 12
 
 Just under its floor a node is pressed by a run of unlucky draws, or by the answers that it has lacked. Its count is then too low, and the pace follows the count with a lag of 30 s. Those that were pressed within 20 s, by the loss itself, did not overshoot.
 
-The pace now follows a smoother count, and about one node in 100 overshoots. So its test seldom shows it.
+The pace now follows a smoother count. Few nodes still overshoot.
 
 ## What is left
 

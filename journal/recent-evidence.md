@@ -38,3 +38,12 @@ Open soundings are still taken back when a link seems full. Draws for seats neve
 ## What it costs
 
 A node whose challenges leave over 3.5 s late now loses its proof, where it drew them again. After two such stalls of 4 to 5 s in a row, 5 of 12 modelled nodes said `catching_up`, for none. All served within 20 s, and none said `cut_off`. Stalls of up to 7 s that begin after the challenges have left cost nothing, as before.
+
+On real daemons, 40 of 120 were stopped by signals for four fifths of the time, in random slices of up to 6 s. That stands in for a theft of their cores alone, and seldom falls between a step and its packets. Each row is one run.
+
+| | Daemons that refused, in two thefts of 3 s and three of 10 s | The last round, when 48 daemons were killed 6 s into a lasting theft |
+|---|---|---|
+| Before (9d298d6d) | None | After 19.4 s |
+| With the rule | None | After 13.1 s |
+
+The tester's paused daemons gave their last round after 14.7 s, for 26.0. A theft from a whole host, whose peers are robbed too, was not run again.

@@ -38,7 +38,36 @@ A pressed node draws 96 a second, and more on demand. An even caller that is fas
 
 We first meant to refuse only the rounds that would repeat a seat. That leaves a caller the same seats and fewer samples, which is no fairer. So it is refused wholly. Its rounds are still dealt and thrown away, so that the sum shows when it has changed its ways. It is held to its worst for 150 s, or each burst would end in a spell of service.
 
+A tester then found that this [missed first bursts and those over the floor](bugs/closed/bursts-served-without-margin.md), and that [one nameless burst stopped the others](bugs/closed/one-burst-refuses-nameless.md).
+
 This judges callers again, which [an earlier entry](stated-pace.md) had ended. The difference is that it counts repeats and not speed. A caller that repeats no seat is never refused by it, however slow.
+
+## Both designs on the same losses
+
+These are modelled nodes for 11 minutes, with crowds and no churn, so 24.8% stands for 24% with churn. Triples are for 300 / 2,000 / 12,000 prefixes, and the margin is the median node's least, for one named and even caller. Independent draws are 5 nodes on seed 61001. The rows of laps are from [their entry](laps.md#both-designs-on-the-same-losses), before they drew 80 a second among 2,000.
+
+| Lost | Draws | Served, % | Margin | Packets a second | Router entries |
+|---|---|---|---|---|---|
+| 19% | Laps | 100 | 7.7 / 7.9 / 7.9 | 47 / 61 / 88 | 510 / 1,090 / 1,350 |
+| | Independent | 100 | 7.9 / 7.6 / 7.5 | 45 / 58 / 82 | 510 / 1,060 / 1,410 |
+| 22% | Laps | 100 | 13.0 / 12.3 / 12.4 | 56 / 70 / 136 | 560 / 1,340 / 2,820 |
+| | Independent | 100 | 9.6 / 9.8 / 9.9 | **115 / 134** / 156 | 580 / 2,090 / 3,100 |
+| 25% | Laps | 100 | 12.4 / 12.1 / 11.8 | 58 / 71 / 142 | 540 / 1,370 / 2,870 |
+| 24.8% | Independent | 100 | 7.9 / 7.6 / 7.7 | **131 / 148** / 164 | 590 / 2,100 / 3,160 |
+| 26% | Independent | **31 / 29 / 28** | | 92 / 113 / 171 | |
+| 28% | Laps | 100 | 10.8 / 10.6 / 10.5 | 59 / 73 / 150 | 530 / 1,480 / 2,880 |
+
+At 26% each node served for minutes and stopped for good. The least margin of a full window there was 6.3, and of a half-served one 4.7. None passed 14.1%.
+
+With 24% lost, 14 nodes among 2,000 and 12,000 served again a median of 18 and 16 s after a split in halves. Two among 2,000 took 82 and 83 s, which is [the slow proof](bugs/open/slow-proof-in-a-loss.md). A cut of 34% was noticed within 12 s, and one of 40% within 8.
+
+In 100 cases of the seeded property, attackers got 0.002 points under their due. The testers' scripts, on real daemons at the deepest loss that is now served:
+
+| Case | Left | Due | Got | Worst window |
+|---|---|---|---|---|
+| Rounds of 200 under a map | 301 of 400 | 13.29% | 13.33 | 13.61 |
+| Peers on standby | 15 of 20 | 13.33 | 13.26 | 13.52 |
+| Ten nameless callers | 752 of 1,000 | 13.30 | All were refused, while the daemons served others | |
 
 ## What the simulator showed
 
@@ -55,10 +84,10 @@ A larger budget of soundings for small networks was tried for slow starts, and t
 ## What it costs
 
 - **Four points of depth.** A network bears the loss of 24% of its prefixes, for 28%. Silent attackers take ten of them.
-- A pressed node among up to 750 prefixes [sends twice the packets](bugs/open/loud-in-a-loss.md).
+- A pressed node among up to 750 prefixes [sends over twice the packets](bugs/open/loud-in-a-loss.md).
 - A caller of 40 samples a second is served to 21% lost, for 22%.
 
-Two holes remain: [trades within the seconds of a draw](bugs/open/traders-catch-repeats.md), and [a new name for each burst](bugs/open/new-name-for-each-burst.md).
+Two holes remain: [trades within the seconds of a draw](bugs/open/traders-catch-repeats.md), and [long bursts](bugs/open/new-name-for-each-burst.md).
 
 ## Repeating this
 

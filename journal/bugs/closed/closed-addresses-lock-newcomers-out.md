@@ -50,6 +50,7 @@ Three cases still announce untested, since no knock is to be had:
 | `seed-outage-announces-closed` | The same, after an outage had made the seed doubt its knocks | The same |
 | `outage-announces-closed` | An outage shrank a memory under 8, which passed for a launch | A launch ends for good once the memory has had 8 |
 | `late-seed-announces-closed` | Nodes that had waited a minute for their seed had used up their eager asking, so the 10 s ran out unasked | The probation begins anew with the first reply after a silence |
+| `late-wave-slows-launch`, `offered-again-waits-30s` | Regressions: open nodes whose probation had run out hardly asked for a knock, or waited 30 s for strangers first | The same, and an address that is held back asks at once. 20 s for 32, and 8 for 36 |
 | `outage-blames-port` | A regression: an open public node whose link was down for 2 minutes was told to open its port | No such address is judged while no peer replies |
 
-Each has a test in closed_test.go that failed before.
+Four tests in closed_test.go hold these causes, and failed before. The wait of 30 s is held by the one whose seed comes after an hour. No tester has tried these second mends.

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/internal/knownbug"
+	"github.com/tessellate/peersample/internal/node/policy/netfile"
 )
 
 const initAlone = "peersample network init e2e --publishers alice.key,bob.key,carol.key private=true min-prefixes=8\n"
@@ -96,6 +98,24 @@ func TestNoCommandBuildsOnAMergerOfARelease08(t *testing.T) {
 	for version, refused := range map[string]bool{"0.8.2+g9d205b9": true, "0.9.1": false, "0.10.0": false} {
 		if _, err := fileIn(&pb.StatusResponse{Version: version, NetworkFile: file}); (err != nil) != refused {
 			t.Errorf("from %s: %v", version, err)
+		}
+	}
+}
+
+func TestTheTimerGoesOnAfterPeersHaveRefusedOnlyItsDate(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t)
+	d.shell(initAlone).expect(t, 0)
+	first, err := readNetworkFile(d.dir + "/e2e.signed")
+	check(t, err)
+	for hours, goesOn := range map[int]bool{-72: true, -24: false, 0: false, 72: true} {
+		text, err := first.Step(map[string]any{"confirmed": netfile.DateOf(time.Now().Add(time.Duration(hours) * time.Hour))})
+		check(t, err)
+		text, err = signWith(text, d.key("timer"))
+		check(t, err)
+		status := &pb.StatusResponse{Warnings: &pb.Warnings{FileApart: true}, NetworkFile: &pb.NetworkFile{Publishers: first.Publishers, Text: string(text)}}
+		if err := checkFollowed(status); (err == nil) != goesOn {
+			t.Errorf("with a date %d hours off: %v", hours, err)
 		}
 	}
 }

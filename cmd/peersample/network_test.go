@@ -72,8 +72,8 @@ func TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood(t *testing.T) {
 	d.shell("peersample network set --key dave.key --key bob.key").expect(t, 0, "Serial 4 is in force")
 
 	// A thief of the timer's key uses up the serials, and the cure also takes back what earlier releases let him set.
-	d.shell("peersample network set --force --key dave.key --key bob.key serial=4294967294 shrunk-at=4294967294 votes=true").expect(t, 0)
-	d.shell("peersample network set --force --key timer.key").expect(t, 0)
+	d.shell("peersample network set --force --key dave.key --key bob.key shrunk-at=5 votes=true").expect(t, 0)
+	d.shell("peersample network set --force --key timer.key serial=4294967295").expect(t, 0)
 	d.awaitSerial(1<<32-1, d.nodes...)
 	d.shell("peersample network rotate --key timer.key --add thief.key > theft; peersample publish --force theft").expect(t, exitFailed, "signed by 0")
 	d.shell("peersample network set --key alice.key --key bob.key").expect(t, exitFailed, "network rotate")

@@ -93,8 +93,13 @@ func laterIfOvertaken(cmd *cobra.Command, status *pb.StatusResponse, err error) 
 // checkFollowed refuses to publish at a node whose files reach few peers.
 func checkFollowed(status *pb.StatusResponse) error {
 	// Peers of 0.7.1 differ from a node that has merged files, and the next file is what ends that.
-	if inForce, err := fileIn(status); err != nil || !status.GetWarnings().GetFileApart() || inForce.IsMerger() {
+	inForce, err := fileIn(status)
+	if err != nil || !status.GetWarnings().GetFileApart() || inForce.IsMerger() {
 		return err
+	}
+	// So it does if they have refused only the date of the timer's last, which a wrong clock has made.
+	if age := time.Since(inForce.Confirmed.Time()); inForce.ByTimer() && (age < -time.Hour || age > netfile.StepLead) {
+		return nil
 	}
 	return errors.New("nothing is published, since most peers have refused this node's network file, or it theirs; see peersample status")
 }

@@ -7,7 +7,7 @@
 | `race` | The node's clock stands at the announced date. | A timer's file that turns an announcement counts only from then on. |
 | `TestARunningNetworkGetsItsFirstMapAndThenANewerOne` | The words of the advice. | It now sends volunteers to the publishers. |
 | `TestTheRunbookPassesDraftsAlongAndReplacesKeysForGood`, `TestAThiefsMoveIsTakenBackWithoutForce` and `TestCheckTellsOfANewerFileInTheState` | The publishers' keys sign the bad or newer file, where the timer's did. The first also checks that the timer's is refused. | The node no longer takes those from a timer. The cures and their checks are the same. |
-| `TestAChangeIsInForceAndOnTheDiskIfAndOnlyIfItIsConfirmed` and `TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed` | Stricter: the disk must be as it was at once. | [The undoing is back](../bugs/closed/failed-publish-returns.md). |
+| `TestAChangeIsInForceAndOnTheDiskIfAndOnlyIfItIsConfirmed` and `TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed` | Stricter: the disk must be as it was at once, and after each later save. | [The undoing is back](../bugs/closed/failed-publish-returns.md). |
 | `TestWhichFloorANodeTakes` | A cap that is far too high is lowered to its bound, where it barred the node. | [That bar halted networks](../bugs/closed/cure-bars-nodes-without-cap.md). The node still never counts by such a cap. |
 | `TestNoHistoryGivesANodeTheFloorOfAnotherUnitOrAUnitThatItHasNotInstalled` | Weaker: a node may go back while its own clock is before its local file's date. | [The rule is replaced](../judging-files.md#when-a-node-has-changed-its-unit). `TestNoAnnouncementCountsBeforeItsDate` holds the new one. |
 | `TestDoubtsAboutTheUnit` | A timer's step that raises the announced floor over the count is doubted, where it passed. One that stays under it, or lowers it, passes. | That exemption was [the bug](../bugs/closed/growth-overshoots-next-floor.md). |

@@ -146,6 +146,7 @@ func TestWhichFloorANodeTakes(t *testing.T) {
 		"a cap in its local file":            {local: mapped(0) + "as-cap = 5\n", newest: mapped(0), floor: 400, limit: 5},
 		"a cap only from the publishers":     {local: mapped(0), newest: mapped(0) + "as-cap = 20\n", floor: 400, limit: 20},
 		"and far too high":                   {local: mapped(0), newest: mapped(0) + "as-cap = 2100\n", floor: 400, limit: 20},
+		"or just too high":                   {local: mapped(0), newest: mapped(0) + "as-cap = 21\n", floor: 400, limit: 20},
 		"no cap at all":                      {local: mapped(0), newest: mapped(0), floor: 400, limit: 10},
 		"a move of 0.8 that it has made":     {local: ipv4, newest: move, floor: 300},
 		"and one that it has not":            {newest: move, floor: barred},

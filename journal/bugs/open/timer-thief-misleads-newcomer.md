@@ -10,7 +10,7 @@ The thief can also move every node's floor and sizes by 2% a day, and can hold u
 
 ## Cause
 
-The node allows a step for each day since the last confirmation that it has. An honest timer could have made that file. A node whose files have no date at all so allows any floor. And the days that steps have used up are not saved, so while the thief keeps the floor unconfirmed, a node that restarts allows them once more.
+The node allows a step for each day since the last confirmation that it has. An honest timer could have made that file. A node whose files have no date at all so allows any floor.
 
 ## What was considered
 

@@ -122,7 +122,9 @@ func TestAFailedResetLeavesTheDiskOfANodeThatHasNeverServed(t *testing.T) {
 				t.Errorf("the disk has %+v, after the verdict %v", saved.Usual, err)
 			}
 			time.Sleep(ConfirmTime)
+			sv.Save(t.Context())
 		}
+		time.Sleep(time.Minute)
 		check(t, sv.Close())
 	})
 }

@@ -25,9 +25,9 @@ type Chain struct {
 	// files is in order of rank. It has the first file of each list of keys, and the newest.
 	files []*File
 	// beside has files of a lower rank that have the last word on some setting. Merged has those whose word the newest lacks.
-	// Backing has those of the publishers on which a timer's file rests.
-	beside, merged, backing []*File
-	inForce                 *File
+	// Backing has those of the publishers on which a timer's file rests, and crossed those that have since lost a signer.
+	beside, merged, backing, crossed []*File
+	inForce                          *File
 	// past has the changes of keys that files leaves out.
 	past []*File
 	// shelf has the kept files that the node does not go by now, since it may be given another local file again.
@@ -56,6 +56,7 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 	// before is the file that the disk has just ahead of a later one.
 	var before *File
 	for _, entry := range kept {
+		c.steps.read(entry)
 		signed, isBeside := bytes.CutPrefix(entry, []byte(besideMark))
 		signed, isPast := bytes.CutPrefix(signed, []byte(pastMark))
 		f, err := Parse(signed)
@@ -222,14 +223,19 @@ func (c *Chain) Take(text []byte) error {
 	if err != nil {
 		return err
 	}
+	var short error
 	if newest := c.Newest(); newest.timers.approve(signed, "the timers") != nil {
-		if err := newest.signers.approve(signed, "the publishers in force"); err != nil {
-			return err
+		if short = newest.signers.approve(signed, "the publishers in force"); short != nil && (newest.Rotation < 2 || !newest.oneHasSigned(signed)) {
+			return short
 		}
 	}
 	f, err := Parse(signed)
-	if err != nil {
-		return err
+	switch {
+	case err == nil && short != nil && c.isCrossed(f):
+		c.settle(f)
+		return fmt.Errorf("%w: %w", wire.ErrNotNewer, short)
+	case err != nil || short != nil:
+		return cmp.Or(short, err)
 	}
 	return c.change(f, func(c *Chain) error { return c.take(f) })
 }
@@ -338,6 +344,9 @@ func (c *Chain) Next(held wire.Rank) []byte {
 // Signed returns the files to keep for NewChain.
 func (c *Chain) Signed() [][]byte {
 	kept := slices.Clone(c.shelf)
+	if c.steps.of == c.inForce.Version() && c.steps.of != (wire.Edition{}) {
+		kept = addEntries(kept, c.steps.entry())
+	}
 	for _, f := range c.past {
 		kept = addEntries(kept, append([]byte(pastMark), f.Signed...))
 	}

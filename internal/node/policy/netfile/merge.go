@@ -15,7 +15,7 @@ import (
 
 // vouchesFor reports whether a file of a lower rank may count beside f. Keys that have been replaced have no say.
 func (f *File) vouchesFor(side *File) bool {
-	if side.Rotation == 0 || side.Network != f.Network || side.ambiguous != nil || side.IsDraft() || side.isFirst() {
+	if !f.mayStandBeside(side) {
 		return false
 	}
 	if f.signers.approve(side.Signed, "") == nil {
@@ -25,10 +25,15 @@ func (f *File) vouchesFor(side *File) bool {
 	return side.amends && f.timers.approve(side.Signed, "") == nil && side.timers.approve(side.Signed, "") == nil
 }
 
+func (f *File) mayStandBeside(side *File) bool {
+	return side.Rotation != 0 && side.Network == f.Network && side.ambiguous == nil && !side.IsDraft() && !side.isFirst()
+}
+
 // settle works out what is in force, from the newest file, those beside it, and some more that may belong there.
 func (c *Chain) settle(more ...*File) {
 	newest := c.Newest()
 	byTimer := newest.ByTimer()
+	crossed := slices.DeleteFunc(slices.Concat(c.beside, more), func(f *File) bool { return !c.isCrossed(f) })
 	files := slices.DeleteFunc(slices.Concat(c.beside, more), func(f *File) bool {
 		return !newest.Rank().After(f.Rank()) || f.Private && !c.private || !byTimer && f.outdatedBy(newest) || !newest.vouchesFor(f)
 	})
@@ -55,6 +60,11 @@ func (c *Chain) settle(more ...*File) {
 		if counts || isOrigin || slices.Contains(c.backing, f) {
 			c.beside = append(c.beside, f)
 		}
+	}
+	c.crossed = nil
+	if len(crossed) > 0 {
+		c.crossed = lastCrossed(crossed, slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return !newest.byPublishers(f) }))
+		c.beside = append(c.beside, c.crossed...)
 	}
 	if first := c.files[0]; byTimer && c.backing == nil && first.isFirst() && newest.byPublishers(first) {
 		c.backing = []*File{first}
@@ -143,7 +153,7 @@ func (c *Chain) Version() wire.Edition {
 // Merged returns the nth of the signed files that count beside the newest, from 1, or nil.
 // The publishers' files on which a timer's rests come first.
 func (c *Chain) Merged(n int) []byte {
-	files := slices.Concat(c.backing, slices.DeleteFunc(slices.Clone(c.merged), func(f *File) bool { return slices.Contains(c.backing, f) }))
+	files := slices.Concat(c.backing, c.crossed, slices.DeleteFunc(slices.Clone(c.merged), func(f *File) bool { return slices.Contains(c.backing, f) }))
 	if n < 1 || n > len(files) {
 		return nil
 	}

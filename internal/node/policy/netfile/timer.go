@@ -2,6 +2,7 @@ package netfile
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -17,18 +18,35 @@ import (
 
 const (
 	day = 24 * time.Hour
-	// stepLead is how far a timer may run ahead of one step a day. It runs at any hour, and clocks differ.
-	stepLead = 36 * time.Hour
+	// StepLead is how far a timer may run ahead of one step a day. It runs at any hour, and clocks differ.
+	StepLead = 36 * time.Hour
 	// turnLead is how long before its own clock does a node believes a timer that an announced date has come.
 	turnLead = 2 * time.Hour
 )
 
 // allowance keeps a run of files from doing what one may not.
 type allowance struct {
-	// of is the file in force that it belongs to. A publisher's file starts another.
-	of *File
+	// of is the version in force that it belongs to. A publisher's file starts another.
+	of wire.Edition
 	// paid is the time up to which the days have been spent on steps, and confirmed the latest date so far.
 	paid, confirmed time.Time
+}
+
+// allowanceFormat is how one is kept among the files, so that a restart renews none. Earlier releases skip it.
+const allowanceFormat = "allowance %d %x %d %d\n"
+
+func (a allowance) entry() []byte {
+	return fmt.Appendf(nil, allowanceFormat, a.of.Serial, a.of.Digest, a.paid.Unix(), a.confirmed.Unix())
+}
+
+func (a *allowance) read(entry []byte) {
+	var of wire.Edition
+	var digest []byte
+	var paid, confirmed int64
+	if _, err := fmt.Sscanf(string(entry), allowanceFormat, &of.Serial, &digest, &paid, &confirmed); err == nil {
+		copy(of.Digest[:], digest)
+		*a = allowance{of, time.Unix(paid, 0), time.Unix(confirmed, 0)}
+	}
 }
 
 // byPublishers reports whether another file has the signatures of f's publishers, and so needs none of a timer.
@@ -45,7 +63,10 @@ func (c *Chain) change(f *File, add func(*Chain) error) error {
 	next := c.Clone()
 	err := add(next)
 	if err == nil {
-		next.steps, err = c.allow(next.inForce)
+		next.steps, err = c.allow(c.inForce, next.inForce)
+	}
+	if errors.Is(err, wire.ErrNeedsPublishers) && c.crossed != nil {
+		next.steps, err = c.allow(c.withCrossed(), next.inForce)
 	}
 	if err == nil {
 		*c = *next
@@ -53,29 +74,30 @@ func (c *Chain) change(f *File, add func(*Chain) error) error {
 	return err
 }
 
-// allow returns what is left of the allowance once a timer has put a file in force.
-func (c *Chain) allow(after *File) (allowance, error) {
+// allow returns what is left of the allowance once a timer has put one file in the place of another.
+func (c *Chain) allow(before, after *File) (allowance, error) {
 	now, a := c.Clock(), c.steps
-	if a.of != c.inForce {
-		a.paid = slices.MinFunc([]time.Time{c.inForce.Confirmed.Time(), now}, time.Time.Compare)
+	// One that is used up far ahead is from a clock that was wrong.
+	if a.of != c.inForce.Version() || before.origins[floorTopic] != c.inForce.origins[floorTopic] || a.paid.After(now.Add(StepLead)) {
+		a.paid = slices.MinFunc([]time.Time{before.Confirmed.Time(), now}, time.Time.Compare)
 		a.confirmed = a.paid
 	}
-	steps, err := c.inForce.stepsTo(after, now)
+	steps, err := before.stepsTo(after, now)
 	if err != nil {
 		return a, fmt.Errorf("%w: %w", wire.ErrNeedsPublishers, err)
 	}
 	date, paid := after.Confirmed.Time(), a.paid.Add(time.Duration(steps)*day)
-	switch isNews := after.Confirmed != c.inForce.Confirmed; {
-	case steps > 0 && paid.After(now.Add(stepLead)):
-		return a, fmt.Errorf("%w: it moves the floor from %d to %d, which is faster than a step a day", wire.ErrNeedsPublishers, c.inForce.Floor(), after.Floor())
+	switch isNews := after.Confirmed != before.Confirmed; {
+	case steps > 0 && paid.After(now.Add(StepLead)):
+		return a, fmt.Errorf("%w: it moves the floor from %d to %d, which is faster than a step a day", wire.ErrNeedsPublishers, before.Floor(), after.Floor())
 	case !isNews:
-		return allowance{after, paid, a.confirmed}, nil
-	case date.After(now.Add(stepLead)):
+		return allowance{after.Version(), paid, a.confirmed}, nil
+	case date.After(now.Add(StepLead)):
 		return a, fmt.Errorf("%w: it is confirmed at %s, which by this node's clock is in the future", wire.ErrNeedsPublishers, after.Confirmed)
-	case date.Before(a.confirmed.Add(-stepLead)):
+	case date.Before(a.confirmed.Add(-StepLead)):
 		return a, fmt.Errorf("%w: it takes back the confirmation of %s", wire.ErrNeedsPublishers, DateOf(a.confirmed))
 	}
-	return allowance{after, later(paid, date), later(a.confirmed, date)}, nil
+	return allowance{after.Version(), later(paid, date), later(a.confirmed, date)}, nil
 }
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }

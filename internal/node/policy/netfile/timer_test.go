@@ -78,9 +78,9 @@ func TestNoRunOfAThiefsFilesOutpacesTheTimer(t *testing.T) {
 			if node.Take(made(t, f.Step, values, trio.timer).Signed) == nil {
 				moved++
 			}
-			got, most := node.InForce(), math.Pow(1/0.98, float64(now.Sub(launched)+stepLead)/float64(day))
+			got, most := node.InForce(), math.Pow(1/0.98, float64(now.Sub(launched)+StepLead)/float64(day))
 			for _, ratio := range []float64{float64(got.Floor()) / 1000, float64(got.NextMinPrefixes) / 2000} {
-				if max(ratio, 1/ratio) > most || got.Confirmed.Time().After(now.Add(stepLead)) {
+				if max(ratio, 1/ratio) > most || got.Confirmed.Time().After(now.Add(StepLead)) {
 					t.Fatalf("seed %d: after %v the node goes by\n%s", seed, now.Sub(launched), got.Text)
 				}
 			}
@@ -149,4 +149,98 @@ func TestANewcomerWithAnOldFileTakesNoFloorThatRunningNodesRefuse(t *testing.T) 
 		t.Fatal("the running node does not have the timer's floor")
 	}
 	knownbug.Shows(t, "timer-thief-misleads-newcomer", newcomer.Take(theft.Signed) == nil, "the newcomer has the floor %d", newcomer.InForce().Floor())
+}
+
+func TestARestartRenewsNoAllowance(t *testing.T) {
+	first, now := confirmedAtLaunch(t, 1000, ""), launched
+	step := made(t, first.Step, floorOf(1020), trio.timer)
+	node := chainAt(t, first, &now)
+	if err := node.Take(step.Signed); err != nil {
+		t.Fatal(err)
+	}
+	again := restarted(t, first.Text, node)
+	again.Clock = node.Clock
+	second := made(t, step.Step, floorOf(1040), trio.timer)
+	wantError(t, again.Publish(second), "faster than a step a day")
+	if now = now.Add(day); again.Publish(second) != nil {
+		t.Error("it refuses the next day's step")
+	}
+}
+
+func TestTheTimersNextFileUndoesAWrongClock(t *testing.T) {
+	for _, off := range []time.Duration{-30 * day, -3 * day, 3 * day, 30 * day} {
+		first, wrong, now := confirmedAtLaunch(t, 1000, ""), launched.Add(off), launched.Add(day)
+		own, peer := chainAt(t, first, &wrong), chainAt(t, first, &now)
+		misdated := made(t, first.Step, map[string]any{"confirmed": DateOf(wrong)}, trio.timer)
+		if own.Publish(misdated) != nil || peer.Take(misdated.Signed) == nil {
+			t.Fatalf("%v: its node refuses the file, or a peer takes it", off)
+		}
+		wrong = now
+		right := made(t, misdated.Step, map[string]any{"min-prefixes": 1020, "confirmed": DateOf(now)}, trio.timer)
+		if err := errors.Join(own.Publish(right), peer.Take(right.Signed)); err != nil {
+			t.Errorf("%v: %v", off, err)
+		}
+	}
+}
+
+// Bob is replaced at one node, while he signs a cure at another, and the timer runs there.
+func TestATimerPassesOnAFileThatAChangeOfKeysHasCrossedOnlyIfOneOfItsSignersStays(t *testing.T) {
+	first, now := confirmedAtLaunch(t, 1000, ""), launched.Add(time.Hour)
+	cure := made(t, first.Next, map[string]any{"min-prefixes": 400, "shrunk-at": 2}, alice, bob)
+	step := made(t, cure.Step, floorOf(408), trio.timer)
+	for stays, want := range map[key]int{alice: 408, erin: 1000} {
+		text, err := first.Change(first.Rotate(Keys{[]string{stays.public, carol.public, dave.public}, first.Timers, 2}, proposer.public), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		change := signedBy(t, string(first.Replacing(text)), alice, carol, dave, proposer)
+		own, away, newcomer := chainAt(t, first, &now), chainAt(t, first, &now), chainAt(t, first, &now)
+		if err := errors.Join(own.Publish(cure), own.Publish(step), own.Take([]byte(change)), away.Take([]byte(change))); err != nil {
+			t.Fatal(err)
+		}
+		if _ = away.Take(cure.Signed); away.InForce().Floor() != 1000 {
+			t.Error("a replaced key has a say")
+		}
+		for n := 1; own.Merged(n) != nil; n++ {
+			_ = away.Take(own.Merged(n))
+		}
+		wantFloor(t, away, want)
+		if err := own.Publish(made(t, parsed(t, own.InForce().Text).Step, nil, trio.timer)); err != nil {
+			t.Fatal(err)
+		}
+		catchUp(newcomer, restarted(t, first.Text, own))
+		wantFloor(t, newcomer, want)
+	}
+}
+
+// The thief has the timer's key and one publisher's, and may name a list of his own.
+func TestACrossedFileNeedsTheSignaturesOfTheListThatWasReplaced(t *testing.T) {
+	first, now := confirmedAtLaunch(t, 1000, ""), launched.Add(time.Hour)
+	text, err := first.Change(first.Rotate(Keys{[]string{alice.public, carol.public, dave.public}, first.Timers, 2}, proposer.public), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	change := parsed(t, signedBy(t, string(first.Replacing(text)), alice, carol, proposer))
+	for _, values := range []map[string]any{{}, {"min-signatures": 1}, {"publishers": []string{alice.public, mallory.public}}} {
+		values["min-prefixes"] = 8
+		ground, node := made(t, first.Next, values, alice, mallory), chainAt(t, first, &now)
+		_, _ = node.Take(change.Signed), node.Take(ground.Signed)
+		_ = node.Take(made(t, change.Step, floorOf(8), trio.timer).Signed)
+		wantFloor(t, node, 1000)
+	}
+}
+
+func TestACrossedFileRenewsNoAllowance(t *testing.T) {
+	first, now := confirmedAtLaunch(t, 1000, ""), launched.Add(time.Hour)
+	text, err := first.Change(first.Rotate(Keys{[]string{alice.public, carol.public, dave.public}, first.Timers, 2}, proposer.public), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := chainAt(t, first, &now)
+	_, _ = node.Take([]byte(signedBy(t, string(first.Replacing(text)), alice, carol, proposer))), node.Take(made(t, first.Next, map[string]any{"votes": true}, alice, bob).Signed)
+	for range 5 {
+		f := parsed(t, node.InForce().Text)
+		_ = node.Take(made(t, f.Step, map[string]any{"min-prefixes": f.Floor() + 20, "votes": true}, trio.timer).Signed)
+	}
+	wantFloor(t, node, 1020)
 }

@@ -66,3 +66,20 @@ func TestPublishersSignNothingThatOnlyAWrongClockHasLetTheTimerSay(t *testing.T)
 		harness.AwaitAll(t, nodes, "all have the publishers' floor", func(s peersample.Status) bool { return s.Floor == 9 })
 	})
 }
+
+func TestATimersNextFileIsNotDoubtedForItsLastWhichPeersRefused(t *testing.T) {
+	harness.InBubble(t, func(t *testing.T, m *harness.Network) {
+		alice, timer := harness.NewPublisher(t, 1), harness.NewPublisher(t, 2)
+		nodes := m.Following(alice.Sign(t, fmt.Appendf(firstOf(alice), "timers = [%q]\nconfirmed = %q\n", timer.Public, netfile.DateOf(time.Now()))), 11)
+		own := nodes[1]
+		confirm := func(off time.Duration) {
+			own.WallOffset.Store(int64(off))
+			harness.WantNoError(t, own.Publish(next(t, own, timer, map[string]any{"confirmed": netfile.DateOf(time.Now().Add(off))}, true), peersample.PublishOptions{}))
+		}
+		confirm(-72 * time.Hour)
+		own.WallOffset.Store(0)
+		harness.Await(t, 3*time.Minute, "it knows that peers refuse that, and serves", func() bool { s := own.Status(); return s.Warnings.FileApart && s.Serving })
+		confirm(0)
+		harness.AwaitSerial(t, nodes, 3)
+	})
+}

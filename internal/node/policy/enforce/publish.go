@@ -46,7 +46,7 @@ func (e *Enforcer) check(f *netfile.File, force, dryRun bool) (err error) {
 	var inForce, final, alone bool
 	var list error
 	e.Driver.Do(func(c *core.Core, _ core.Instant) {
-		alone = c.FileApart() && e.Chain.Newest().ByTimer() && f.Proposal == "" // a change of keys is the cure of a thief's
+		alone = c.FileApart() && e.Chain.Newest().ByTimer() && !f.ByTimer() && f.Proposal == "" // a change of keys is the cure of a thief's
 		err, inForce = e.refusal(f, dryRun), e.Chain.Holds(f)
 		final = f.Proposal != "" && !f.IsDraft() && f.Serial <= e.Chain.Newest().Serial
 		list, f = e.Chain.DoubtList(f), e.Chain.Outcome(f)

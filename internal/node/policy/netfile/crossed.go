@@ -22,22 +22,34 @@ func (c *Chain) isCrossed(f *File) bool {
 		(c.private || !f.Private) && f.byPublishers(f) && !newest.byPublishers(f) && newest.oneHasSigned(f.Signed)
 }
 
-// lastCrossed returns those of some crossed files that have a later word than any of the publishers' files that count.
-func lastCrossed(crossed, counting []*File) (last []*File) {
-	for t := 0; t < len(topics) && len(crossed) > 0; t++ {
-		if f := lastWord(slices.Concat(counting, crossed), topic(t)); !slices.Contains(counting, f) && !slices.Contains(last, f) {
-			last = append(last, f)
+// maxCrossed leaves room for the other files that a peer asks for.
+const maxCrossed = 4
+
+// stillCrossed returns the newest of some crossed files that have a later word than the publishers' files that count.
+func stillCrossed(crossed, counting []*File) []*File {
+	slices.SortStableFunc(crossed, newerFirst)
+	crossed = slices.DeleteFunc(slices.CompactFunc(crossed, sameEdition), func(f *File) bool {
+		for t := range topics {
+			if lastWord(append(slices.Clip(counting), f), topic(t)) == f {
+				return false
+			}
 		}
-	}
-	return last
+		return true
+	})
+	return crossed[:min(len(crossed), maxCrossed)]
 }
 
-// withCrossed returns what would be in force if the crossed files counted.
-func (c *Chain) withCrossed() *File {
-	files := slices.Concat([]*File{c.Newest()}, c.merged, c.crossed)
+// withCrossed returns what would be in force if the crossed files counted, in the topics that another file has from them.
+func (c *Chain) withCrossed(after *File) *File {
+	counting := append([]*File{c.Newest()}, c.merged...)
 	var best [len(topics)]*File
 	for t := range best {
-		best[t] = lastWord(files, topic(t))
+		named := topic(t)
+		if named == stepTopic {
+			named = floorTopic
+		}
+		repeated := slices.DeleteFunc(slices.Clone(c.crossed), func(f *File) bool { return f.origins[named] != after.origins[named] })
+		best[t] = lastWord(slices.Concat(counting, repeated), topic(t))
 	}
-	return c.Newest().merge(best, files[1:])
+	return c.Newest().merge(best, slices.Concat(c.merged, c.crossed))
 }

@@ -39,6 +39,7 @@ func (c *Chain) settle(more ...*File) {
 	})
 	files = append(files, newest)
 	slices.SortStableFunc(files, newerFirst)
+	files = slices.CompactFunc(files, sameEdition)
 
 	var best [len(topics)]*File
 	for t := range best {
@@ -48,7 +49,7 @@ func (c *Chain) settle(more ...*File) {
 	if byTimer || len(files) > 1 {
 		c.backing = slices.DeleteFunc(newest.backing(files), func(f *File) bool { return f == newest })
 	}
-	for _, f := range slices.CompactFunc(files[1:], func(a, b *File) bool { return a.Edition == b.Edition }) {
+	for _, f := range files[1:] {
 		counts, isOrigin := slices.Contains(best[:], f), false
 		for t := range best {
 			isOrigin = isOrigin || best[t].origins[t] == f.ownOrigin()
@@ -63,7 +64,7 @@ func (c *Chain) settle(more ...*File) {
 	}
 	c.crossed = nil
 	if len(crossed) > 0 {
-		c.crossed = lastCrossed(crossed, slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return !newest.byPublishers(f) }))
+		c.crossed = stillCrossed(crossed, slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return !newest.byPublishers(f) }))
 		c.beside = append(c.beside, c.crossed...)
 	}
 	if first := c.files[0]; byTimer && c.backing == nil && first.isFirst() && newest.byPublishers(first) {
@@ -78,6 +79,8 @@ func (c *Chain) settle(more ...*File) {
 func lastWord(files []*File, t topic) *File {
 	return slices.MaxFunc(files, func(a, b *File) int { return a.compareOn(t, b) })
 }
+
+func sameEdition(a, b *File) bool { return a.Edition == b.Edition }
 
 func newerFirst(a, b *File) int {
 	return cmp.Or(b.ownOrigin().compare(a.ownOrigin()), slices.Compare(b.Edition.Digest[:], a.Edition.Digest[:]))

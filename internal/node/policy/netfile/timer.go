@@ -66,7 +66,7 @@ func (c *Chain) change(f *File, add func(*Chain) error) error {
 		next.steps, err = c.allow(c.inForce, next.inForce)
 	}
 	if errors.Is(err, wire.ErrNeedsPublishers) && c.crossed != nil {
-		next.steps, err = c.allow(c.withCrossed(), next.inForce)
+		next.steps, err = c.allow(c.withCrossed(next.inForce), next.inForce)
 	}
 	if err == nil {
 		*c = *next

@@ -244,3 +244,37 @@ func TestACrossedFileRenewsNoAllowance(t *testing.T) {
 	}
 	wantFloor(t, node, 1020)
 }
+
+// Publishers and the timer work at random nodes, which meet at random, and one change of keys removes Bob.
+func TestNodesAgreeWhateverAChangeOfKeysHasCrossed(t *testing.T) {
+	first := parsed(t, trio.file(t, 1, 100))
+	for seed := range uint64(*randomHistories / 4) {
+		p := &polity{t: t, random: rand.New(rand.NewPCG(seed, 2))}
+		for range 4 {
+			p.nodes = append(p.nodes, chainOf(t, first.Text))
+		}
+		up, changeAt := p.nodes[:3], p.random.IntN(12)
+		for n := range 16 {
+			at := oneOf(p.random, up)
+			from, setting := parsed(t, at.InForce().Text), oneOf(p.random, modelSettings)
+			switch kind := p.random.IntN(4); {
+			case n == changeAt:
+				text, _ := changeTo(from, Keys{[]string{alice.public, carol.public, dave.public}, from.Timers, 2})(nil)
+				_ = at.Publish(parsed(t, signedBy(t, string(from.Replacing(text)), alice, carol, proposer)))
+			case kind == 0:
+				_ = at.Publish(made(t, from.Next, map[string]any{setting.key: setting.value(n + 1)}, alice, []key{bob, carol}[from.Rotation-1]))
+			case kind == 1:
+				_ = at.Publish(made(t, from.Step, floorOf(from.Floor()+1), trio.timer))
+			default:
+				p.meet(at, oneOf(p.random, up))
+				*at = *restarted(t, first.Text, at)
+			}
+		}
+		p.heal(p.nodes)
+		for _, node := range p.nodes {
+			if node.Version() != up[0].Version() || node.Newest().Rotation != 2 {
+				t.Errorf("seed %d: nodes end with\n%s\nand\n%s", seed, up[0].InForce().Text, node.InForce().Text)
+			}
+		}
+	}
+}

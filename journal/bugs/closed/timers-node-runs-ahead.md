@@ -17,7 +17,7 @@ The allowance is kept among the signed files, in an entry that earlier releases 
 
 ## Tests
 
-`TestARestartRenewsNoAllowance`, `TestTheTimersNextFileUndoesAWrongClock` and `TestTheTimerGoesOnAfterPeersHaveRefusedOnlyItsDate`.
+`TestARestartRenewsNoAllowance`, `TestTheTimersNextFileUndoesAWrongClock`, `TestATimersNextFileIsNotDoubtedForItsLastWhichPeersRefused` and `TestTheTimerGoesOnAfterPeersHaveRefusedOnlyItsDate`.
 
 ## Cost
 

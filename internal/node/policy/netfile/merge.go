@@ -46,6 +46,10 @@ func (c *Chain) settle(more ...*File) {
 		best[t] = lastWord(files, topic(t))
 	}
 	c.beside, c.merged, c.backing = nil, nil, nil
+	var ground []*File
+	if byTimer {
+		ground = newest.groundAmong(files)
+	}
 	if byTimer || len(files) > 1 {
 		c.backing = slices.DeleteFunc(newest.backing(files), func(f *File) bool { return f == newest })
 	}
@@ -58,7 +62,7 @@ func (c *Chain) settle(more ...*File) {
 			c.merged = append(c.merged, f)
 		}
 		// A file that repeats a setting may lose its signer to a change of keys, and the origin then counts again.
-		if counts || isOrigin || slices.Contains(c.backing, f) {
+		if counts || isOrigin || slices.Contains(c.backing, f) || slices.Contains(ground, f) {
 			c.beside = append(c.beside, f)
 		}
 	}

@@ -162,3 +162,13 @@ func (f *File) backing(files []*File) (backing []*File) {
 	}
 	return backing
 }
+
+// groundAmong returns the publishers' files whose settings a timer's file repeats. A later one may replace them, and then lose a signer.
+func (f *File) groundAmong(files []*File) (ground []*File) {
+	for t := range topics {
+		if i := slices.IndexFunc(files, func(other *File) bool { return other.origins[t] == f.origins[t] && f.byPublishers(other) }); i >= 0 {
+			ground = append(ground, files[i])
+		}
+	}
+	return ground
+}

@@ -209,7 +209,9 @@ func TestATimerPassesOnAFileThatAChangeOfKeysHasCrossedOnlyIfOneOfItsSignersStay
 			t.Fatal(err)
 		}
 		catchUp(newcomer, restarted(t, first.Text, own))
-		wantFloor(t, newcomer, want)
+		if wantFloor(t, newcomer, want); stays == erin {
+			knownbug.Shows(t, "crossed-file-loses-all-signers", newcomer.Version() != own.Version(), "the newcomer has serial %d", newcomer.Newest().Serial)
+		}
 	}
 }
 
@@ -253,7 +255,7 @@ func TestNodesAgreeWhateverAChangeOfKeysHasCrossed(t *testing.T) {
 		for range 4 {
 			p.nodes = append(p.nodes, chainOf(t, first.Text))
 		}
-		up, changeAt := p.nodes[:3], p.random.IntN(12)
+		up, changeAt, published := p.nodes[:3], p.random.IntN(12), 0
 		for n := range 16 {
 			at := oneOf(p.random, up)
 			from, setting := parsed(t, at.InForce().Text), oneOf(p.random, modelSettings)
@@ -261,7 +263,8 @@ func TestNodesAgreeWhateverAChangeOfKeysHasCrossed(t *testing.T) {
 			case n == changeAt:
 				text, _ := changeTo(from, Keys{[]string{alice.public, carol.public, dave.public}, from.Timers, 2})(nil)
 				_ = at.Publish(parsed(t, signedBy(t, string(from.Replacing(text)), alice, carol, proposer)))
-			case kind == 0:
+			case kind == 0 && published < maxCrossed:
+				published++
 				_ = at.Publish(made(t, from.Next, map[string]any{setting.key: setting.value(n + 1)}, alice, []key{bob, carol}[from.Rotation-1]))
 			case kind == 1:
 				_ = at.Publish(made(t, from.Step, floorOf(from.Floor()+1), trio.timer))

@@ -238,10 +238,11 @@ func TestACrossedFileRenewsNoAllowance(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	node := chainAt(t, first, &now)
-	_, _ = node.Take([]byte(signedBy(t, string(first.Replacing(text)), alice, carol, proposer))), node.Take(made(t, first.Next, map[string]any{"votes": true}, alice, bob).Signed)
+	node, crossed := chainAt(t, first, &now), made(t, first.Next, map[string]any{"votes": true}, alice, bob)
+	_, _ = node.Take([]byte(signedBy(t, string(first.Replacing(text)), alice, carol, proposer))), node.Take(crossed.Signed)
 	for range 5 {
 		f := parsed(t, node.InForce().Text)
+		f.origins = crossed.origins
 		_ = node.Take(made(t, f.Step, map[string]any{"min-prefixes": f.Floor() + 20, "votes": true}, trio.timer).Signed)
 	}
 	wantFloor(t, node, 1020)

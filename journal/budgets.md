@@ -21,7 +21,7 @@ A first round is kept until the second, as 8 bytes a seat, in a queue of 1 MiB t
 Reaching all the limits at once showed three more holders of memory:
 
 - A slow stream kept its last result, of up to 1.3 MB, in three places: for reuse, behind the head of a slice, and inside `iter.Pull2`. The tester had seen 122 MiB with 60 such streams.
-- A result gave up its poll's places before it waited up to 10 s for one as a reply, so nothing bounded those that waited. It now keeps them, and waits only until it is stale.
+- A result gave up its poll's places before it waited up to 10 s for one as a reply, so nothing bounded those that waited. It now keeps them, and waits only until it is stale. So a process that leaves large results unread uses up its own places: in such a case 21 of its 60 other polls were refused.
 - The loop's outbox grew by `append`, and its earlier packets kept each old array alive. Queries of 9 MB took 33 in a daemon, and 106 in a test. It now grows by chunks.
 
 [finds/all-limits-at-once.py](finds/all-limits-at-once.py) has nine processes load a real daemon among 12,000 prefixes for a minute, with queries and replies of 1,024 bytes. They pass the limits on connections, streams, polls, takes, large replies, names and scrapers. It measures the resident memory, program and all, and sets no cap. It has no gRPC, neighbours or AS map. Its last version also leaves streams of votes unread, has peers ask for votes, and demands that each load is served in part and that the excess of polls is refused by name. Beyond the limit on connections the daemon only hangs up.
@@ -43,7 +43,7 @@ A second tester then reached 124 MiB at the third row's code, with [idle pipes a
 
 Counting large records three times over was considered, so as to keep 20 MiB for usual callers. It would have passed this script, and not callers of rounds of 50.
 
-By reading, one holder is in no budget: a name keeps about 300 bytes for each of up to 128 streams that it has had open at once. Filling all names so would take some 300,000 streams. That was not run.
+By reading, one holder is in no budget: a name keeps about 300 bytes for each of up to 128 streams that it has had open at once. Filling all names so would take some 300,000 streams. That was not run. An older script of 150 names with 48 schedules each left 18 MiB more than before, 15 s after their end.
 
 ## Descriptors
 

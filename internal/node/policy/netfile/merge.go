@@ -15,7 +15,7 @@ import (
 
 // vouchesFor reports whether a file of a lower rank may count beside f. Keys that have been replaced have no say.
 func (f *File) vouchesFor(side *File) bool {
-	if side.Rotation == 0 || side.Network != f.Network || side.ambiguous != nil || side.IsDraft() || side.isFirst() {
+	if !f.mayStandBeside(side) {
 		return false
 	}
 	if f.signers.approve(side.Signed, "") == nil {
@@ -25,25 +25,35 @@ func (f *File) vouchesFor(side *File) bool {
 	return side.amends && f.timers.approve(side.Signed, "") == nil && side.timers.approve(side.Signed, "") == nil
 }
 
+func (f *File) mayStandBeside(side *File) bool {
+	return side.Rotation != 0 && side.Network == f.Network && side.ambiguous == nil && !side.IsDraft() && !side.isFirst()
+}
+
 // settle works out what is in force, from the newest file, those beside it, and some more that may belong there.
 func (c *Chain) settle(more ...*File) {
 	newest := c.Newest()
 	byTimer := newest.ByTimer()
+	crossed := slices.DeleteFunc(slices.Concat(c.beside, more), func(f *File) bool { return !c.isCrossed(f) })
 	files := slices.DeleteFunc(slices.Concat(c.beside, more), func(f *File) bool {
 		return !newest.Rank().After(f.Rank()) || f.Private && !c.private || !byTimer && f.outdatedBy(newest) || !newest.vouchesFor(f)
 	})
 	files = append(files, newest)
 	slices.SortStableFunc(files, newerFirst)
+	files = slices.CompactFunc(files, sameEdition)
 
 	var best [len(topics)]*File
 	for t := range best {
 		best[t] = lastWord(files, topic(t))
 	}
 	c.beside, c.merged, c.backing = nil, nil, nil
+	var ground []*File
+	if byTimer {
+		ground = newest.groundAmong(files)
+	}
 	if byTimer || len(files) > 1 {
 		c.backing = slices.DeleteFunc(newest.backing(files), func(f *File) bool { return f == newest })
 	}
-	for _, f := range slices.CompactFunc(files[1:], func(a, b *File) bool { return a.Edition == b.Edition }) {
+	for _, f := range files[1:] {
 		counts, isOrigin := slices.Contains(best[:], f), false
 		for t := range best {
 			isOrigin = isOrigin || best[t].origins[t] == f.ownOrigin()
@@ -52,9 +62,14 @@ func (c *Chain) settle(more ...*File) {
 			c.merged = append(c.merged, f)
 		}
 		// A file that repeats a setting may lose its signer to a change of keys, and the origin then counts again.
-		if counts || isOrigin || slices.Contains(c.backing, f) {
+		if counts || isOrigin || slices.Contains(c.backing, f) || slices.Contains(ground, f) {
 			c.beside = append(c.beside, f)
 		}
+	}
+	c.crossed = nil
+	if len(crossed) > 0 {
+		c.crossed = stillCrossed(crossed, slices.DeleteFunc(slices.Clone(files), func(f *File) bool { return !newest.byPublishers(f) }))
+		c.beside = append(c.beside, c.crossed...)
 	}
 	if first := c.files[0]; byTimer && c.backing == nil && first.isFirst() && newest.byPublishers(first) {
 		c.backing = []*File{first}
@@ -68,6 +83,8 @@ func (c *Chain) settle(more ...*File) {
 func lastWord(files []*File, t topic) *File {
 	return slices.MaxFunc(files, func(a, b *File) int { return a.compareOn(t, b) })
 }
+
+func sameEdition(a, b *File) bool { return a.Edition == b.Edition }
 
 func newerFirst(a, b *File) int {
 	return cmp.Or(b.ownOrigin().compare(a.ownOrigin()), slices.Compare(b.Edition.Digest[:], a.Edition.Digest[:]))
@@ -143,7 +160,7 @@ func (c *Chain) Version() wire.Edition {
 // Merged returns the nth of the signed files that count beside the newest, from 1, or nil.
 // The publishers' files on which a timer's rests come first.
 func (c *Chain) Merged(n int) []byte {
-	files := slices.Concat(c.backing, slices.DeleteFunc(slices.Clone(c.merged), func(f *File) bool { return slices.Contains(c.backing, f) }))
+	files := slices.Concat(c.backing, c.crossed, slices.DeleteFunc(slices.Clone(c.merged), func(f *File) bool { return slices.Contains(c.backing, f) }))
 	if n < 1 || n > len(files) {
 		return nil
 	}

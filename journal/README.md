@@ -7,6 +7,8 @@ today's are in [docs/results.md](../docs/results.md).
 
 Entries count the releases: the first is 0.1.0, and the sixth (dc743fb) is 0.6.0. [The changelog](../CHANGELOG.md) has their commits.
 
+A numbered *draft* is a state of the code whose commit was not kept, and the numbers are in no order. Nearly all lie between 0.9.1 and 9d298d6d, which has their sum.
+
 The main job first worked end to end at `1accaed68e66`, tagged `first-working`. Speed is measured against it.
 
 ## The protocol

@@ -48,7 +48,7 @@ Three of `bench/costs` in a fresh machine, at bc7c8417, which has neither the me
 | [Chained polls](#chained-polls) (835e0f4a) | 2.7% | 4.3% | 20.9 draws a second for 23.0, and 21.2 for 24.2, times what draws had in the profile |
 | [Dead hosts are no policer](#dead-hosts-passed-for-a-policer) (11d9ac48) | None | 7%, with the five wake-ups that it allows | Side by side: 39 thread switches a second for 44. An earlier run without those showed only the switches |
 | A poll starts in the step that rings its alarm; askers are noted with the sampler's step (1ec0bd53) | 1.5% | 1.2% | The profile, and 2 switches fewer. One run's time did not show it |
-| [Five wake-ups](#five-wake-ups-again) (316d590b, taken out in bb12748f) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
+| [Five wake-ups](#five-wake-ups-again) (316d590b, taken out in draft 28) | 6.4%; 9.7% among 1,200 prefixes | About 5% | Side by side; at churn, by two runs |
 
 At 20 rounds a second, one run of all but the last change gave 0.78.
 
@@ -81,7 +81,7 @@ The median poll at churn fell from 376 ms to 338, since it is now on the near si
 
 ### Five wake-ups, again
 
-**They were [taken out again](hash-chains.md#without-the-longer-allowance) (bb12748f), since among 24 prefixes the median poll was 26 ms slower, where 10 are allowed.** The rest of this section describes the build that had them.
+**They were [taken out again](hash-chains.md#without-the-longer-allowance) (draft 28), since among 24 prefixes the median poll was 26 ms slower, where 10 are allowed.** The rest of this section describes the build that had them.
 
 They had been [reverted](cheaper-loop.md#five-wake-ups) because the median was 19 ms later at churn, which we took for bad luck on the cliff. It was the spacing. Both builds were over the cliff there, and the median is then one pause later: 373 ms with six wake-ups, and 392 with five. We saw the same again before the mend, 396 for 377.
 

@@ -47,7 +47,7 @@ a place goes to the best subnet and the best address in it, so the product of th
 | Wherever there is an outsider | 580234c, 258de24 | 28.2 µs, 0.75 packets | 39.3; 0.74 |
 | If all places have rare ranks | 0042ae2 | | Not run: one crowded /24 among a few others would be missed |
 | If any place has | ee6432a | 25.2 µs, 0.65 | 32.3; 0.75 |
-| **That, or among the holder's own /24** | 8139ff2 | 24.5 µs, 0.65 | |
+| **That, or among the holder's own /24** | draft 19 | 24.5 µs, 0.65 | |
 
 A model reader found why the last is needed: the proven host keeps its subnet's place whatever its rank, so a /24 of 250 among three others looked crowded at only a tenth of the nodes.
 We expected the third to starve an honest node beside two fakes among 30 hostile subnets. It waited at most 25 s, against 12.

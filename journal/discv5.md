@@ -43,9 +43,9 @@ Our packets rose between the two commits because crowded nodes announce themselv
 
 ## In one run
 
-Later ratios divided figures of different runs. Here our first version, 1accaed, and 0f64171d took three turns each on 20 cores of an idle AMD EPYC. Each turn ran `versus -systems discv5-cached`, and then its own checkout's `versus -systems peersample`, with the same seed and the default times. No sample was bad, and each system served 80 a second.
+Later ratios divided figures of different runs. Here our first version, 1accaed, and draft 4 took three turns each on 20 cores of an idle AMD EPYC. Each turn ran `versus -systems discv5-cached`, and then its own checkout's `versus -systems peersample`, with the same seed and the default times. No sample was bad, and each system served 80 a second.
 
-| Seed | discv5, µs | 1accaed | discv5 again | 0f64171d | discv5 over ours | Ours over 1accaed |
+| Seed | discv5, µs | 1accaed | discv5 again | draft 4 | discv5 over ours | Ours over 1accaed |
 |---|---|---|---|---|---|---|
 | 917411 | 650 | 20.3 | 609 | 14.7 | 41.5 | 0.72 |
 | 917412 | 608 | 20.6 | 590 | 14.5 | 40.7 | 0.70 |

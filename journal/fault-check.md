@@ -1174,7 +1174,7 @@ A test of the first lead in virtual time proved nothing. It told seats by addres
 
 **399 of 500 checks held.** From 200 s to 500 s most records were starved together, with stalls of up to 13 s and a load of 402, and nearly all failures fell there. Other tests ran on the machine for its first four minutes. What starved it after that was not found.
 
-## Ten records of 23 at 153cfd0e
+## Ten records of 23 at draft 6
 
 Ten cores and half an hour were too few for the whole audit. **Nine records held all their 170 checks, and `outage` failed 8 of 27.**
 
@@ -1195,9 +1195,9 @@ Not run: `overload`, `shrink`, `seeds`, `shallow`, `keys`, `polls`, `links`, `bu
 
 | Run | Cores | Longest stall of the recorder | Outcome |
 |---|---|---|---|
-| b7bb4994 | Three, full | 15.8 s | Eight checks failed. |
-| 153cfd0e | Six that `four` shared, 30% idle after the launch | 14.9 s | The same eight failed. Daemons began to refuse 353 times in the first 180 s. |
-| 0f64171d, scaled to 56 daemons | Three, 57% busy | 0.8 s | Two failed. One node missed its rate and six were refused polls, in a spell when daemons waited for cores though their draws were level. And the copy wrongly stated a pace to a node of 0.8.2. |
-| 153cfd0e, with eight threads | Ten, 30% busy | Not read | **Three such refusals in about 170 s.** It was ended early for lack of time, and not judged. |
+| draft 27 | Three, full | 15.8 s | Eight checks failed. |
+| draft 6 | Six that `four` shared, 30% idle after the launch | 14.9 s | The same eight failed. Daemons began to refuse 353 times in the first 180 s. |
+| draft 4, scaled to 56 daemons | Three, 57% busy | 0.8 s | Two failed. One node missed its rate and six were refused polls, in a spell when daemons waited for cores though their draws were level. And the copy wrongly stated a pace to a node of 0.8.2. |
+| draft 6, with eight threads | Ten, 30% busy | Not read | **Three such refusals in about 170 s.** It was ended early for lack of time, and not judged. |
 
 The last run changed both the threads and the cores, and 0.8.2 was not run as a control. So no run of this release has held all of `outage`. The next step is to give its recorder all threads, as those of `overload` and `busy` have.

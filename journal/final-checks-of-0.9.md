@@ -8,9 +8,9 @@ Each shows one earlier bug on real daemons. Up to 18 ran at once on two cores, e
 
 | Commit | Scripts run | Exit 0 |
 |---|---|---|
-| b7bb4994 | All 98 | 91, some only when adapted or on a second run |
-| 0f64171d or a1328ba6, after the last planned change to the protocol | 47, with all of those on losses and serving but one | 47, one on a second run |
-| 7dddab8e, after two more fixes | 7, on pauses, seats and rejoining | 7 |
+| draft 27 | All 98 | 91, some only when adapted or on a second run |
+| draft 4 or draft 23, after the last planned change to the protocol | 47, with all of those on losses and serving but one | 47, one on a second run |
+| draft 18, after two more fixes | 7, on pauses, seats and rejoining | 7 |
 
 ### The seven that do not pass
 
@@ -66,14 +66,14 @@ This is [the script of K52](bugs/closed/k52-stolen-core.md#how-it-showed): 120 n
 | Code | Stolen for 3 s | Then for 10 s | Nodes that refused afterwards |
 |---|---|---|---|
 | 0.8.2 | 85%: a sixth of those seconds' rounds lost | 84%: two thirds lost | 27 said `catching_up`, and 12 `cut_off` |
-| 0f64171d | 82%: none lost, though some came late | 80%: 7% lost | None |
-| 0f64171d | 89%, while the launch still filled both cores | 87%, and later 96% | At 87%, 105 said `catching_up`, and 20 s later 13 said `cut_off`. At 96% it was 108 |
+| draft 4 | 82%: none lost, though some came late | 80%: 7% lost | None |
+| draft 4 | 89%, while the launch still filled both cores | 87%, and later 96% | At 87%, 105 said `catching_up`, and 20 s later 13 said `cut_off`. At 96% it was 108 |
 
 In the last run the second core was overloaded too, and nearly all of its 80 nodes refused. So it does not tell a theft from a slow network. It does show that hosts with no room can take a minute to recover.
 
 ## Stored state
 
-Twelve real daemons of each commit ran for 150 s or more, and those of b7bb4994 then opened their disks. The store's code has not changed since.
+Twelve real daemons of each commit ran for 150 s or more, and those of draft 27 then opened their disks. The store's code has not changed since.
 
 | Written by | Memory | What all twelve kept |
 |---|---|---|
@@ -114,4 +114,4 @@ These ran in a fresh clone of 92980651.
 
 ## Second reading of the new layout
 
-The move (111c6e77) keeps all 2,443 tests, benchmarks, fuzzers and examples, and changes only names and paths in them. So do the renamings (ea10bbaf, 85195b32, ee65c271), and the test of layers is stricter (e978e6ab). `.ci/run` had kept three old paths: one step would have failed, one would have lost the root's tests, and the tests of real daemons would have run among the heavy ones. That is mended.
+The move (draft 5) keeps all 2,443 tests, benchmarks, fuzzers and examples, and changes only names and paths in them. So do the renamings (draft 35, draft 20, draft 37), and the test of layers is stricter (draft 34). `.ci/run` had kept three old paths: one step would have failed, one would have lost the root's tests, and the tests of real daemons would have run among the heavy ones. That is mended.

@@ -131,9 +131,9 @@ Not tried: chains for contests' winners, which would mend small networks; and th
 
 The runs before those had the longer allowance. With it a vote met its three musts, but among 24 prefixes the median poll was 26 ms slower, where 10 are allowed.
 
-9d205b9b and b7bb4994, which has the code of 0.9.1, took three turns each on 32 cores of an AMD EPYC, with `SEED` from 917301 to 917303. In each turn `bench/costs` ran seven rows of one release on 14 cores. On the other 18 it ran nine rows with `BESIDE`: the musts in our turns, and the ways in in the others. The cores waited for their host for 405, 2 and 9 s in 0.8.2's turns, and 2, 314 and 44 s in ours, of about 8,700. No run was left out or repeated.
+9d205b9b and draft 27, which has the code of 0.9.1, took three turns each on 32 cores of an AMD EPYC, with `SEED` from 917301 to 917303. In each turn `bench/costs` ran seven rows of one release on 14 cores. On the other 18 it ran nine rows with `BESIDE`: the musts in our turns, and the ways in in the others. The cores waited for their host for 405, 2 and 9 s in 0.8.2's turns, and 2, 314 and 44 s in ours, of about 8,700. No run was left out or repeated.
 
-| µs, run by run | 0.8.2 | b7bb4994 | Medians' share | Side by side | Must |
+| µs, run by run | 0.8.2 | draft 27 | Medians' share | Side by side | Must |
 |---|---|---|---|---|---|
 | `vote-day` | 110.2, 105.7, 106.1 | 75.5, 70.3, 72.1 | 0.68 | 0.67, 0.68, 0.67 | 0.70 |
 | `vote-churn` | 126.8, 117.8, 122.3 | 101.6, 93.3, 90.5 | 0.76 | 0.79, 0.79, 0.78 | 0.80 |
@@ -161,11 +161,11 @@ The musts are stated for alternating runs, so `challenges-churn` counts as misse
 | JSON, among 24 | 87; 0.90, 0.88, 0.90 | 65; 0.93, 0.93, 1.00 | 8.3; 9.1 |
 | gRPC, among 24 | 91; 0.87, 0.86, 0.88 | 65; 0.96, 0.94, 0.96 | 8.4; 9.2 |
 
-The last three rows are of 34368ae3, on another machine, with seeds 917501 to 917503. Their median polls took 392 to 394 ms, and 0.8.2's 333 to 390.
+The last three rows are of draft 12, on another machine, with seeds 917501 to 917503. Their median polls took 392 to 394 ms, and 0.8.2's 333 to 390.
 
 Among 12,000 prefixes the library's process has 1.22 of its old memory. The table of keys is the same 1.2 MiB there, and the rest is smaller.
 
-| The median poll, ms | 0.8.2 | b7bb4994 | The mean poll: 0.8.2; ours |
+| The median poll, ms | 0.8.2 | draft 27 | The mean poll: 0.8.2; ours |
 |---|---|---|---|
 | A day, in turn | 336, 336, 334 | 345, 345, 340 | 405; 415 |
 | Side by side | 338, 337, 338 | 341, 342, 345 | 408; 415 |
@@ -199,7 +199,7 @@ Without the flood a sample takes 0.76. The flood adds 13 µs to 0.8.2 and 14 to 
 
 **The median poll among 24 prefixes** has the figures that [five wake-ups](cheaper-votes.md#five-wake-ups-again) give on the far side of the cliff: 392 ms, for 373 with six. The same 19 ms had been seen among 24 when that change was [first reverted](cheaper-loop.md#five-wake-ups), and when it came back only the churn was measured again. The mean poll is 12 ms slower there.
 
-So we built 34368ae3 with six wake-ups, by setting `mostAllowance` to 9.5 ms, and ran it side by side with each release, on those three seeds. It was not committed.
+So we built draft 12 with six wake-ups, by setting `mostAllowance` to 9.5 ms, and ran it side by side with each release, on those three seeds. It was not committed.
 
 | | Six wake-ups' share of the CPU | Their median poll, ms | The other's | The mean poll: six; the other |
 |---|---|---|---|---|
@@ -211,11 +211,11 @@ So we built 34368ae3 with six wake-ups, by setting `mostAllowance` to 9.5 ms, an
 
 ### Without the longer allowance
 
-bb12748f took the longer allowance out (316d590b, d5eb9440), so a voter wakes six times for each poll again. **No median poll is now over 8 ms slower than 0.8.2's in the same run. The price is that a vote misses at the churn, at 0.82 for 0.80, and is on the line for a day, at 0.69 for 0.70.**
+draft 28 took the longer allowance out (316d590b, d5eb9440), so a voter wakes six times for each poll again. **No median poll is now over 8 ms slower than 0.8.2's in the same run. The price is that a vote misses at the churn, at 0.82 for 0.80, and is on the line for a day, at 0.69 for 0.70.**
 
-Six runs of `BESIDE=CHECKOUT DURATION=60s bench/costs` with these twelve rows had 9d205b9b and bb12748f side by side, on 32 idle cores of an AMD EPYC. `SEED` was 939784, 948604, 939326, 953471, 933365 and 942725. The cores waited for their host for at most 4 s a run. No run was left out or repeated.
+Six runs of `BESIDE=CHECKOUT DURATION=60s bench/costs` with these twelve rows had 9d205b9b and draft 28 side by side, on 32 idle cores of an AMD EPYC. `SEED` was 939784, 948604, 939326, 953471, 933365 and 942725. The cores waited for their host for at most 4 s a run. No run was left out or repeated.
 
-| | bb12748f, µs | 0.8.2, µs | Shares | Their median | Must |
+| | draft 28, µs | 0.8.2, µs | Shares | Their median | Must |
 |---|---|---|---|---|---|
 | `vote-day` | 72.1, 69.1, 65.7, 72.1, 67.0, 70.7 | 104.7, 100.7, 95.4, 102.2, 95.8, 100.7 | 0.688, 0.686, 0.689, **0.706**, 0.699, **0.703** | 0.69 | 0.70 |
 | `vote-churn` | 93.6, 90.9, 91.7, 88.4, 93.3, 88.6 | 113.4, 112.9, 111.5, 107.3, 115.0, 106.7 | **0.825, 0.805, 0.823, 0.824, 0.812, 0.830** | **0.82** | 0.80 |
@@ -232,7 +232,7 @@ Six runs of `BESIDE=CHECKOUT DURATION=60s bench/costs` with these twelve rows ha
 
 The musts are stated for alternating runs, and we made none of this build. So the 0.96 that `challenges-churn` had in turn still counts as a miss: side by side it passed then too. `flood-day` fell from 0.87 to 0.83, and we did not look for the cause. These runs are half as long, and the code has other changes since 0.9.1. For the same reasons the allowance's own gain is better read from the table before this one.
 
-| The median poll, ms | bb12748f | 0.8.2 | The mean poll: ours; 0.8.2's |
+| The median poll, ms | draft 28 | 0.8.2 | The mean poll: ours; 0.8.2's |
 |---|---|---|---|
 | `vote-day` | 343, 336, 336, 339, 336, 334 | 341, 336, 334, 335, 336, 336 | 403; 407 |
 | `vote-churn` | 357, 366, 375, 375, 375, 375 | 353, 375, 376, 375, 375, 375 | 412; 412 |
@@ -254,7 +254,7 @@ For a day that is 0.79 of the bytes and 1.05 of the memory, where 0.85 and 1.2 a
 
 ## What each pace costs
 
-`steady -use vote -flood 0 -life 24h -age 2h -daemons 1 -duration 45s -rounds R` at 0f64171d, which has the longer allowance, on idle cores, with seeds 917421 to 917426. Replies have 200 bytes, and a voter that is alone in its prefix adds `-challenges 85`. Each gave all its votes, and got over 99.9%. 0.8.2 was not run.
+`steady -use vote -flood 0 -life 24h -age 2h -daemons 1 -duration 45s -rounds R` at draft 4, which has the longer allowance, on idle cores, with seeds 917421 to 917426. Replies have 200 bytes, and a voter that is alone in its prefix adds `-challenges 85`. Each gave all its votes, and got over 99.9%. 0.8.2 was not run.
 
 | Rounds a second | Voter | Percent of a core, run by run | KB a second: in; out | GB a month, with headers |
 |---|---|---|---|---|

@@ -106,7 +106,7 @@ Not run: a full window or the packets among 12,000; silent attackers there; a ma
 
 ### Losses, with the recall of dropped prefixes
 
-These are the same scenarios on fresh seeds, at 288ed7a9, which also has [the starved node's deadline](bugs/closed/starved-node-notices-late.md). Each ran once.
+These are the same scenarios on fresh seeds, at draft 10, which also has [the starved node's deadline](bugs/closed/starved-node-notices-late.md). Each ran once.
 
 | Prefixes; loss | Seed | Served; worst 5 s | Worst window; margin | Requests; all, at the median node (the busiest) |
 |---|---|---|---|---|
@@ -119,7 +119,7 @@ These are the same scenarios on fresh seeds, at 288ed7a9, which also has [the st
 | 2,000; 28.2%, map, for 70 s | 141008 | **94.7%; 88.7%** | (13.4%) | |
 | 2,000; 28.4%, map | 141002 | **27.0%; 7.3%** | 13.5% | 90 (**144**); 178 (344) |
 | 2,000; 18%, `flicker`, a split | 141005 | 100%; 99.9% | (9.5%) | |
-| 10,000; 25%, 28%, a split (b7bb4994) | 83001 | 98.95%; **87.9%** | (13.8%) | |
+| 10,000; 25%, 28%, a split (draft 27) | 83001 | 98.95%; **87.9%** | (13.8%) | |
 
 **Under the real map a network of 2,000 halts at about 28% of its count.** At 28.2% a tenth had stopped when the run ended, and an earlier run served at 27.3%. Its lots raise the line to about 71%, and churn takes the rest. The promise allows that refusal, but the judge does not know of lots. `floor-lowered-partly` served 100% of the rounds (141006).
 
@@ -175,7 +175,7 @@ A design counts here only if it was built and measured.
 | Each node serves 95% through 25%, and starts within 60 s | Met among 300. **Missed by 1 or 2 of 8,000** among 12,000 | Three rules for a stop: the first (ba0c992a, 50 nodes), keen only after a cut (6e203571, 2), and one test (57e43cc9, 1). Any test that stops a node at 66% in seconds stops some at 74.5% by chance. The last node was not traced |
 | No node passes 15%, and full windows keep 6.7 | Met: 14.4%, and 6.8 across the switch. [Traders within the counted tenth](traders.md#within-the-counted-tenth) get 14.3%, and leave 12.6 | |
 | Nobody starves | Met in every run that was long enough. A cloud's tenants ran only in the core's model | |
-| Service returns within 30 s of 72%, or 45 s among 12,000 | **Missed:** 81% served after 45 s among 10,000. Among 2,000, 93% did after 30 s, and the model's slowest took 59 to 81 s | A proof by 2.5 standard errors (42f72c12: 65 s at the slowest). A weaker one with a debt (85e3df1d: 35 s, but it started nodes at 67%). One test (57e43cc9: 21% after 50 s). The recall (cd836136). [A safe proof takes about 39 s](bugs/open/slow-return-among-many.md#the-least-time) on average within the limit on packets, so luck takes some nodes past 45 |
+| Service returns within 30 s of 72%, or 45 s among 12,000 | **Missed:** 81% served after 45 s among 10,000. Among 2,000, 93% did after 30 s, and the model's slowest took 59 to 81 s | A proof by 2.5 standard errors (42f72c12: 65 s at the slowest). A weaker one with a debt (85e3df1d: 35 s, but it started nodes at 67%). One test (57e43cc9: 21% after 50 s). The recall (draft 30). [A safe proof takes about 39 s](bugs/open/slow-return-among-many.md#the-least-time) on average within the limit on packets, so luck takes some nodes past 45 |
 | At most 200 packets a second | Met as a mean in the sweep: 172. **Missed** in a loss's first minute, with 348, and with replies to a flood | Soundings with no budget (42f72c12: 240), one budget (473dcbb5), and soundings in steps (74c069fd). A verdict takes hundreds or thousands of tries, and has seconds for them |
 | At most 100, up to 2,000 prefixes | Met among 300, with 86. **Missed** among 2,000: 130, and 178 at the busiest | 40 draws a second (5456e4be: 74 and 133; 7be32cf2: 68 and 103), and 80 (a8760bda). The 80 are for traders who hold over the counted tenth, and got 15.1% at 40. The promise leaves those out, so 40 is the one to try again. The only other design is 0.8.2's independent draws, which send 128 at 24% lost |
 | The lab requires those depths | [Met](changed-tests/lab-lines.md), but that it does not know of lots | |

@@ -14,8 +14,8 @@ A fifth verdict, with the three bounds of [judging](../lab/docs/judging.md#indep
 |---|---|---|
 | The error of a count of streaks | Its square root | Streaks come in clumps, since a window that is lucky makes the next one so. In that run the root of 242,815 is 493, and the true error 1,648. The judge sums each ballot's count, squared |
 | A run too short or too small to measure | "Not judged" | It would turn `promises_held` false for every network under 100 prefixes, which outside scripts read. Such a run gets no fifth verdict |
-| Rounds that share over half with an earlier one | One bound at every size (53a28ba) | Among 125 nodes, 40% of dc743fb's rounds did so against 0.4% of independent ones, while breadth and streaks were as they should be. Chance gives any two rounds three or four common prefixes there. The bound applies from 3,000 prefixes, where it is promised |
-| How many prefixes the ideal sampler draws from | All that the plan has (53a28ba) | Under `ghost-pump` and `sulk` three quarters of the hostile prefixes never answer, so a sound node showed 92%; under `flicker`, 96%. Hidden prefixes are left out, which makes the verdict lenient under `flicker`, where they answer half of the time |
+| Rounds that share over half with an earlier one | One bound at every size (draft 15) | Among 125 nodes, 40% of dc743fb's rounds did so against 0.4% of independent ones, while breadth and streaks were as they should be. Chance gives any two rounds three or four common prefixes there. The bound applies from 3,000 prefixes, where it is promised |
+| How many prefixes the ideal sampler draws from | All that the plan has (draft 15) | Under `ghost-pump` and `sulk` three quarters of the hostile prefixes never answer, so a sound node showed 92%; under `flicker`, 96%. Hidden prefixes are left out, which makes the verdict lenient under `flicker`, where they answer half of the time |
 
 The last two were wrong guesses that I committed before the whole set of scenarios had run.
 

@@ -20,7 +20,7 @@ The one finding that was called real had a handshake in a user's rounds 14, 27 a
 
 The checker sees no seats. It blames a round if the last 19 had the handshake as often as there are such twins. But it also counts meetings in rounds that said `tooSoon`. So let one twin sit early, as in a first view, and come again in a round of 100, which says so. When the other sits, 5.5 s after its draw, it is new, and is blamed.
 
-fb978b39 followed every seat of the real core by its slot, through 1,600 starts, with contests, steps of the date and rounds of 1 to 100:
+draft 38 followed every seat of the real core by its slot, through 1,600 starts, with contests, steps of the date and rounds of 1 to 100:
 
 | | |
 |---|---|

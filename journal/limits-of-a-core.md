@@ -176,9 +176,9 @@ The daemons' own work is so 17 s of the core in the cold start, and 7.4 s in the
 
 **180 samplers on a core held in three runs of three, twice. 2,000 voters on 32 cores broke Steady in each, though no node fell under 68 samples a second.** The goals of 250 and 3,200 are missed.
 
-9d205b9b and ac26987c ran the same cases in turn. Nothing was stolen, but for 54% in 0.8.2's first run of 2,000 voters, which says nothing of that release. The script draws its seeds, and we did not keep them. A cell has the slow nodes and the slowest one's samples a second, and *R* if Recovers broke too.
+9d205b9b and draft 24 ran the same cases in turn. Nothing was stolen, but for 54% in 0.8.2's first run of 2,000 voters, which says nothing of that release. The script draws its seeds, and we did not keep them. A cell has the slow nodes and the slowest one's samples a second, and *R* if Recovers broke too.
 
-| | 0.8.2: first | Second | Third | ac26987c: first | Second | Third |
+| | 0.8.2: first | Second | Third | draft 24: first | Second | Third |
 |---|---|---|---|---|---|---|
 | 2,000 voters on 32 cores | 1,060; 0; R | 2,051; 0 | 2,057; 0 | **132; 68** | **47; 72** | **77; 72** |
 | Their typical poll; slowest 1%, in s | 7.9; 21 | 0.7; 1.6 | 0.7; 1.7 | 0.7; 0.9 | 0.7; 0.9 | 0.6; 0.9 |
@@ -188,9 +188,9 @@ The daemons' own work is so 17 s of the core in the cold start, and 7.4 s in the
 | 250 | 208; 0; R | 142; 0; R | 190; 0; R | 19; 44; R | 21; 64 | 20; 44; R |
 | 275 | 257; 0; R | 269; 0; R | 263; 0; R | 72; 20; R | 47; 34; R | 75; 28; R |
 
-A node then began to [read lists more slowly on a full host](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud). So the samplers ran again at 34368ae3, on another machine, which ran less beside them, and on which both releases took a tenth less CPU. The voters did not.
+A node then began to [read lists more slowly on a full host](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud). So the samplers ran again at draft 12, on another machine, which ran less beside them, and on which both releases took a tenth less CPU. The voters did not.
 
-| | 0.8.2: first | Second | Third | 34368ae3: first | Second | Third |
+| | 0.8.2: first | Second | Third | draft 12: first | Second | Third |
 |---|---|---|---|---|---|---|
 | 180 samplers on a core | 30; 48 | 24; 52 | 21; 54 | None | None | None |
 | 198 | 69; 38 | 35; 46 | 45; 36 | None | 2; 74 | None |

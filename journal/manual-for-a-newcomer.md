@@ -31,7 +31,7 @@ It had to guess at 15 points. Most were a number without its base: the line's 70
 
 ## Figures that were measured again
 
-These ran at ee65c271, once each, and are in [the results](../docs/results.md).
+These ran at draft 37, once each, and are in [the results](../docs/results.md).
 
 | | 0.7 or 0.8 | Now |
 |---|---|---|

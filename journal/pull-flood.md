@@ -31,7 +31,7 @@ and the flood drains the common allowance. A crowd of 2,500 thus learnt the netw
 |---|---|---|---|
 | One turn for all whole lists, which we took for a simplification | a087076 | `liars`, 9204; `tessellate`, 9201 | 56 s; **64 s** |
 | A turn for slices again | c2c2b04 | With the crowd, 9205 | **67 s**, and two more over 60 |
-| Slices asked for in every crawl, a brief list can be news, and a young node's brief list has 140 addresses | 17a42fb | The same two seeds | 49 s; 50 s |
+| Slices asked for in every crawl, a brief list can be news, and a young node's brief list has 140 addresses | draft 7 | The same two seeds | 49 s; 50 s |
 
 Turns by subnet were weighed. The lab's attackers have 31,000, so most of their pulls in a cold start would be first ones too.
 The longer lists cost 25 to 50 bytes a sample over a run (429 to 455 with the crowd; 466 to 519 in `tessellate`, which also got its turn for slices back), and doubled what the busiest seed sends. We took the promise over the goal of 400.

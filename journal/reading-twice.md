@@ -113,9 +113,9 @@ Only the last was built. The others were weighed by arithmetic.
 
 A join takes the node 199 to 212 ms of CPU, for 183 to 195.
 
-The last runs were of 34368ae3, in turn with 9d205b9b on 18 idle cores: `starts -daemons 9 it=bin`, with seeds 917501 to 917503. Each figure is of 27 daemons. **Every share is within its must, 0.6 or for a heal 0.7, and no slowest start is slower.** Of the goals, only 5 s for a join among 24 or 600 prefixes is met.
+The last runs were of draft 12, in turn with 9d205b9b on 18 idle cores: `starts -daemons 9 it=bin`, with seeds 917501 to 917503. Each figure is of 27 daemons. **Every share is within its must, 0.6 or for a heal 0.7, and no slowest start is slower.** Of the goals, only 5 s for a join among 24 or 600 prefixes is met.
 
-| Median (slowest) seconds, run by run | Prefixes | 0.8.2 | 34368ae3 | Medians' share |
+| Median (slowest) seconds, run by run | Prefixes | 0.8.2 | draft 12 | Medians' share |
 |---|---|---|---|---|
 | Join | 24 | 8.89 (9.5), 8.91 (9.5), 9.04 (9.5) | 4.43 (5.0), 4.34 (4.7), 4.38 (4.5) | 0.49 |
 | | 600 | 9.06 (9.5), 9.08 (9.8), 9.05 (9.8) | 4.69 (5.5), 4.46 (5.5), 4.70 (5.2) | 0.52 |

@@ -85,7 +85,7 @@ A third tester who wrote none of the product used the same recorder and [promise
 
 | Seed | 3102 | 3104 | 3106 | 3105 |
 |---|---|---|---|---|
-| Commit | 8c554947 | a1328ba6 | 153cfd0e | 153cfd0e |
+| Commit | draft 21 | draft 23 | draft 6 | draft 6 |
 | Daemons, seconds | 160, 515 | 160, 363 | 160, 363 | 90, 270 |
 | Who only samples | Two in five | Two in five | Two in five | None |
 | Faults | 28% lost for 7 minutes, with a split in it; their return | Chaos; steps of dates; split; 40% frozen; 40% killed | The same | Upgrade from 0.8.2, with chaos; split |
@@ -95,7 +95,7 @@ A third tester who wrote none of the product used the same recorder and [promise
 | Worst hostile share in 5 minutes | 14.3% | 11.4%, in part served | 11.2%, in part served | Too short |
 | Rules broken | 1 of 65 | 4 of 86 | 3 of 85 | 2 of 69 |
 
-In the loss, nodes that had not restarted served all 48,115 rounds that were judged. They stopped within 5.5 s of the split, and served again within 24 s of its end. That record was not repeated after four small changes to the protocol (b3462877, 23c58a0a, 0b56b633, d54fbc52). None has bb12748f.
+In the loss, nodes that had not restarted served all 48,115 rounds that were judged. They stopped within 5.5 s of the split, and served again within 24 s of its end. That record was not repeated after four small changes to the protocol (draft 26, draft 9, draft 2, draft 32). None has draft 28.
 
 - **One lost packet cost a vote** 44, 7, 1 and 2 times. Thirty came in the loss's first 15 s, when replies left up to 0.25 s late. That was not traced further.
 - **The Go client of a daemon whose date alone was set** had 18 ages over 26.5 s. In the second record it also had 15 neighbours with too late an expiry. Those that were read came in reports with a refusal.
@@ -106,13 +106,13 @@ In the loss, nodes that had not restarted served all 48,115 rounds that were jud
 
 The third (seed 3103) set the dates of nodes of 0.8.2, which state no `elapsedMs`, so the checker misdated their rounds. Such nodes also declined 96 queries, probably since a step ends their replies early. All else that it flagged was of the kinds above.
 
-**Each check can fail.** Of 73 planted corruptions, eight at a time, the checker caught 71 in the third record, and each of its 67 rules failed at least once. "Attackers with a fifth" needs a full window, and was caught in the first. "Challenges that leave a second late" was not caught, though other corruptions made its rule fail. The changes to the recorder are `journal/history.patch` at 553c1faa.
+**Each check can fail.** Of 73 planted corruptions, eight at a time, the checker caught 71 in the third record, and each of its 67 rules failed at least once. "Attackers with a fifth" needs a full window, and was caught in the first. "Challenges that leave a second late" was not caught, though other corruptions made its rule fail. The changes to the recorder are `journal/history.patch` at draft 16.
 
 ### The upgrade that collapsed
 
 **The cores were too few, and a mixed network needs more than either pure one.** The two releases [ignore each other's offers of a key](kept-keys.md). So each seat across them costs a signature and an agreement, which neither pays among its own kind in a network this small. In a profile the agreements took a fifth of each loop. Each restart adds to that, since a node that has just started takes about twice the usual.
 
-| Percent of a core for each voter, on b7bb4994 | All old | Half | Nine tenths new | All new |
+| Percent of a core for each voter, on draft 27 | All old | Half | Nine tenths new | All new |
 |---|---|---|---|---|
 | 84 daemons from 0.8.2, seed 2001: old; new | 1.12 | 1.07; 1.28 | 1.13; 0.92 | 0.82 |
 | 64 daemons from 0.9.1, seed 2002 | 0.84 | | | 0.84 |
@@ -128,14 +128,14 @@ The 160 daemons of the collapse were then run again on two cores, with seed 1005
 | Build | Seeds | The last node stops after, in each split |
 |---|---|---|
 | 0.8.2 | 2103 | 15.2, 18.2, 15.2 |
-| The first mend, b7bb4994 | 2101, 2103 | **22.0**, 14.6, **20.6**, **22.8** |
+| The first mend, draft 27 | 2101, 2103 | **22.0**, 14.6, **20.6**, **22.8** |
 | A second voiding within 30 s ends the proof (never committed) | 2103 | 14.2, 11.1, 14.1, 16.0 |
-| [The proof's deadline](bugs/closed/starved-node-notices-late.md), 0f64171d | 2104 | 16.0, 15.0, 16.2, 14.4 |
+| [The proof's deadline](bugs/closed/starved-node-notices-late.md), draft 4 | 2104 | 16.0, 15.0, 16.2, 14.4 |
 
 The two late nodes that were read sent their challenges in bursts 4 to 6 s apart, and counted none of them. Single nodes that were paused again and again among quick peers stopped within 13.6 s.
 
-**The recall of dropped prefixes,** on b7bb4994. Real daemons ran among 12,000 stand-ins, with churn and a flood, at seed 2301. Half were cut for 2 minutes, and 28% stayed lost. Eight served after 22 to 54 s, with a median of 35, so two missed the 45 s. With 0.9.1 the median was 57, five missed it, and one did not serve in 100 s. None of four started where 32.5% stayed lost. Among 150 prefixes of real daemons (seed 2201) the median was 22 s, and the last 44.5.
+**The recall of dropped prefixes,** on draft 27. Real daemons ran among 12,000 stand-ins, with churn and a flood, at seed 2301. Half were cut for 2 minutes, and 28% stayed lost. Eight served after 22 to 54 s, with a median of 35, so two missed the 45 s. With 0.9.1 the median was 57, five missed it, and one did not serve in 100 s. None of four started where 32.5% stayed lost. Among 150 prefixes of real daemons (seed 2201) the median was 22 s, and the last 44.5.
 
-**A silent freeze of 20 s,** on 0f64171d, seed 2401. Seven near nodes gave stale peers for up to 1.7 s after it, and eight behind round trips of 1.8 s for up to 4.6 s. That is [the stated limit](bugs/open/frozen-machine-serves-stale.md). b3462877 then changed that rule, and this was not repeated.
+**A silent freeze of 20 s,** on draft 4, seed 2401. Seven near nodes gave stale peers for up to 1.7 s after it, and eight behind round trips of 1.8 s for up to 4.6 s. That is [the stated limit](bugs/open/frozen-machine-serves-stale.md). draft 26 then changed that rule, and this was not repeated.
 
-**Slower reading on a full host,** a1328ba6. 40 and then 60 daemons joined 12,000 stand-ins from one core, beside a busy loop, with seven hostile seeds of eight. Half were of the build before. Both served after 25 and 41 s at the median, and all within 43 s. They shared the core, so no gain could show. Their first 10 s were 10.23% (± 0.21) hostile, for 9.81% (± 0.17) before.
+**Slower reading on a full host,** draft 23. 40 and then 60 daemons joined 12,000 stand-ins from one core, beside a busy loop, with seven hostile seeds of eight. Half were of the build before. Both served after 25 and 41 s at the median, and all within 43 s. They shared the core, so no gain could show. Their first 10 s were 10.23% (± 0.21) hostile, for 9.81% (± 0.17) before.

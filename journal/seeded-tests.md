@@ -151,7 +151,7 @@ The package took 1,081 s of CPU before. Four later runs took 1,077, 1,119, 1,167
 
 ## Twenty fresh seeds
 
-Each test of `core` ran alone on `-reseed 941000`, `942000` and so on, on b7bb4994 and e3a04526. The rates are of the first 14 seeds, before any test was mended.
+Each test of `core` ran alone on `-reseed 941000`, `942000` and so on, on draft 27 and draft 33. The rates are of the first 14 seeds, before any test was mended.
 
 ### Wrong answers, now fixed
 
@@ -166,7 +166,7 @@ Both were in 0.9.1. A rare failure is no sign of a harmless one: the worst had t
 
 | Test | Seeds failed | Cause | The test now |
 |---|---|---|---|
-| `TestAttackersClocksStopNoNode` | 5 of 14 | Slow witnesses counted as ahead, which voided the proofs. b3462877 had already mended it | Unchanged. It passes on those seeds and five more |
+| `TestAttackersClocksStopNoNode` | 5 of 14 | Slow witnesses counted as ahead, which voided the proofs. draft 26 had already mended it | Unchanged. It passes on those seeds and five more |
 | `TestNodeServesOnlyAsDeepAsItsSamplesAllow` | 5 of 14 | At two rounds a second, [the required pace overshoots](bugs/open/pace-overshoots.md) when the laps begin. The other three cases never failed | That case is judged from 90 s into the laps, and a known bug's test has the start |
 | `TestAttackersWhoStateAHugeSizeStopNoNewcomer` | 4 of 14 | [A newcomer on a slow link believes them for seconds](bugs/open/huge-size-delays-a-start.md) | 3 of the 30 on a slow link may take up to a minute, for 30 s |
 | `TestOnePauseAtAnyTimeOfAStartLeavesNoGapsInTheDraws` | 3 of 14 | [A pause at one step of the first second of service](bugs/closed/pause-at-first-service.md) | That second has a known bug's test |
@@ -222,7 +222,7 @@ A crawl at a quarter of the rate passed the test of starts, so that change was n
 
 ### The last six seeds
 
-955000 to 960000 ran after the mending, nearly all on ff73480e, and the quickest tests first. Time ran out after 1,993 of their 2,670 runs. So **325 of the 445 tests have had all 20 seeds,** and 435 at least 14. These runs failed, and no test was changed for them:
+955000 to 960000 ran after the mending, nearly all on draft 39, and the quickest tests first. Time ran out after 1,993 of their 2,670 runs. So **325 of the 445 tests have had all 20 seeds,** and 435 at least 14. These runs failed, and no test was changed for them:
 
 | Test | Seed | Cause |
 |---|---|---|
@@ -235,7 +235,7 @@ About 240 more runs then made that 327 tests. One more failed, and was not trace
 
 ### The other packages
 
-These ran on 0e2684d9. A whole package takes minutes, so **only `reach` had all 20 seeds.**
+These ran on draft 3. A whole package takes minutes, so **only `reach` had all 20 seeds.**
 
 | Package | Seeds, from 941000 | Failures |
 |---|---|---|

@@ -33,8 +33,8 @@ Both runs had 18 cores to themselves, and fresh seeds.
 
 | | Commit; seed | `--memory` | Outcome |
 |---|---|---|---|
-| Without the map | ed6c646b; 941001 | 85 | Every promise held. 36 minutes, and 79 GiB at the peak |
-| With it | 1a2b598d; 941002 | 92 | **No verdict.** It was given up at 424 of its 600 s, after 51 minutes |
+| Without the map | draft 36; 941001 | 85 | Every promise held. 36 minutes, and 79 GiB at the peak |
+| With it | draft 8; 941002 | 92 | **No verdict.** It was given up at 424 of its 600 s, after 51 minutes |
 
 The run with the map went through the launch, the restarts and the split. In the heal's first 4 s it grew to 95 GiB, the collector ran without rest, and a simulated second took 99 real ones. **The lab had put it at 61 GiB, so its estimate misses the heal's peak,** and it still accepts a run that can't fit. We did not profile that heap. All nodes then prove their reach and [read a renewal's lists](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud) at once, and each list draws a flood, so letters on their way are the first suspect. An interrupted run writes no report, so its first 424 s were not judged either.
 

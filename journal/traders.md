@@ -75,7 +75,7 @@ The margins are those of a caller that is dealt each seat equally often, as at 4
 
 All the traders above hold a tenth at each moment, and so more in 15 minutes. Those whom the promise covers have a tenth in all. So each spare prefix is one that they do not hold meanwhile, and they must take the same ones back. A prefix has one turn in a lap, and at best all of theirs get it, which is what they have without trading.
 
-These trade a tenth of their prefixes a minute, at the starts of laps, and give each up as soon as it has answered. The cells are the mean and worst window in percent, and the least margin, of three nodes for 11 minutes at 28.8% lost (288ed7a9, seed 142001). All rounds were served.
+These trade a tenth of their prefixes a minute, at the starts of laps, and give each up as soon as it has answered. The cells are the mean and worst window in percent, and the least margin, of three nodes for 11 minutes at 28.8% lost (draft 10, seed 142001). All rounds were served.
 
 | Spare, of their tenth | 2,000 prefixes | 6,000 | 12,000 |
 |---|---|---|---|

@@ -17,13 +17,13 @@ So we first measured it, in the model: 300 prefixes, right dates, four seeds a c
 | 1 s | 4 s |
 | 1.5 and 2.5 s | **None, not even 45 s.** Stale peers for 26 s |
 
-Only the draws of the last 1.75 s could begin a check, and on such a link none of those has an answer yet. **Now those of the last 7 s can.** A long freeze then gives stale peers for 1.75, 3, 4.5 and 7.5 s, with 0, 0.5, 1.5 and 2.5 s added (`TestASlowLinkHidesNoLongFreeze`). A tester froze real daemons for 20 s, at 456e7938: at most 1.7 s at seven near ones, and 4.6 s at eight with round trips of 1.8 s. Lying clocks cost no more challenges than before where dates are right, and one or two a second more where they are not.
+Only the draws of the last 1.75 s could begin a check, and on such a link none of those has an answer yet. **Now those of the last 7 s can.** A long freeze then gives stale peers for 1.75, 3, 4.5 and 7.5 s, with 0, 0.5, 1.5 and 2.5 s added (`TestASlowLinkHidesNoLongFreeze`). A tester froze real daemons for 20 s, at draft 14: at most 1.7 s at seven near ones, and 4.6 s at eight with round trips of 1.8 s. Lying clocks cost no more challenges than before where dates are right, and one or two a second more where they are not.
 
 A peer reads its clock somewhere between the challenge and the answer. So what can hide is still about 2.25 s **and the round trip**.
 
 ### A keener rule, which was taken back
 
-A freeze raises a peer's lead by the challenge's time and by the answer's alike, and a delay that comes or goes raises only one. 456e7938 went by that, and saw every freeze of 1.75 s on all those links. But a delay that moves from the way back to the way out raises both, and a starved host has such delays. It would stop for 11 s (`TestADelayThatComesGoesOrChangesSidesIsNoFreeze`). So b3462877 took that half back.
+A freeze raises a peer's lead by the challenge's time and by the answer's alike, and a delay that comes or goes raises only one. draft 14 went by that, and saw every freeze of 1.75 s on all those links. But a delay that moves from the way back to the way out raises both, and a starved host has such delays. It would stop for 11 s (`TestADelayThatComesGoesOrChangesSidesIsNoFreeze`). So draft 26 took that half back.
 
 Our evidence from daemons for that was wrong. Beside twelve busy loops, those of `bench/cmd/steady` voided their proofs with no freeze, and we blamed the new rule. But they did so under the rule of 0.9.1 too. The bench's peers state the time of their last tick, which after a stall lies before the challenge was sent. With the true time, one run of 100 s began no check. The bench was left as it is, since it is for idle machines.
 
@@ -38,9 +38,9 @@ The 30 s are all spent: 5.5 of notice, 21 of tenure, 3 of look-ahead, and 0.5 fo
 | Look-ahead | Programs that name over 0.75 s break. So do released Go clients, which draw 3 s ahead and ask again if a sample has under 2.75 s left. A poll's result would have 0.3 s to arrive, not 1 |
 | Notice | 3.25 s, of which a draw may be 1 s late. That is too short for the last of four tries, so lossy and slow honest hosts lose seats to attackers. On paper only |
 | Every tenure, as 18.75 s | A hand is 420 seats, so 22.4 draws a second. Ten more draws cost a vote 15 to 17% more CPU, so this is **about 4%**, and every figure of the gate and the contests would have to be found again |
-| **A seat's end, by what its callers need** (cffd9c32) | Built. Below |
+| **A seat's end, by what its callers need** (draft 31) | Built. Below |
 
-cffd9c32 adds 2.25 s to every age. A sample or a stream ends seats 2.25 s early, so that 3 s are left as before. A poll at the default timeout ends them 0.7 s early.
+draft 31 adds 2.25 s to every age. A sample or a stream ends seats 2.25 s early, so that 3 s are left as before. A poll at the default timeout ends them 0.7 s early.
 
 | | Without | With |
 |---|---|---|

@@ -112,7 +112,7 @@ We weighed holding the first reading until the node's own sector has stopped gro
 
 This section too was written before its run. Our one request was answered that no more than 500 hosts are available. **So 50,000 real daemons do not run in this release either.** We did not ask for the same cores as 500 larger hosts, and the rehearsals show that 100 daemons on a core break Recovers.
 
-**Do 25,000 real daemons keep every promise, and where does their time go?** The run is of a1328ba6, with `--nodes 25000` and all else as above. It has the size and the kind of hosts of [0.7's run](full-size-on-hosts.md#the-answer-steady-broke), so the two can be compared. It should take 20 minutes, or 165 core-hours.
+**Do 25,000 real daemons keep every promise, and where does their time go?** The run is of draft 23, with `--nodes 25000` and all else as above. It has the size and the kind of hosts of [0.7's run](full-size-on-hosts.md#the-answer-steady-broke), so the two can be compared. It should take 20 minutes, or 165 core-hours.
 
 ## The answer: three promises held, and Steady broke
 

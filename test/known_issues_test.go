@@ -26,13 +26,12 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 		return err
 	})
 	readme, readErr := fs.ReadFile(files, "README.md")
-	lesser, lesserErr := fs.ReadFile(files, "docs/known-issues.md")
 	bugs, globErr := fs.Glob(files, "journal/bugs/*/*.md")
 	if loose, _ := fs.Glob(files, "journal/bugs/*.md"); len(loose) > 0 {
 		t.Errorf("%v belong in journal/bugs/open or journal/bugs/closed", loose)
 	}
-	if err != nil || readErr != nil || lesserErr != nil || globErr != nil || len(bugs) == 0 {
-		t.Fatal(err, readErr, lesserErr, globErr, len(bugs))
+	if err != nil || readErr != nil || globErr != nil || len(bugs) == 0 {
+		t.Fatal(err, readErr, globErr, len(bugs))
 	}
 	_, issues, _ := strings.Cut(string(readme), "\n## Known issues\n")
 	issues, _, _ = strings.Cut(issues, "\n## ")
@@ -42,11 +41,11 @@ func TestEveryOpenBugHasATestAndAKnownIssue(t *testing.T) {
 			t.Fatal(err)
 		}
 		name := strings.TrimSuffix(path.Base(bug), ".md")
-		isOpen, tested, listed := open.Match(text), strings.Contains(tests.String(), `"`+name+`"`), strings.Contains(issues+string(lesser), bug+")")
+		isOpen, tested, listed := open.Match(text), strings.Contains(tests.String(), `"`+name+`"`), strings.Contains(issues, bug+")")
 		if tested != isOpen || isOpen && !listed || listed && fixed.Match(text) {
 			t.Errorf("%s: open %v, with a test that is expected to fail %v, among the known issues %v", name, isOpen, tested, listed)
 		}
-		if inOpen := path.Dir(bug) == "journal/bugs/open"; isOpen && !inOpen || inOpen && fixed.Match(text) && !strings.Contains(issues+string(lesser), bug) {
+		if inOpen := path.Dir(bug) == "journal/bugs/open"; isOpen && !inOpen || inOpen && fixed.Match(text) && !strings.Contains(issues, bug) {
 			t.Errorf("%s is in the wrong folder", bug)
 		}
 	}

@@ -1,6 +1,6 @@
 # Tests changed for a stream's query, and for a freeze on a slow link
 
-A second reader's verdict, from the diffs of 3348e0c5, 456e7938 and b3462877. It ran none of these tests.
+A second reader's verdict, from the diffs of draft 11, draft 14 and draft 26. It ran none of these tests.
 
 | Test | Verdict |
 |---|---|

@@ -1,6 +1,6 @@
 # A test changed for a starved node's deadline
 
-A second reader's verdict, from the diffs of 445b98cf and bf2af449. It ran neither test.
+A second reader's verdict, from the diffs of draft 13 and draft 29. It ran neither test.
 
 | Test | Verdict |
 |---|---|

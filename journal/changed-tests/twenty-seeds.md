@@ -1,6 +1,6 @@
 # Second reading: the tests that twenty fresh seeds changed
 
-Read at 084f32ab, 7c1e1c83 and b021e0de, by a reader who wrote none of them. Nothing was run, and the author's rates of failure were not checked.
+Read at draft 1, draft 17 and draft 25, by a reader who wrote none of them. Nothing was run, and the author's rates of failure were not checked.
 
 | Test | Verdict |
 |---|---|

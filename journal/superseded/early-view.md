@@ -89,7 +89,7 @@ For the first 8 s an honest list has 70 to 160 hosts, three fifths of them hosti
 
 ## What full size gave
 
-Less than the quick runs, which had a threefold flood or no large prefixes, and ended before many peers had left. In `tessellate` at 50,000 nodes, from 6f0cc09 to 17a42fb, on different seeds; the median and the slowest:
+Less than the quick runs, which had a threefold flood or no large prefixes, and ended before many peers had left. In `tessellate` at 50,000 nodes, from 6f0cc09 to draft 7, on different seeds; the median and the slowest:
 
 | Good disk | Empty disk | Later join | Cold start | Heal |
 |---|---|---|---|---|

@@ -23,7 +23,7 @@ The first has a price. In 40 s of a sudden loss of 28%, it stopped 2 of 100 star
 
 ## The first mend, which had a hole
 
-The second rule was at first another (987d99a5): for 30 s after a third of its replies were late, a node that must void tries loses its proof.
+The second rule was at first another (draft 22): for 30 s after a third of its replies were late, a node that must void tries loses its proof.
 
 Each cell of the second column is one run of real daemons, on a machine whose load varied. All rows have the first rule.
 

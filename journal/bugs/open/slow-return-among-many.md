@@ -66,11 +66,11 @@ None of 120 nodes started in 3 minutes at 67.95%. The tail is still open, and wa
 | | 25 s | 30 | 35 | 40 | 45 | 50 |
 |---|---|---|---|---|---|---|
 | 12,000, before (57e43cc9) | 2 | 4 | 6 | 9 | 15 | 21 |
-| 10,000, with the recall (b7bb4994) | 38 | 53 | 65 | 74 | **81** | 86 |
+| 10,000, with the recall (draft 27) | 38 | 53 | 65 | 74 | **81** | 86 |
 
 The limit asks for 90 from 45 s on, so it is still missed. Attackers got 13.9% in each of those spans, which is their due.
 
-**On real daemons** a tester had eight among 12,000 stand-ins, with churn and a flood. After half were cut for 2 minutes and 28% stayed lost, they served after 22 to 54 s, with a median of 35. Beside them 0.9.1 had a median of 57, and one did not serve in 100 s. In the lab, 110 daemons with 26% lost served 88% of the rounds 30 s after a split, and 95% after 35 (288ed7a9, seed 7301).
+**On real daemons** a tester had eight among 12,000 stand-ins, with churn and a flood. After half were cut for 2 minutes and 28% stayed lost, they served after 22 to 54 s, with a median of 35. Beside them 0.9.1 had a median of 57, and one did not serve in 100 s. In the lab, 110 daemons with 26% lost served 88% of the rounds 30 s after a split, and 95% after 35 (draft 10, seed 7301).
 
 **It could be aimed at a third party.** Liars name a host, a draw drops it, and they name it again. Each drop was kept, for as long as it took, and all were pinged within 10 s of the next hope, by all nodes together. That could come to 2,048 pings from each. A prefix now has one entry, and gets two. `TestLiarsCannotSaveUpPingsForAThirdParty` shows it.
 

@@ -266,8 +266,10 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if h.dropMissed(now); len(h.rounds) == 0 {
 		return Event{}, MaxInterval, nil
 	}
+	// The date is read often while a round is held, or a step back could hide a step forward.
+	h.passed()
 	if wait := h.rounds[0].due.Sub(now); wait > 0 {
-		return Event{}, wait, nil
+		return Event{}, min(wait, DefaultInterval), nil
 	}
 	if h.expiring() {
 		return Event{}, MinInterval, nil // until it is drawn again, or overtaken

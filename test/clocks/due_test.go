@@ -63,3 +63,28 @@ func TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuse(t *testing.T) {
 		}
 	})
 }
+
+// The machine is frozen for an hour while a round is held, and the date is set on by that. Then it is set back by a day.
+func TestADateThatIsSetBackAfterAFreezeRevivesNoRoundOfWhenDue(t *testing.T) {
+	const frozen = 21 * time.Second
+	for _, after := range []time.Duration{600 * time.Millisecond, 5 * time.Second} {
+		t.Run(after.String(), func(t *testing.T) {
+			harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+				setOff := func(by time.Duration) { p.Date.Store(new(func() time.Time { return time.Now().Add(by) })) }
+				began := time.Now()
+				time.AfterFunc(frozen, func() { setOff(time.Hour) })
+				time.AfterFunc(frozen+after, func() { setOff(-24 * time.Hour) })
+				request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: 20 * time.Second, Ahead: peersample.MaxAhead}
+				for event, err := range peersample.WhenDue(t.Context(), p.Node, request, nil) {
+					if harness.WantNoError(t, err); event.Refusal != nil || time.Since(began) < frozen {
+						continue
+					}
+					if event.Elapsed < frozen {
+						t.Errorf("round %d is from before the freeze", event.Number)
+					}
+					return
+				}
+			})
+		})
+	}
+}

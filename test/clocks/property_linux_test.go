@@ -217,7 +217,6 @@ func TestNothingStalePassesInRealTime(t *testing.T) {
 	t.Parallel()
 	w, random := newWorld(t), rand.New(rand.NewPCG(*harness.PuppetSeed, 0))
 	w.serve()
-	w.interval = time.Second // a node on a stalling machine rations its polls
 	counts := w.read()
 	w.suffer(random,
 		func() { w.readers.hold(anyStall(random)) },

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -197,7 +196,7 @@ func TestEveryCallerKeepsItsMarginOrIsRefusedInTheDeepestLoss(t *testing.T) {
 			// An earlier window has seats from before the loss, of which attackers are due less.
 			for from := settling; from+steps <= len(u.seats); from += settling / 3 {
 				deviation, samples := u.deviation(u.seats[from:from+steps], live, due)
-				if samples >= 0.99*300*float64(u.pace)*min(float64(live)/float64(u.count), 1) && !slices.Contains(u.refused[from:from+steps], true) {
+				if samples >= 0.99*300*float64(u.pace)*min(float64(live)/float64(u.count), 1) {
 					least, full = min(least, (0.15-due)/deviation), true
 				}
 			}

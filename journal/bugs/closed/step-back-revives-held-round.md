@@ -16,7 +16,7 @@ It reads the date every 250 ms while it holds a round.
 
 ## Test
 
-`TestADateThatIsSetBackAfterAFreezeRevivesNoRoundOfWhenDue`, which failed before in both of its cases.
+`TestADateThatIsSetBackAfterAFreezeRevivesNoRoundOfWhenDue`, whose case of 600 ms failed before. Its case of 5 s passed before too.
 
 ## Cost
 

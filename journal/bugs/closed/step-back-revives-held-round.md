@@ -21,3 +21,5 @@ It reads the date every 250 ms while it holds a round.
 ## Cost
 
 A few more wake-ups at long intervals. Two steps that cancel within 250 ms, or while the application's loop is busy and no round comes, are still unseen. That is [a freeze that no date shows](../open/frozen-machine-serves-stale.md).
+
+That this caused the property's one failure is a reading of its log. The failure did not recur in 249 runs of the old code, nor in 244 of the new.

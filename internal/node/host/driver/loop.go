@@ -199,6 +199,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
 	locked := l.lockLast(now)
 	defer l.mu.Unlock()
 	l.lookAtDate(locked)
+	l.core.Awake(locked)
 	for i := range packets {
 		if i > 0 && l.standsBack() {
 			l.mu.Unlock()

@@ -65,7 +65,7 @@ func (s *spacing) allowance(now core.Instant, waiting []udp.Packet, voting bool)
 		s.waivedUntil = now + waiverTime
 	}
 	count := s.withinRate(now, waiting, voting)
-	if voting && now < s.waivedUntil {
+	if now < s.waivedUntil {
 		count = len(waiting)
 	}
 	count = max(count, s.overdue(now, waiting))

@@ -37,6 +37,9 @@ func (c *Core) Pause() time.Duration {
 // SetLate says how long after it was due the coming step has begun. A node on a full host repeats less, and starts more slowly.
 func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 
+// Awake says that the coming step is under way, and has packets to read. A long step is then not taken for a pause.
+func (c *Core) Awake(now Instant) { c.gate.Awake(now) }
+
 // SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
 const SendTime = 2 * time.Second
 

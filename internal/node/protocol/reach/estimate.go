@@ -39,7 +39,7 @@ func (m *Meter) Share() float64 {
 }
 
 // estimate goes by the settled tries. Open ones can only gain answers, so they count if they already raise it.
-func (m *Meter) estimate(needed float64) {
+func (m *Meter) estimate(needed, line float64) {
 	settled, open := m.steady(m.patience), m.steady(usualAnswer)
 	var least float32 = fewestTries
 	// After a sprint none is settled, and many of the youngest have yet to be answered.
@@ -47,12 +47,12 @@ func (m *Meter) estimate(needed float64) {
 		open = older
 	}
 	if settled.tries >= fewestTries {
-		m.adopt(settled)
+		m.adopt(settled, line)
 		// The higher of two runs is too high, unless the second is long, or twice as long as the first.
 		least = min(leastTries, 2*settled.tries)
 	}
 	if open.tries >= least && open.live() > m.live {
-		m.adopt(open)
+		m.adopt(open, line)
 	}
 	if m.sampled > 0 && m.Live() < needed {
 		m.short = m.Live()
@@ -95,10 +95,15 @@ func (m *Meter) last(tries float32, age int64) (run tally) {
 }
 
 // adopt allows for the bad luck in a short run, since one that ends a proof was picked for being the worst.
-func (m *Meter) adopt(run tally) {
+// So was one that has pressed the node. It may be a moment's lost answers, and has shown no count under the line.
+func (m *Meter) adopt(run tally, line float64) {
 	live := run.live()
 	if run.tries < leastTries {
-		live = max(live, min(m.live, run.granted()))
+		least := run.granted()
+		if m.verdict.serves() {
+			least = max(least, line)
+		}
+		live = max(live, min(m.live, least))
 	}
 	m.live, m.sampled = live, run.population()
 }

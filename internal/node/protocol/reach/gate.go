@@ -40,8 +40,8 @@ type Gate struct {
 	need  need
 	choke choke
 
-	// advanced is the last step.
-	advanced time.Duration
+	// advanced is the last step. The node has not stood still from then until awake.
+	advanced, awake time.Duration
 	// began is when it last started to serve, and wary says that the last spell to end was short.
 	began time.Duration
 	wary  bool
@@ -69,7 +69,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, stalled: now, calm: now}
+	g := &Gate{Size: size, advanced: now, awake: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, stalled: now, calm: now}
 	g.shown = now - recentTime - tick
 	g.choke = choke{until: now}
 	g.Meter.moveTo(now)
@@ -80,6 +80,21 @@ func NewGate(now time.Duration, size Size) *Gate {
 
 // Restart forgets the proof, and every draw so far.
 func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
+
+// Awake says that the node is at work on its next step. On a full host that can take longer than a stall may.
+// Its proof then lasts for as long as its tries are recent: a new one would only add to the work.
+func (g *Gate) Awake(now time.Duration) {
+	if now-g.awake > shortStall {
+		g.Stalled(now)
+	}
+	if !g.lapsed(now) {
+		g.awake = now
+	}
+}
+
+func (g *Gate) lapsed(now time.Duration) bool {
+	return now-g.awake > longestStall || now-g.advanced > recentTime
+}
 
 // Stalled says that the open tries have lacked their time, or their repeats. They count all the same. But if they stop
 // the node, it says that it is catching up.
@@ -94,15 +109,13 @@ func (g *Gate) Afresh(now time.Duration) {
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
 func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {
-	elapsed := now - g.advanced
-	g.advanced = now
+	g.Awake(now)
+	elapsed, lapsed := now-g.advanced, g.lapsed(now)
+	g.advanced, g.awake = now, now
 	g.Size.pass(elapsed)
-	if elapsed > longestStall {
+	if lapsed {
 		g.Restart(now)
 		g.Size.rest(elapsed)
-	}
-	if elapsed > shortStall {
-		g.Stalled(now)
 	}
 	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
@@ -120,7 +133,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.renew()
 	}
 	g.aim(elapsed)
-	m.estimate(g.Needed())
+	m.estimate(g.Needed(), g.lineWith(1))
 	g.planSoundings(elapsed)
 	g.hopeful = g.Open() || g.Close() && g.spent < g.budget() || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
@@ -141,7 +154,7 @@ func (g *Gate) Open() bool { return g.Meter.verdict.serves() }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
 func (g *Gate) Serving(now time.Duration) bool {
-	return g.Open() && now-g.advanced <= longestStall && now <= g.shown+recentTime
+	return g.Open() && !g.lapsed(now) && now <= g.shown+recentTime
 }
 
 // Hopeful reports whether draws are worth making now, because they are likely to be part of

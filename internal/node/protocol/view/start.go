@@ -177,7 +177,8 @@ func (v *View) drawForProof(seconds float64) {
 		sprinted = v.sprint(seconds) * (sprintDraws - hastyDraws)
 	}
 	v.tries = min(v.tries+seconds*earned, max(savings, seconds*earned+1)) + sprinted
-	v.due += min(seconds*made, max(made, hastyDraws)) + sprinted
+	// A long step makes no more than a second's haste. But with fewer than leastHaste a second, the winners would leave before they were a view.
+	v.due += min(seconds*made, max(made, hastyDraws, min(seconds, keptTime.Seconds()/2)*leastHaste)) + sprinted
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
 		if isFree(v.next) || full && v.slots[v.next].successor() != nil {
 			v.due--

@@ -4,17 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/policy/floor"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
+// A node serves as soon as its count reaches the floor, so that goes on rising for risingTime.
+const risingTime = 30 * time.Second
+
 // JudgeFloor has no verdict while the node is still learning, since its count is then rising.
 func (s *Facts) JudgeFloor() floor.Verdict {
 	switch {
 	case s.Refusal == nil:
-		return floor.Judge(s.Floor, s.Live)
+		if v := floor.Judge(s.Floor, s.Live); !v.TooHigh || s.Now-s.Since >= risingTime {
+			return v
+		}
 	case errors.Is(s.Refusal, core.ErrCutOff) && !s.Refusal.HasNoFloor():
 		return floor.Judge(s.Floor, s.Refusal.Have)
 	}

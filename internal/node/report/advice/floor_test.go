@@ -1,8 +1,10 @@
 package advice
 
 import (
+	"log/slog"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
@@ -59,6 +61,32 @@ func TestNoCountIsQuotedInACut(t *testing.T) {
 		}
 		if text += s.Advice(); strings.Contains(text, "457") || !strings.Contains(strings.ToLower(text), "few") {
 			t.Error(text)
+		}
+	}
+}
+
+func TestFloorIsCalledTooHighOnlyOnceTheCountHasSettled(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The node has served since 0. Its count is near the floor from one time to another.
+		from, to       time.Duration
+		status, logged bool
+	}{
+		"after a start or a heal": {0, 25 * time.Second, false, false},
+		"as a cut begins":         {5 * time.Minute, 5*time.Minute + 20*time.Second, true, false},
+		"for good":                {0, time.Hour, true, true},
+	} {
+		var lines strings.Builder
+		log, status := NewLog(slog.New(slog.NewTextHandler(&lines, nil)), ""), false
+		for now := time.Duration(0); now < 10*time.Minute; now += time.Second {
+			s := settled()
+			if s.Now = now; c.from <= now && now < c.to {
+				s.Live = s.Floor + 10
+			}
+			log.Note(s)
+			status = status || s.JudgeFloor().TooHigh || strings.Contains(s.Advice(), "over 90%")
+		}
+		if logged := strings.Contains(lines.String(), "over 90%"); status != c.status || logged != c.logged {
+			t.Errorf("%s: its status says so: %v; its log: %v", name, status, logged)
 		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	slowJoin = 30 * time.Second
 	// repeatAfter keeps a warning that comes and goes from filling the log.
 	repeatAfter = time.Hour
+	// A count also falls as a cut begins, and when a few seconds of answers are lost. A floor is too high only if that lasts for nearTime.
+	nearTime = time.Minute
 )
 
 // Log writes a line when a node's state changes. It is for one goroutine other than
@@ -23,11 +25,13 @@ type Log struct {
 	last *Facts
 	// seen is when each warning last held.
 	seen map[string]core.Instant
+	// roomy is when the node last did not serve just over its floor.
+	roomy core.Instant
 }
 
 // NewLog returns the log of a node that has just started.
 func NewLog(log *slog.Logger, id string) *Log {
-	return &Log{log, id, &Facts{Status: core.Status{Offered: true, Refusal: &core.Refusal{}}}, map[string]core.Instant{}}
+	return &Log{log: log, id: id, last: &Facts{Status: core.Status{Offered: true, Refusal: &core.Refusal{}}}, seen: map[string]core.Instant{}}
 }
 
 // Note writes what has changed since the last call.
@@ -81,7 +85,10 @@ func (l *Log) logWarnings(s *Facts) {
 	warn(s.recent().duplicateKey > 0, "another node has this node's key; was the state directory copied?", "id", l.id)
 	verdict := s.JudgeFloor()
 	warn(verdict.TooLow, "min-prefixes is under 70% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
-	warn(verdict.TooHigh && s.Refusal == nil, "min-prefixes is over 90% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
+	if !verdict.TooHigh || s.Refusal != nil {
+		l.roomy = s.Now
+	}
+	warn(s.Now-l.roomy >= nearTime, "min-prefixes is over 90% of the live prefixes", "floor", s.Floor, "live_prefixes", s.Live)
 	warn(s.Pressed, "too few prefixes answer, so the node draws more to stay fair", "required", s.Required)
 	warn(s.FileApart, fileApartWarning)
 	warn(s.Signals.Flood, "the node is being flooded")

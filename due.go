@@ -19,6 +19,9 @@ const maxHeld = int((MaxAhead+leastLate)/MinInterval) + 2
 // any process up for several short intervals now and then, and its reader then catches up.
 const leastLate = DefaultInterval
 
+// A reader is slow from when it has missed rounds for longer than oneStall, until it has missed none for calmTime.
+const oneStall, calmTime = 2 * time.Second, time.Minute
+
 // WhenDue reads a stream ahead, and yields each round when it is due.
 //
 // It calls early, unless that is nil, with each round as soon as it is known, so
@@ -28,15 +31,13 @@ const leastLate = DefaultInterval
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has under 250 ms left, or if the reader comes so late that the next is due, and 250 ms
 // at least. Those that a step of the date expires are drawn again, and shown to early again.
-// The source is told how many rounds can be held, and of each that is dropped,
-// also as the loop ends. So the rounds that a slow reader does get are independent too.
+//
+// The source is told of each round that is dropped, also as the loop ends. The rounds of the next seconds may then say TooSoon.
+// If the reader goes on missing rounds, the source is also told how many can be held, which costs
+// a node a draw a second for each. So the rounds that a slow reader gets from then on are independent too.
 // While it is over 5 s late nothing is drawn, and a daemon may give its place to another.
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	interval := cmp.Or(request.Interval, DefaultInterval)
-	if request.Validate() == nil {
-		// A round is held from when it comes until it is missed.
-		request.Open = min(request.Open, maxHeld) + int((request.Ahead+request.Early(uint64(max(request.Bunch, 1)))+max(interval, leastLate)-1)/interval) + 1
-	}
 	return func(yield func(Event, error) bool) {
 		var reader sync.WaitGroup
 		turns := clock.TurnsOf(ctx)
@@ -90,6 +91,13 @@ type heldRound struct {
 	// It came on the date came, when passed was as in held.
 	came   time.Time
 	passed time.Duration
+	// spare is how many of the rounds before it may yet be dropped, without its peers coming too soon.
+	spare int
+}
+
+// mostHeld returns how many rounds of a stream can be held at once, from when each comes until it is missed.
+func mostHeld(request StreamRequest, interval time.Duration) int {
+	return int((request.Ahead+request.Early(uint64(max(request.Bunch, 1)))+max(interval, leastLate)-1)/interval) + 1
 }
 
 // held keeps the events of a stream that have not been yielded.
@@ -106,6 +114,10 @@ type held struct {
 	// refusal is the newest one, and precedes rounds.
 	refusal Event
 	rounds  []heldRound
+	// spare is that of the next round to come, which may have been drawn already.
+	spare int
+	// Rounds have been missed from firstMiss to lastMiss, with no gap of calmTime.
+	firstMiss, lastMiss time.Time
 	// busySince is when the loop was given its last event, or zero while it waits.
 	busySince time.Time
 	// back, unless it is nil, is closed when it next does. The stream has not been read since restingSince.
@@ -114,31 +126,61 @@ type held struct {
 	err          error
 }
 
-// read returns why the stream has ended. A step of the date can expire the rounds that are held, and a new stream then replaces them.
+// read returns why the stream has ended. A new stream replaces it if a step of the date has expired the rounds that are
+// held, and when the reader begins or ceases to miss rounds.
 func (h *held) read(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) error {
 	var skipped uint64
 	var before time.Duration
+	own, allowed := request.Open, 0
+	resume := func(from Event, due time.Time, elapsed time.Duration) {
+		skipped, before = from.Number-1, elapsed
+		request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(due), 0), MaxAhead)
+	}
 streams:
 	for {
+		h.expect(allowed)
 		for event, err := range source.Stream(ctx, request) {
 			if err != nil {
 				return err
 			}
 			caughtUp := time.Duration(event.Number-1)*h.interval > request.Behind
 			event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
+			due := time.Now().Add(event.DueAt.Sub(h.date()))
+			if wary := h.wary(); wary != (allowed > 0) && caughtUp && event.Refusal == nil && time.Until(due) <= request.Ahead {
+				if allowed = 0; wary {
+					allowed = mostHeld(request, h.interval)
+				}
+				request.Open = min(own, maxHeld) + allowed
+				h.dropped.Add(1)
+				resume(event, due, event.Elapsed)
+				continue streams
+			}
 			if event.Refusal == nil && early != nil {
 				early(event.Round)
 			}
-			h.add(event)
+			h.add(event, allowed)
 			if first := h.dropExpired(caughtUp); first.Number > 0 {
-				skipped, before = first.Number-1, event.Elapsed
-				request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(first.due), 0), MaxAhead)
+				resume(first.Event, first.due, event.Elapsed)
 				continue streams
 			}
 			h.restWhileHung(ctx)
 		}
 		return ErrClosed
 	}
+}
+
+// expect precedes a stream whose rounds allow for so many drops.
+func (h *held) expect(allowed int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.spare = allowed
+}
+
+// wary reports whether the source must allow for every round that is held. One stall is no reason for that.
+func (h *held) wary() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lastMiss.Sub(h.firstMiss) > oneStall && time.Since(h.lastMiss) < calmTime
 }
 
 // dropExpired drops all rounds, if it may and the oldest has expired. It then returns that one.
@@ -158,15 +200,17 @@ func (h *held) expiring() bool {
 	return oldest.Expired(h.date().Add(fresh.Margin)) || oldest.Expired(oldest.came.Add(h.passed()-oldest.passed+fresh.Margin))
 }
 
-func (h *held) add(event Event) {
+func (h *held) add(event Event, allowed int) {
 	h.change(func() {
+		// The source hears of the drops up to here before it draws the next.
+		defer func() { h.spare = allowed }()
 		if event.Refusal != nil {
 			h.refusal = event
 			h.dropWhile(func() bool { return true })
 			return
 		}
 		passed, came := h.passed(), h.date()
-		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(event.DueAt.Sub(came)), came, passed})
+		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(event.DueAt.Sub(came)), came, passed, h.spare})
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})
@@ -176,10 +220,23 @@ func (h *held) add(event Event) {
 func (h *held) dropWhile(drop func() bool) {
 	for ; len(h.rounds) > 0 && drop(); h.rounds = h.rounds[1:] {
 		h.dropped.Add(1)
+		h.spare--
+		for i := range h.rounds {
+			h.rounds[i].spare--
+		}
 	}
 }
 
-func (h *held) dropMissed(now time.Time) { h.dropWhile(func() bool { return h.missed(now) }) }
+func (h *held) dropMissed(now time.Time) {
+	before := len(h.rounds)
+	if h.dropWhile(func() bool { return h.missed(now) }); len(h.rounds) == before {
+		return
+	}
+	if now.Sub(h.lastMiss) >= calmTime {
+		h.firstMiss = now
+	}
+	h.lastMiss = now
+}
 
 // missed reports whether the oldest round is due, and of no more use.
 func (h *held) missed(now time.Time) bool {
@@ -274,6 +331,9 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if h.expiring() {
 		return Event{}, MinInterval, nil // until it is drawn again, or overtaken
 	}
-	event, h.rounds, h.busySince = h.rounds[0].Event, h.rounds[1:], now
+	if event = h.rounds[0].Event; h.rounds[0].spare < 0 {
+		event.TooSoon = event.Distinct
+	}
+	h.rounds, h.busySince = h.rounds[1:], now
 	return event, 0, nil
 }

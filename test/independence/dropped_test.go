@@ -23,9 +23,9 @@ func withOverlappingPolls(t *testing.T, test func(t *testing.T, p *harness.Puppe
 	})
 }
 
-// wantRested fails if a seat comes again within 20 of the rounds that were used, or if over a few are marked. Two seats of one host that are
+// wantRested fails if a seat comes again within 20 of the rounds that were used, or if over a few are marked from a round on. Two seats of one host that are
 // drawn in one step can look alike, and meet at any distance. A seat whose rest was counted wrongly comes again just under 20.
-func wantRested(t *testing.T, p *harness.Puppets, used []peersample.Round) {
+func wantRested(t *testing.T, p *harness.Puppets, used []peersample.Round, settled int) {
 	t.Helper()
 	type seat struct {
 		addr          netip.AddrPort
@@ -33,7 +33,9 @@ func wantRested(t *testing.T, p *harness.Puppets, used []peersample.Round) {
 	}
 	last, early, twins, marked := map[seat]int{}, 0, 0, 0
 	for i, r := range used {
-		marked += min(r.TooSoon, 1)
+		if i >= settled {
+			marked += min(r.TooSoon, 1)
+		}
 		for _, peer := range r.Peers {
 			s := seat{peer.Addr, peer.ExpiresAt.UnixMilli(), peer.KeepUntil.UnixMilli()}
 			if before, met := last[s]; met && r.TooSoon == 0 && i-before < 20 {
@@ -71,7 +73,7 @@ func TestCallsThatOvertakeOnesWhichAreThenGivenUpRepeatNoSeatEarly(t *testing.T)
 			time.Sleep(peersample.DefaultInterval)
 		}
 		calls.Wait()
-		wantRested(t, p, slices.DeleteFunc(rounds, func(r peersample.Round) bool { return len(r.Peers) == 0 }))
+		wantRested(t, p, slices.DeleteFunc(rounds, func(r peersample.Round) bool { return len(r.Peers) == 0 }), 0)
 	})
 }
 
@@ -94,7 +96,7 @@ func TestAScheduleThatDropsResultsRepeatsNoSeatEarly(t *testing.T) {
 				break
 			}
 		}
-		wantRested(t, p, used)
+		wantRested(t, p, used, 0)
 	})
 }
 
@@ -109,8 +111,33 @@ func TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly(t *testing.T) {
 				break
 			}
 		}
-		wantRested(t, p, used)
+		// The node draws for the rounds that are held only after the second stall.
+		wantRested(t, p, used, 80)
 	})
+}
+
+// Its stalls are too far apart for the node to go on drawing for the rounds that are held.
+func TestAReaderOfWhenDueThatSeldomStallsIsToldOfEachEarlySeatAndCostsNoMoreDraws(t *testing.T) {
+	for _, stall := range []time.Duration{510 * time.Millisecond, 1300 * time.Millisecond, 4 * time.Second} {
+		harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
+			const apart = 600
+			var used []peersample.Round
+			for event, err := range peersample.WhenDue(t.Context(), p, peersample.StreamRequest{Request: harness.AskTwenty.Request, Ahead: 2 * time.Second}, nil) {
+				if err != nil || event.Refusal != nil {
+					t.Fatal(err, event.Refusal)
+				}
+				if used = append(used, event.Round); len(used) == 100+2*apart {
+					break
+				}
+				if len(used)%apart == 100 {
+					time.Sleep(stall)
+				}
+			}
+			if wantRested(t, p, used, 200+apart); p.Status().DrawsPerSecond > 23 {
+				t.Errorf("long after a stall of %v, the node draws %d a second", stall, p.Status().DrawsPerSecond)
+			}
+		})
+	}
 }
 
 // It keeps eight rounds in hand, and uses or drops the oldest.
@@ -131,6 +158,6 @@ func TestACallerThatSaysHowManyRoundsItHoldsMeetsNoSeatEarly(t *testing.T) {
 			}
 			held = held[1:]
 		})
-		wantRested(t, p, used)
+		wantRested(t, p, used, 0)
 	})
 }

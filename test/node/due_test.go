@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -241,45 +243,56 @@ func TestAFastReaderCatchesUpAfterABriefStallAndASlowOneFallsNoFurtherBehind(t *
 	}
 }
 
-// listener is a script that keeps what its reader reports.
-type listener struct {
-	script
-	heard *missed.Rounds
-	open  int
+// auditor is a steady source that keeps, for each round, what its reader had said of the earlier ones when it was drawn.
+type auditor struct {
+	mu      sync.Mutex
+	dropped int
+	// allowed has for each round how many of the earlier ones may go unused. A round's place in it is its Reach.
+	allowed []int
+	open    int
 }
 
-func (l *listener) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
-	l.heard, l.open = missed.Of(ctx), request.Open
-	return l.script.Stream(ctx, request)
+func (a *auditor) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range (steady{}).Stream(ctx, request) {
+			a.mu.Lock()
+			a.dropped, a.open = a.dropped+missed.Of(ctx).Take(), request.Open
+			event.Reach, a.allowed = float64(len(a.allowed)), append(a.allowed, a.dropped+request.Open)
+			a.mu.Unlock()
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
 }
 
 // A round may count as rest only once the loop has had it.
-func TestWhenDueReportsEveryRoundThatItHoldsOrDrops(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		source, came, reported, mostHeld := &listener{script: script(strings.Repeat("r", 40))}, 0, 0, 0
-		request := peersample.StreamRequest{Request: peersample.Request{Count: 1}, Interval: time.Second, Ahead: 3 * time.Second}
-		var used atomic.Int64
-		early := func(peersample.Round) {
-			synctest.Wait()
-			reported += source.heard.Take()
-			held := came - reported - int(used.Load())
-			if mostHeld = max(mostHeld, held); held < 0 || held > source.open {
-				t.Errorf("of %d rounds it has used %d, and reports %d as dropped and %d as open", came, used.Load(), reported, source.open)
+func TestWhenDueMarksEveryRoundThatHasCountedOnOneWhichWasDropped(t *testing.T) {
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			const slowFrom, slowUntil, last = 20 * time.Second, 80 * time.Second, 160 * time.Second
+			random, source, began, used := rand.New(rand.NewPCG(seed, 0)), new(auditor), time.Now(), 0
+			request := peersample.StreamRequest{Request: peersample.Request{Count: 1}}
+			request.Interval, request.Ahead = time.Duration(50+random.IntN(500))*time.Millisecond, time.Duration(random.IntN(3000))*time.Millisecond
+			for event, err := range peersample.WhenDue(t.Context(), source, request, nil) {
+				source.mu.Lock()
+				at, allowed, open := time.Since(began), source.allowed[int(event.Reach)], source.open
+				source.mu.Unlock()
+				if unused := int(event.Reach) - used; err != nil || unused > allowed && event.TooSoon == 0 {
+					t.Fatalf("seed %d: at %v a round that allows for %d unused ones comes after %d: %v", seed, at, allowed, unused, err)
+				}
+				if event.TooSoon > 0 && (at < slowFrom || at > slowFrom+20*time.Second) || open > 0 && (at < slowFrom || at > last) {
+					t.Fatalf("seed %d: at %v a round has %d too soon, and %d are open", seed, at, event.TooSoon, open)
+				}
+				if used++; at > last {
+					break
+				}
+				if at > slowFrom && at < slowUntil && used%4 == 0 {
+					time.Sleep(2*request.Interval + time.Duration(250+random.IntN(2000))*time.Millisecond)
+				}
 			}
-			came++
-		}
-		for _, err := range peersample.WhenDue(t.Context(), source, request, early) {
-			if err != nil || used.Add(1) == 20 {
-				break
-			}
-			if used.Load()%7 == 3 {
-				time.Sleep(2500 * time.Millisecond)
-			}
-		}
-		if reported == 0 || mostHeld != source.open {
-			t.Errorf("it has dropped %d and held up to %d, and reports %d as open", reported, mostHeld, source.open)
-		}
-	})
+		})
+	}
 }
 
 // stepped is a node whose rounds all become too old to hand over at a step of the date, if they were drawn before it.

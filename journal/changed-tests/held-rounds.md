@@ -1,0 +1,6 @@
+# Tests changed with [held rounds](../held-rounds.md)
+
+| Test | Change | Why |
+|---|---|---|
+| `TestWhenDueReportsEveryRoundThatItHoldsOrDrops` | Replaced by `TestWhenDueMarksEveryRoundThatHasCountedOnOneWhichWasDropped` | It required `Open` to cover all that is held, which is the replaced rule. The new one checks what that was for, over 40 seeds: no round comes unmarked after more unused ones than its source had allowed for |
+| `TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly` | Marks are counted from the 80th round | The first two stalls now mark 40 rounds, where 24 were allowed in all. That is the price of the change. The check for unmarked early seats still covers every round |

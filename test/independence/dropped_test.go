@@ -119,23 +119,25 @@ func TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly(t *testing.T) {
 // Its stalls are too far apart for the node to go on drawing for the rounds that are held.
 func TestAReaderOfWhenDueThatSeldomStallsIsToldOfEachEarlySeatAndCostsNoMoreDraws(t *testing.T) {
 	for _, stall := range []time.Duration{510 * time.Millisecond, 1300 * time.Millisecond, 4 * time.Second} {
-		harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
-			const apart = 600
-			var used []peersample.Round
-			for event, err := range peersample.WhenDue(t.Context(), p, peersample.StreamRequest{Request: harness.AskTwenty.Request, Ahead: 2 * time.Second}, nil) {
-				if err != nil || event.Refusal != nil {
-					t.Fatal(err, event.Refusal)
+		t.Run(stall.String(), func(t *testing.T) {
+			harness.AmongPuppets(t, 3000, func(t *testing.T, p *harness.Puppets) {
+				const apart = 600
+				var used []peersample.Round
+				for event, err := range peersample.WhenDue(t.Context(), p, peersample.StreamRequest{Request: harness.AskTwenty.Request, Ahead: 2 * time.Second}, nil) {
+					if err != nil || event.Refusal != nil {
+						t.Fatal(err, event.Refusal)
+					}
+					if used = append(used, event.Round); len(used) == 100+2*apart {
+						break
+					}
+					if len(used)%apart == 100 {
+						time.Sleep(stall)
+					}
 				}
-				if used = append(used, event.Round); len(used) == 100+2*apart {
-					break
+				if wantRested(t, p, used, 200+apart); p.Status().DrawsPerSecond > 23 {
+					t.Errorf("long after a stall of %v, the node draws %d a second", stall, p.Status().DrawsPerSecond)
 				}
-				if len(used)%apart == 100 {
-					time.Sleep(stall)
-				}
-			}
-			if wantRested(t, p, used, 200+apart); p.Status().DrawsPerSecond > 23 {
-				t.Errorf("long after a stall of %v, the node draws %d a second", stall, p.Status().DrawsPerSecond)
-			}
+			})
 		})
 	}
 }

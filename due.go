@@ -10,6 +10,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 	"github.com/tessellate/peersample/internal/node/host/missed"
+	"github.com/tessellate/peersample/internal/node/protocol/core"
 )
 
 // maxHeld is more rounds than any valid stream has under way.
@@ -31,6 +32,8 @@ const oneStall, calmTime = 2 * time.Second, time.Minute
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has under 250 ms left, or if the reader comes so late that the next is due, and 250 ms
 // at least. Those that a step of the date expires are drawn again, and shown to early again.
+// A loop that takes less than an interval over each round makes up for a stall of its process or its source: it gets
+// the rounds that are under 1 s late, as far as they were drawn under 3.25 s ago.
 //
 // The source is told of each round that is dropped, also as the loop ends. The rounds of the next seconds may then say TooSoon.
 // If the reader goes on missing rounds, the source is also told how many can be held, which costs
@@ -46,6 +49,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
 		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns, date: dateOf(source)}
+		h.dropped.Patience = fresh.Grace
 		began := time.Now()
 		gains := clock.Gains(func() time.Duration { return time.Since(began) }, h.date)
 		h.passed = func() time.Duration { return time.Since(began) + gains() }
@@ -88,6 +92,8 @@ func (c *Client) date() time.Time { return c.node.date() }
 type heldRound struct {
 	Event
 	due time.Time
+	// Until lastCall it may be handed to a loop that keeps up, though the next is due.
+	lastCall time.Time
 	// It came on the date came, when passed was as in held.
 	came   time.Time
 	passed time.Duration
@@ -210,7 +216,10 @@ func (h *held) add(event Event, allowed int) {
 			return
 		}
 		passed, came := h.passed(), h.date()
-		h.rounds = append(h.rounds, heldRound{event, time.Now().Add(event.DueAt.Sub(came)), came, passed, h.spare})
+		due := time.Now().Add(event.DueAt.Sub(came))
+		// That goes by no peer's age, or attackers could choose which rounds are used.
+		lastCall := due.Add(min(h.dropped.Patience, event.DrawnAt.Add(core.Lasts-fresh.Margin).Sub(event.DueAt)))
+		h.rounds = append(h.rounds, heldRound{event, due, lastCall, came, passed, h.spare})
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})
@@ -247,6 +256,10 @@ func (h *held) missed(now time.Time) bool {
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].due.After(then) || !then.Before(oldest.due.Add(h.interval))
+	// The process or its source has stood still, and the loop is about to catch up.
+	if quick := h.busySince.IsZero() || now.Sub(h.busySince) < h.interval; quick && now.Before(oldest.lastCall) {
+		overtaken = false
+	}
 	// A round that expires while its reader is late says nothing of the others.
 	return overtaken || len(oldest.Peers) == 0 || !h.busySince.IsZero() && h.expiring()
 }

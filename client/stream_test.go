@@ -16,6 +16,7 @@ import (
 	pb "github.com/tessellate/peersample/api/peersample/v1"
 	"github.com/tessellate/peersample/api/peersample/v1/peersamplev1connect"
 	"github.com/tessellate/peersample/internal/api/apiconv"
+	"github.com/tessellate/peersample/internal/node/host/missed"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/test/bubble"
 )
@@ -108,7 +109,7 @@ func TestTheStockLeavesTimeToDial(t *testing.T) {
 		closed, _ := net.Pipe()
 		closed.Close()
 		request := peersample.StreamRequest{Interval: peersample.DefaultInterval, Ahead: ahead}
-		s := &stock{client: newClient(t, "unix:none"), request: request, end: &pipeEnd{socket: socket{Conn: closed}, watch: &pacedWatch{watch: new(watch), owed: 1}}}
+		s := &stock{client: newClient(t, "unix:none"), request: request, theirs: new(missed.Rounds), end: &pipeEnd{socket: socket{Conn: closed}, watch: &pacedWatch{watch: new(watch), owed: 1}}}
 		table, now := timetable{stock: s, start: time.Hour, next: 1}, time.Hour
 		var longest time.Duration
 		for range 10 {

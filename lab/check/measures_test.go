@@ -130,3 +130,29 @@ func TestANodeThatNoHostSawStarved(t *testing.T) {
 		t.Error(printed(s))
 	}
 }
+
+func TestNarrowRoundsAreToldApartByWhetherTheySaidSo(t *testing.T) {
+	const prefixes, from, to = 12000, 100, 140
+	for _, markedTo := range []int{from, to - 10, to} {
+		var totals measure.RoundTotals
+		r, dealt := measure.NewRounds(1, 0), uint64(0)
+		for i := range 200 {
+			if from <= i && i < to {
+				dealt -= RoundSize
+			}
+			if from <= i && i < markedTo {
+				r.Mark()
+			}
+			round := make([]uint64, RoundSize)
+			for k := range round {
+				round[k], dealt = dealt, dealt+1
+			}
+			r.Add(time.Duration(i)*tick, round, prefixes, &totals)
+		}
+		got := totals.Independence().All.Real
+		want := map[int]float64{from: 0.05, to - 10: 0.55, to: 1}[markedTo]
+		if got.WorstBreadth > 0.06 || math.Abs(got.WorstUnmarked-want) > 0.02 || got.Marked != float64(markedTo-from)/200 {
+			t.Errorf("with %d rounds marked: %+v", markedTo-from, got)
+		}
+	}
+}

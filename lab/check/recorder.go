@@ -255,6 +255,13 @@ func (r *Recorder) Reach(stated float64) {
 	}
 }
 
+// TooSoon precedes a round, with how many of its peers the node has said come too soon.
+func (r *Recorder) TooSoon(peers int) {
+	if peers > 0 {
+		r.rounds.Mark()
+	}
+}
+
 // AddTraffic adds what has crossed the node's edge since about its last event.
 func (r *Recorder) AddTraffic(t measure.Traffic) {
 	w := r.judge.world

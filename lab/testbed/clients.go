@@ -157,6 +157,7 @@ func (c *trueClock) Stream(ctx context.Context, request peersample.StreamRequest
 			if event.Refusal == nil && stated.After(c.WallClock()) {
 				c.inTime[event.Number%uint64(len(c.inTime))].Store(event.Number)
 			}
+			event.DrawnAt = event.DueAt.Add(event.DrawnAt.Sub(stated))
 			for i := range event.Peers {
 				p := &event.Peers[i]
 				p.ExpiresAt = event.DueAt.Add(p.ExpiresAt.Sub(stated))

@@ -262,6 +262,7 @@ func (o *observer) record(s *subject, asked, received time.Duration, round *peer
 	}
 	o.samples.Add(uint64(len(peers)))
 	s.serving, s.last = true, max(s.last, received)
+	s.recorder.TooSoon(round.TooSoon)
 	o.hostile.Add(uint64(s.recorder.Round(s.last, s.pointers, received-asked)))
 	s.recorder.Reach(round.Reach)
 	if o.trace != nil {

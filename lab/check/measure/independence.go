@@ -37,6 +37,8 @@ type RoundCounts struct {
 	// A window is streakRounds in a row. Breadth sums their prefixes over what
 	// independent draws give on average, and Narrowest is the least of them.
 	Windows, Breadth, Narrowest uint64
+	// Marked counts the rounds that said TooSoon. Unmarked is the most that a window without one falls short of the average.
+	Marked, Unmarked uint64
 	// Streaks counts, over all windows, the votes in which every round was lucky.
 	// They come in clumps, so their variance is Squares: the sum over the votes of each one's count, squared.
 	Streaks, Squares uint64
@@ -46,6 +48,7 @@ func (c *RoundCounts) add(o RoundCounts) {
 	if c.Windows == 0 || o.Windows > 0 && o.Narrowest < c.Narrowest {
 		c.Narrowest = o.Narrowest
 	}
+	c.Marked, c.Unmarked = c.Marked+o.Marked, max(c.Unmarked, o.Unmarked)
 	c.Rounds, c.Echoes, c.Streaks = c.Rounds+o.Rounds, c.Echoes+o.Echoes, c.Streaks+o.Streaks
 	c.Windows, c.Breadth, c.Squares = c.Windows+o.Windows, c.Breadth+o.Breadth, c.Squares+o.Squares
 }
@@ -75,6 +78,8 @@ type Rounds struct {
 	real, ideal history
 	// The first rounds are told apart only after the launch, in which the live prefixes keep changing.
 	since, launched time.Duration
+	// markedUntil is the last of the real rounds whose window has one that said TooSoon.
+	markedUntil int
 }
 
 // NewRounds returns a record whose ideal sampler has that seed.
@@ -90,6 +95,14 @@ func (r *Rounds) Interrupt() {
 	if r != nil && r.real.dealt > 0 {
 		r.real.forget()
 		r.ideal.forget()
+		r.markedUntil = 0
+	}
+}
+
+// Mark says that the next round has TooSoon set. It does nothing to a nil record.
+func (r *Rounds) Mark() {
+	if r != nil {
+		r.markedUntil = r.real.dealt + streakRounds
 	}
 }
 
@@ -110,6 +123,12 @@ func (r *Rounds) Add(t time.Duration, prefixes []uint64, live int, totals *Round
 	}
 	expected := float64(live) * (1 - math.Pow(1-roundSize/float64(live), streakRounds))
 	pair := RoundPair{r.real.add(prefixes, expected), r.ideal.add(drawn, expected)}
+	if r.markedUntil == r.real.dealt+streakRounds-1 {
+		pair.Real.Marked = 1
+	}
+	if r.real.dealt <= r.markedUntil {
+		pair.Real.Unmarked = 0
+	}
 	if totals.All.add(pair); t-r.since < time.Minute {
 		totals.Early.add(pair)
 	}
@@ -162,7 +181,7 @@ func (h *history) add(round []uint64, expected float64) RoundCounts {
 		}
 	}
 	c.Windows, c.Breadth = 1, uint64(float64(prefixes)/expected/breadthUnit)
-	c.Narrowest = c.Breadth
+	c.Narrowest, c.Unmarked = c.Breadth, 1/breadthUnit-min(c.Breadth, 1/breadthUnit)
 	for word := range ballotWords {
 		all := ^uint64(0)
 		for i := range h.lucky {
@@ -245,6 +264,9 @@ type RoundFigures struct {
 	// The prefixes in 20 rounds in a row, over what independent draws give on average.
 	MeanBreadth  float64 `json:"mean_prefixes_in_20_rounds"`
 	WorstBreadth float64 `json:"worst_prefixes_in_20_rounds"`
+	// WorstUnmarked is the worst of those in which no round said TooSoon, and Marked the share of rounds that did.
+	WorstUnmarked float64 `json:"worst_prefixes_in_20_unmarked_rounds"`
+	Marked        float64 `json:"rounds_marked_too_soon"`
 	// Echoes is the share of rounds that share over half with one of the 127 before.
 	Echoes float64 `json:"rounds_sharing_over_half"`
 	// Streak is the chance that 20 rounds in a row each get 15 of 20 when 75% vote yes.
@@ -262,6 +284,7 @@ func (t *RoundTotals) Independence() *Independence {
 	figures := func(c RoundCounts) RoundFigures {
 		return RoundFigures{
 			Ratio(c.Breadth, c.Windows) * breadthUnit, float64(c.Narrowest) * breadthUnit,
+			1 - float64(c.Unmarked)*breadthUnit, Ratio(c.Marked, c.Rounds),
 			Ratio(c.Echoes, c.Rounds), Ratio(c.Streaks, c.Windows*ballotWords*64), c.Streaks, math.Sqrt(float64(c.Squares)),
 		}
 	}
@@ -273,6 +296,6 @@ func (t *RoundTotals) Independence() *Independence {
 
 func (c Comparison) String() string {
 	r, i := c.Real, c.Ideal
-	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f); over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d±%.0f seen)",
-		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks, i.StreaksError)
+	return fmt.Sprintf("prefixes in 20: mean %.3f (%.3f), worst %.3f (%.3f), and %.3f without the %.2f%% that said tooSoon; over half shared %.1e (%.1e); lucky streak %.2e (%.2e, %d±%.0f seen)",
+		r.MeanBreadth, i.MeanBreadth, r.WorstBreadth, i.WorstBreadth, r.WorstUnmarked, 100*r.Marked, r.Echoes, i.Echoes, r.Streak, i.Streak, i.Streaks, i.StreaksError)
 }

@@ -5,10 +5,20 @@ package missed
 import (
 	"context"
 	"sync/atomic"
+	"time"
 )
 
 // Rounds has that count. It is safe for concurrent use.
-type Rounds struct{ dropped atomic.Int64 }
+type Rounds struct {
+	// Patience is for how long after it was due the reader still takes a round, though the next is due. It is set before the stream begins.
+	Patience time.Duration
+	dropped  atomic.Int64
+}
+
+// Passed returns how many intervals the source must skip, when the next round was due so long ago.
+func (r *Rounds) Passed(late, interval time.Duration) uint64 {
+	return uint64(max(late-max(r.Patience-interval, 0), 0) / interval)
+}
 
 // Add notes so many more that were dropped.
 func (r *Rounds) Add(rounds int) { r.dropped.Add(int64(rounds)) }

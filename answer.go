@@ -26,6 +26,9 @@ var ErrReplyStands = driver.ErrReplyStands
 //
 // Once it expires the node declines queries until the next call, and goes on standby if the
 // network votes. So call it after every poll, and a node whose application has stopped stops voting.
+//
+// A reply that ends the answering of another process returns once that is saved, so that no restart undoes it.
+// A disk that fails, or takes over 4 seconds, is then an error, and nothing has changed.
 func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration) error {
 	if expiry < 0 {
 		return fmt.Errorf("%w: the expiry is %v, and must not be negative", ErrInvalidRequest, expiry)
@@ -33,7 +36,7 @@ func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration)
 	if err := cmp.Or(checkPollSize("reply", reply), ctx.Err()); err != nil {
 		return err
 	}
-	return n.driver.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry))
+	return n.terms.Reply(ctx, func() error { return n.driver.SetReply(n.terms, reply, cmp.Or(expiry, DefaultReplyExpiry)) })
 }
 
 // SetReply is [Node.SetReply]: all clients of a node share one reply.
@@ -47,7 +50,7 @@ func (n *Node) ClearReply(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return n.driver.ClearReply(ctx)
+	return n.terms.Clear(ctx, func() error { return n.driver.ClearReply(ctx, n.terms) })
 }
 
 // ClearReply is [Node.ClearReply].
@@ -102,7 +105,7 @@ func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, erro
 		}
 		checked[i] = driver.PollAnswer(answer)
 	}
-	taken, err := n.driver.TakeQueries(ctx, checked)
+	taken, err := n.driver.TakeQueries(ctx, n.terms, checked)
 	queries := make([]Query, len(taken))
 	for i, query := range taken {
 		queries[i] = Query{ID: query.ID, From: query.From.AddrPort(), Data: query.Data}
@@ -120,7 +123,7 @@ func (c *Client) TakeQueries(ctx context.Context, answers []Answer) ([]Query, er
 // query too, and the first such is reported to the default logger.
 //
 // It first calls the source's ClearReply, which a node, its clients and the client of a daemon have.
-// After a call has lost its daemon, the next with the same client carries on from it instead, and so undoes no reply. To begin anew, call ClearReply first.
+// After a call has lost its daemon, the next for that daemon in this process carries on from it instead, and so undoes no reply. To begin anew, call ClearReply first.
 // It runs until ctx ends or something fails, and returns why: ErrReplyStands if a reply has been set since.
 // Callers wait for under a second as a rule, so answer must be quick. It may be asked the same query twice.
 func AnswerQueries(ctx context.Context, source QuerySource, answer func(Query) (reply []byte, ok bool)) error {

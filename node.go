@@ -33,6 +33,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/names"
 	"github.com/tessellate/peersample/internal/node/host/seeds"
 	"github.com/tessellate/peersample/internal/node/host/store"
+	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/policy"
 	"github.com/tessellate/peersample/internal/node/policy/enforce"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
@@ -58,6 +59,7 @@ type Node struct {
 
 	driver *driver.Driver
 	disk   *store.Saver
+	terms  *term.Book
 	close  func() error
 	// own is the user that the node's own methods stand for.
 	own *Client
@@ -123,6 +125,9 @@ func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 		return saved, err
 	}
 	memory, files, err := n.disk.Recall(n.config.Network)
+	if err == nil {
+		n.terms, err = n.disk.Terms()
+	}
 	if err != nil {
 		return saved, errors.Join(err, n.disk.Close())
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -30,7 +29,7 @@ func (c *Client) SetReply(ctx context.Context, reply []byte, expiry time.Duratio
 
 // ClearReply does what [peersample.Node.ClearReply] does.
 func (c *Client) ClearReply(ctx context.Context) error {
-	if term.IsKept(ctx) && c.interrupted.resume(term.Of(ctx)) {
+	if term.IsKept(ctx) && c.resume(term.Of(ctx)) {
 		return nil
 	}
 	// A daemon of release 0.8 ignores Clear, and sets a reply that expires at once.
@@ -40,7 +39,7 @@ func (c *Client) ClearReply(ctx context.Context) error {
 		*term.Of(ctx) = term.Term(reply.GetTerm())
 	}
 	if err == nil && !term.IsKept(ctx) {
-		c.interrupted.forget()
+		c.forgetInterrupted()
 	}
 	return err
 }
@@ -60,8 +59,8 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 		request.AnswersOnly, request.Term = len(answers) > 0, uint64(*term.Of(ctx))
 		reply, err := callDueIn(ctx, c, longestTake, c.takeQueries, request)
 		if err != nil {
-			if own := *term.Of(ctx); own != 0 && ctx.Err() == nil && !errors.Is(err, peersample.ErrReplyStands) {
-				c.interrupted.add(own)
+			if own := *term.Of(ctx); own != 0 && c.ended(ctx) == nil && !errors.Is(err, peersample.ErrReplyStands) {
+				c.interrupt(own)
 			}
 			return nil, err
 		}
@@ -69,38 +68,6 @@ func (c *Client) TakeQueries(ctx context.Context, answers []peersample.Answer) (
 			return apiconv.DecodeQueries(reply)
 		}
 	}
-}
-
-// interrupted has the terms of the answerers that have lost the daemon. When their loops call AnswerQueries again they go on
-// with those, since a new clear would undo a reply that has replaced them meanwhile.
-type interrupted struct {
-	mu sync.Mutex
-	// terms has no more than there have been answerers at once, since each new one takes one out.
-	terms []term.Term
-}
-
-func (i *interrupted) add(t term.Term) {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.terms = append(i.terms, t)
-}
-
-// resume reports whether there was a term to give.
-func (i *interrupted) resume(t *term.Term) bool {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	if len(i.terms) == 0 {
-		return false
-	}
-	*t, i.terms = i.terms[0], i.terms[1:]
-	return true
-}
-
-// forget follows the application's own clear, by which it says that it wants to take queries.
-func (i *interrupted) forget() {
-	i.mu.Lock()
-	defer i.mu.Unlock()
-	i.terms = nil
 }
 
 // fitting returns how many of the answers fit in one request.

@@ -69,7 +69,7 @@ func TestABriefReplyEndsThePythonAnswererThoughItWasCutOff(t *testing.T) {
 	await(t, "it takes queries", func() bool { takes, _ := r.rooms.takes.usage(); return takes > 0 })
 	r.stop()
 	check(t, node.SetReply(ctx, nil, time.Nanosecond))
-	newRigAt(t, path, func(s *service) { s.node, s.termsFrom = node, r.termsFrom })
+	newRigAt(t, path, func(s *service) { s.node = node })
 	select {
 	case out := <-exited:
 		if !strings.Contains(out, "reply_stands") {

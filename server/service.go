@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,10 +47,8 @@ type service struct {
 	rooms    rooms
 	reloader reloader
 	subjects subjects
-	// termsFrom is added to the node's terms.
-	termsFrom uint64
-	spin      *spin
-	called    func()
+	spin     *spin
+	called   func()
 	// idleTimeout is for pipes.
 	idleTimeout                 time.Duration
 	queries                     streamQueries
@@ -59,7 +56,7 @@ type service struct {
 }
 
 func newService(node node, newUser func() user, unnamed user) *service {
-	return &service{node: node, wallClock: time.Now, now: clock.Now, users: newUsers(newUser, unnamed), rooms: newRooms(), subjects: newSubjects(), termsFrom: 1 + rand.Uint64N(1<<62), spin: newSpin(clock.Now()), idleTimeout: idleTimeout, called: func() {}}
+	return &service{node: node, wallClock: time.Now, now: clock.Now, users: newUsers(newUser, unnamed), rooms: newRooms(), subjects: newSubjects(), spin: newSpin(clock.Now()), idleTimeout: idleTimeout, called: func() {}}
 }
 
 // peerBuffers spare the collector a large round's peers, which live only until they are encoded.

@@ -10,9 +10,6 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
-// mostTerms is more than a node has in its life. Callers get them counted from a random number, so that none of an earlier run fits.
-const mostTerms = 1 << 40
-
 // SetReply chooses how the node answers, and has a revision. TakeQueries has none, and so can't change that choice.
 func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetReplyResponse, error) {
 	if m.GetClear() && len(m.GetReply()) > 0 {
@@ -22,8 +19,8 @@ func (s *service) SetReply(ctx context.Context, m *pb.SetReplyRequest) (*pb.SetR
 	revision, err := s.subjects.reply.change(ctx, m.IfRevision, func() error {
 		if m.GetClear() {
 			var present term.Term
-			err := s.node.ClearReply(term.With(ctx, &present))
-			callersTerm = new(s.termsFrom + uint64(present))
+			err := s.node.ClearReply(term.Remote(term.With(ctx, &present)))
+			callersTerm = new(uint64(present))
 			return failure(ctx, err)
 		}
 		return failure(ctx, s.node.SetReply(ctx, m.GetReply(), m.GetExpiresIn().AsDuration()))
@@ -37,12 +34,7 @@ func (s *service) TakeQueries(ctx context.Context, m *pb.TakeQueriesRequest) (*p
 	if err := c.givenUp(ctx); err != nil {
 		return nil, err
 	}
-	var own term.Term
-	if m.GetTerm() != 0 {
-		if own = term.Term(m.GetTerm() - s.termsFrom); own > mostTerms {
-			own = term.First // it is of an earlier run, so any reply of this one is later
-		}
-	}
+	own := term.Term(m.GetTerm())
 	if m.GetAnswersOnly() || !s.rooms.takes.enter(&c.occupant) {
 		// It wants no queries, or enough callers wait for them already. Its answers go out.
 		impatient, cancel := context.WithCancel(ctx)

@@ -5,6 +5,7 @@ import { Daemon, Revision } from "./daemon.js";
 import { ApiError, Refusal, Unreachable } from "./errors.js";
 import { expired, GRACE_MS, type Moment, Stopwatch } from "./fresh.js";
 import type * as api from "./gen/peersample/v1/sampler_pb.js";
+import { Interrupted } from "./interrupted.js";
 import * as messages from "./messages.js";
 import { neighbours } from "./neighbours.js";
 import { polls, rounds, timeoutOf, votersOf } from "./streams.js";
@@ -33,8 +34,7 @@ export class Client {
   readonly #settings = new Revision();
   /** The daemon answers a sample at once, so more connections would gain nothing. */
   readonly #samples = new Turns();
-  /** The terms of the calls of `answer` that have lost the daemon. A new clear would undo a reply that has replaced them. */
-  #interrupted: string[] = [];
+  readonly #interrupted: Interrupted;
   #openPolls = 0;
   /** The rounds that no caller has had, until the next call of their method reports them. */
   readonly #lost = { Sample: 0, Poll: 0 };
@@ -42,6 +42,7 @@ export class Client {
   /** The address is `unix:PATH` or `tcp:HOST:PORT`. */
   constructor(address: string) {
     this.#daemon = new Daemon(address);
+    this.#interrupted = new Interrupted(this.#daemon.place);
   }
 
   /** Returns as soon as the node serves, and waits for the daemon to start if need be. It needs a daemon of 0.9 or later. */
@@ -118,22 +119,22 @@ export class Client {
   /** Ends the reply of `setReply`, if one stands. */
   async clearReply({ signal }: types.Cancellable = {}): Promise<void> {
     await this.#changeReply({ clear: true }, signal);
-    this.#interrupted = []; // the application has said that it wants to take queries
+    this.#interrupted.forget(); // the application has said that it wants to take queries
   }
 
   /**
    * Ends any reply that stands, and answers each query until it is cancelled or something fails.
-   * After `Unreachable` the next call carries on from this one, and so undoes no reply, unless you call `clearReply` first.
+   * After `Unreachable` the next call for this daemon, by any client, carries on from this one, and so undoes no reply, unless you call `clearReply` first.
    * A later `setReply` ends it with an `ApiError`. A reply of over 1,024 bytes declines its query, with a warning.
    */
   async answer(answerer: types.Answerer, { signal }: types.Cancellable = {}): Promise<never> {
     signal?.throwIfAborted();
-    const term = this.#interrupted.shift() ?? (await this.#changeReply({ clear: true }, signal)).term;
+    const term = this.#interrupted.resume() ?? (await this.#changeReply({ clear: true }, signal)).term;
     try {
       return await this.#daemon.run(signal, (call) => answerQueries(this.#daemon, call, term, answerer));
     } catch (error) {
       if (term && error instanceof Unreachable && !(error instanceof RolledBack) && !signal?.aborted)
-        this.#interrupted.push(term);
+        this.#interrupted.add(term);
       throw error;
     }
   }

@@ -63,6 +63,11 @@ export class Daemon {
     this.#at = parseAddress(address);
   }
 
+  /** It is the same however the address was spelled. */
+  get place(): string {
+    return JSON.stringify(this.#at);
+  }
+
   /** The caller must end it. */
   begin(signal?: AbortSignal): Call {
     this.#closed.signal.throwIfAborted();

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as yieldToIO } from "node:timers/promises";
-import type { Answerer, Query } from "peersample";
+import { type Answerer, Client, type Query } from "peersample";
 import { Fake } from "./fake.js";
 
 const scratch = Buffer.alloc(1);
@@ -75,5 +75,23 @@ test("an answerer that has lost the daemon goes on with its term, and clears not
   answering = fake.client.answer(() => "");
   assert.equal((await changes.request()).clear, true);
   fake.client.close();
+  await assert.rejects(answering, { name: "AbortError" });
+});
+
+test("a new client carries on from an answerer that has lost the same daemon", async (t) => {
+  const fake = await Fake.start(t);
+  const lost = fake.client.answer(() => "");
+  await (await fake.pipes.take()).serve({ revision: "1", term: "7" });
+  await (await fake.pipes.take()).serve({ code: "unavailable", message: "the daemon is stopping" }, true);
+  await assert.rejects(lost, { name: "Unreachable" });
+  fake.client.close();
+  const next = new Client(`unix://${fake.path}`);
+  t.after(() => next.close());
+  let answering = next.answer(() => "");
+  assert.equal((await (await fake.pipes.take()).serve({ code: "failed_precondition", message: "reply_stands" }, true)).term, "7");
+  await assert.rejects(answering, { code: "failed_precondition" });
+  answering = next.answer(() => "");
+  assert.equal((await (await fake.pipes.take()).request()).clear, true);
+  next.close();
   await assert.rejects(answering, { name: "AbortError" });
 });

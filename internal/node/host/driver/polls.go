@@ -6,7 +6,6 @@ import (
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
-	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/poll"
 )
@@ -27,7 +26,6 @@ type polls struct {
 	standingBy bool
 	// queriesWait wakes a caller of TakeQueries.
 	queriesWait clock.Signal
-	term        term.Term
 	// peers is scratch space.
 	peers []poll.Peer
 }
@@ -40,7 +38,7 @@ type alarm struct {
 // openPolls returns the polls, which it makes at the first call. The caller holds mu.
 func (d *Driver) openPolls(now core.Instant) *polls {
 	if d.polls == nil {
-		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal(), term: term.First}
+		d.polls = &polls{usedUntil: now, firstAlarm: poll.Never, queriesWait: clock.NewSignal()}
 		d.polls.Core = d.core.NewPolls(now, &d.polls.out)
 		d.polls.SetUplink(now, d.uplink)
 	}

@@ -55,8 +55,8 @@ type Saver struct {
 
 	// store is nil without a state directory.
 	store *Store
-	// Each file is written by one save at a time, which may never end. So neither waits for the other.
-	memory, network slot
+	// Each file is written by one save at a time, which may never end. So none waits for another.
+	memory, network, term slot
 	// files is what the disk has. Twice says that both copies have it. They belong to whoever holds network.
 	files NetworkFiles
 	twice bool
@@ -66,7 +66,7 @@ type Saver struct {
 
 // NewSaver opens a state directory. If dir is empty, the key is new and nothing is kept.
 func NewSaver(dir string, log *slog.Logger, collect func(withMemory bool) State) (sv *Saver, err error) {
-	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName)}
+	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName), term: newSlot(termFile)}
 	if dir == "" {
 		_, _ = rand.Read(sv.Key[:]) // documented never to fail
 		return sv, nil
@@ -217,7 +217,7 @@ func (sv *Saver) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
 	defer cancel()
 	err := wait(ctx, start(func() error {
-		for _, s := range []slot{sv.memory, sv.network} {
+		for _, s := range []slot{sv.memory, sv.network, sv.term} {
 			_ = s.take(context.Background()) // it fails only when the context ends
 			defer s.release()
 		}

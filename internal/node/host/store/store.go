@@ -5,6 +5,7 @@
 //	memory          the remembered hosts and the usual size
 //	network         the signed network files
 //	network.copy    the same, a moment later, for when that is damaged
+//	term            which applications may go on taking queries
 //	NAME.damaged    a file that failed its checks, kept for inspection
 //
 // The key cannot be remade, so trouble with it stops the node. So does any other
@@ -64,7 +65,8 @@ func CheckReadable(dir string) error {
 	}
 	_, _, err := s.readNetworkFiles()
 	_, memoryErr := s.read(memoryFile, maxMemoryFile)
-	return errors.Join(err, s.unread(memoryFile, memoryErr))
+	_, termErr := s.read(termFile, maxTermFile)
+	return errors.Join(err, s.unread(memoryFile, memoryErr), s.unread(termFile, termErr))
 }
 
 func (s *Store) open() error {

@@ -9,15 +9,18 @@ import "context"
 // Term names one. Zero is none.
 type Term uint64
 
-// First lasts from a node's start until its first reply.
-const First Term = 1
-
-type key struct{}
+type (
+	key       struct{}
+	remoteKey struct{}
+)
 
 // With returns a context for the calls of one taker, which it makes one at a time. ClearReply sets t.
 func With(ctx context.Context, t *Term) context.Context {
 	return context.WithValue(ctx, key{}, t)
 }
+
+// Remote marks the clear of a taker in another process, which can outlast the node.
+func Remote(ctx context.Context) context.Context { return context.WithValue(ctx, remoteKey{}, true) }
 
 // IsKept reports whether a call is that of a taker which keeps a term.
 func IsKept(ctx context.Context) bool { return ctx.Value(key{}) != nil }

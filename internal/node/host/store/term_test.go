@@ -1,0 +1,46 @@
+package store
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/tessellate/peersample/internal/node/host/term"
+)
+
+func TestOnlyAnIntactTermOrNoFileLetsATakerGoOn(t *testing.T) {
+	const own = term.Term(1 << 40)
+	good := termParts(own)[0]
+	for name, c := range map[string]struct {
+		file   []byte
+		admits bool
+	}{
+		"none":    {nil, true},
+		"intact":  {good, true},
+		"another": {termParts(own + 1)[0], false},
+		"empty":   {[]byte{}, false},
+		"cut":     {good[:len(good)-1], false},
+		"longer":  {endFrame(append(good[:len(good)-4:len(good)-4], 0)), false},
+	} {
+		dir := t.TempDir()
+		if c.file != nil {
+			check(t, os.WriteFile(filepath.Join(dir, termFile), c.file, 0o600))
+		}
+		sv := must(NewSaver(dir, slog.New(slog.DiscardHandler), nil))
+		if admits := must(sv.Terms()).Admit(new(own)); admits != c.admits {
+			t.Errorf("%s: admitted is %v", name, admits)
+		}
+		check(t, sv.Close())
+	}
+}
+
+func TestATermThatCannotBeReadStopsAStart(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Mkdir(filepath.Join(dir, termFile), 0o700))
+	sv := must(NewSaver(dir, slog.New(slog.DiscardHandler), nil))
+	if _, err := sv.Terms(); err == nil || CheckReadable(dir) == nil {
+		t.Error("it was taken for absent")
+	}
+	check(t, sv.Close())
+}

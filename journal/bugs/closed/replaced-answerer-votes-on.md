@@ -31,7 +31,7 @@ Another tester found that the new loops around `AnswerQueries` brought the bug b
 
 ## Cost
 
-An answerer that is replaced and never hears of it before its daemon restarts goes on, unless a reply has been set since: a daemon saves no terms. So does one that makes a new client for each try.
+An answerer that was replaced and never heard of it before its daemon restarted went on, and so did one that made a new client for each try. Both have [since been fixed](replaced-answerer-outlasts-restart.md).
 
 A new answerer on a client whose last one was cut off can get `ErrReplyStands` once, for a reply that is older than its call. A client can't tell it from the old one's next try, so an application that replaces its own answerer with another must cancel the old one.
 

@@ -133,8 +133,7 @@ export class Client {
     try {
       return await this.#daemon.run(signal, (call) => answerQueries(this.#daemon, call, term, answerer));
     } catch (error) {
-      if (term && error instanceof Unreachable && !(error instanceof RolledBack) && !signal?.aborted)
-        this.#interrupted.add(term);
+      if (term && error instanceof Unreachable && !(error instanceof RolledBack) && !signal?.aborted) this.#interrupted.add(term);
       throw error;
     }
   }

@@ -36,7 +36,7 @@ func (n *Node) SetReply(ctx context.Context, reply []byte, expiry time.Duration)
 	if err := cmp.Or(checkPollSize("reply", reply), ctx.Err()); err != nil {
 		return err
 	}
-	return n.terms.Reply(ctx, func() error { return n.driver.SetReply(n.terms, reply, cmp.Or(expiry, DefaultReplyExpiry)) })
+	return n.driver.Terms.Reply(ctx, func() error { return n.driver.SetReply(reply, cmp.Or(expiry, DefaultReplyExpiry)) })
 }
 
 // SetReply is [Node.SetReply]: all clients of a node share one reply.
@@ -50,7 +50,7 @@ func (n *Node) ClearReply(ctx context.Context) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return n.terms.Clear(ctx, func() error { return n.driver.ClearReply(ctx, n.terms) })
+	return n.driver.Terms.Clear(ctx, func() error { return n.driver.ClearReply(ctx) })
 }
 
 // ClearReply is [Node.ClearReply].
@@ -105,7 +105,7 @@ func (n *Node) TakeQueries(ctx context.Context, answers []Answer) ([]Query, erro
 		}
 		checked[i] = driver.PollAnswer(answer)
 	}
-	taken, err := n.driver.TakeQueries(ctx, n.terms, checked)
+	taken, err := n.driver.TakeQueries(ctx, checked)
 	queries := make([]Query, len(taken))
 	for i, query := range taken {
 		queries[i] = Query{ID: query.ID, From: query.From.AddrPort(), Data: query.Data}

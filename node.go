@@ -33,7 +33,6 @@ import (
 	"github.com/tessellate/peersample/internal/node/host/names"
 	"github.com/tessellate/peersample/internal/node/host/seeds"
 	"github.com/tessellate/peersample/internal/node/host/store"
-	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/policy"
 	"github.com/tessellate/peersample/internal/node/policy/enforce"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
@@ -59,7 +58,6 @@ type Node struct {
 
 	driver *driver.Driver
 	disk   *store.Saver
-	terms  *term.Book
 	close  func() error
 	// own is the user that the node's own methods stand for.
 	own *Client
@@ -112,6 +110,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.disk.Close())
 	}
+	n.driver.Terms = n.disk.Terms()
 	n.run(local, advertise, saved.Memory, saved.Files.Signed)
 	return n, nil
 }
@@ -125,9 +124,6 @@ func (n *Node) openFiles(local *policy.Local) (saved store.State, err error) {
 		return saved, err
 	}
 	memory, files, err := n.disk.Recall(n.config.Network)
-	if err == nil {
-		n.terms, err = n.disk.Terms()
-	}
 	if err != nil {
 		return saved, errors.Join(err, n.disk.Close())
 	}

@@ -19,20 +19,20 @@ const longestTake = 2 * time.Second
 var ErrReplyStands = errors.New(`reply_stands: a reply has been set in place of taking queries; to take them again, end it first, with ClearReply, SetReply's "clear" or peersample set-reply --clear`)
 
 // SetReply makes reply the answer to every query for so long. It ends the term of those who take queries.
-func (d *Driver) SetReply(terms *term.Book, reply []byte, expiry time.Duration) error {
+func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.SetReply(reply, now+min(expiry, poll.Never/2))
-		terms.End()
+		d.Terms.End()
 		p.queriesWait.Raise()
 		return nil
 	})
 }
 
 // ClearReply ends that reply, and has queries wait for TakeQueries. It tells the context's taker its term.
-func (d *Driver) ClearReply(ctx context.Context, terms *term.Book) error {
+func (d *Driver) ClearReply(ctx context.Context) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.ClearReply(now)
-		*term.Of(ctx) = terms.Present()
+		*term.Of(ctx) = d.Terms.Present()
 		return nil
 	})
 }
@@ -46,7 +46,7 @@ type PollAnswer struct {
 
 // TakeQueries sends answers, and then waits for queries. It returns none after longestTake.
 // A taker that has no term yet gets the present one.
-func (d *Driver) TakeQueries(ctx context.Context, terms *term.Book, answers []PollAnswer) (queries []poll.Query, err error) {
+func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries []poll.Query, err error) {
 	var queriesWait clock.Signal
 	own := term.Of(ctx)
 	exchange := func(p *polls, now core.Instant) error {
@@ -57,7 +57,7 @@ func (d *Driver) TakeQueries(ctx context.Context, terms *term.Book, answers []Po
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if !terms.Admit(own) || p.ReplyStands(now) {
+		if !d.Terms.Admit(own) || p.ReplyStands(now) {
 			queriesWait.Raise() // for the next that waits
 			return ErrReplyStands
 		}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
 	"github.com/tessellate/peersample/internal/node/host/loud"
+	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/host/udp"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/seal"
@@ -42,6 +43,8 @@ type Driver struct {
 	// Wakeups counts the loop's steps. TransportErrors counts failed reads, packets that
 	// could not be sent, and queues that could not be opened.
 	Wakeups, TransportErrors atomic.Uint64
+	// Terms saves nothing, unless it is replaced before Run.
+	Terms *term.Book
 	// Loud is for functions that Do runs.
 	Loud loud.Table
 
@@ -84,7 +87,7 @@ type Driver struct {
 // Open binds listen, unless it is given a transport. If now is nil, it uses the system's clock.
 // The driver then owns the transport, which it closes also if Open fails.
 func Open(transport Transport, listen netip.AddrPort, now func() core.Instant) (_ *Driver, err error) {
-	d := &Driver{Now: now, transport: transport, ready: make(chan struct{}), Replay: replayOf(transport)}
+	d := &Driver{Terms: term.NewBook(term.None, nil), Now: now, transport: transport, ready: make(chan struct{}), Replay: replayOf(transport)}
 	if transport == nil {
 		// One byte more than any valid packet lets the core see an oversized one.
 		socket, err := udp.Listen(listen, wire.MaxPacket+1)

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node/host/term"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
@@ -31,7 +30,7 @@ func TestInFIPSOnlyModeANodeDoesNotStartAndNoPacketCrashesOne(t *testing.T) {
 	fips140.WithoutEnforcement(func() { s = newStage(t) })
 	packet := s.queryFrom(1)
 	var query wire.PollPacket
-	if err := testWire.ParsePoll(packet.Data, &query); err != nil || s.SetReply(term.NewBook(term.None, nil), nil, time.Hour) != nil {
+	if err := testWire.ParsePoll(packet.Data, &query); err != nil || s.SetReply(nil, time.Hour) != nil {
 		t.Fatal(err)
 	}
 	query.Kind = wire.TicketQuery

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
 const (
@@ -60,13 +61,15 @@ type Saver struct {
 	// files is what the disk has. Twice says that both copies have it. They belong to whoever holds network.
 	files NetworkFiles
 	twice bool
+	// lastTerm is what the last run has left.
+	lastTerm term.Term
 	// closed is set by Close.
 	closed atomic.Bool
 }
 
 // NewSaver opens a state directory. If dir is empty, the key is new and nothing is kept.
 func NewSaver(dir string, log *slog.Logger, collect func(withMemory bool) State) (sv *Saver, err error) {
-	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName), term: newSlot(termFile)}
+	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName), term: newSlot(termFile), lastTerm: term.Unknown}
 	if dir == "" {
 		_, _ = rand.Read(sv.Key[:]) // documented never to fail
 		return sv, nil
@@ -86,6 +89,9 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 		return Memory{}, NetworkFiles{}, nil
 	}
 	files, err := sv.store.LoadNetworkFiles()
+	if err == nil {
+		sv.lastTerm, err = sv.store.loadTerm()
+	}
 	if err != nil {
 		return Memory{}, files, err
 	}

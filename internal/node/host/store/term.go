@@ -16,15 +16,11 @@ const (
 	maxTermFile = int64(frameSize + termSize + 1)
 )
 
-// Terms returns the book that the last run has left. After an error the caller must close the Saver.
-func (sv *Saver) Terms() (_ *term.Book, err error) {
-	saved := term.Unknown
-	if sv.store != nil {
-		saved, err = sv.store.loadTerm()
-	}
-	return term.NewBook(saved, func(ctx context.Context, was, is term.Term, apply func() error) error {
+// Terms returns the book that the last run has left. Call it once, after Recall.
+func (sv *Saver) Terms() *term.Book {
+	return term.NewBook(sv.lastTerm, func(ctx context.Context, was, is term.Term, apply func() error) error {
 		return sv.confirm(ctx, sv.term, func() (*change, error) { return &change{termParts(was), termParts(is)}, nil }, apply)
-	}), err
+	})
 }
 
 // loadTerm takes a damaged file to end every taker, since it may have said so.

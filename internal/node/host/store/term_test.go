@@ -28,7 +28,9 @@ func TestOnlyAnIntactTermOrNoFileLetsATakerGoOn(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(dir, termFile), c.file, 0o600))
 		}
 		sv := must(NewSaver(dir, slog.New(slog.DiscardHandler), nil))
-		if admits := must(sv.Terms()).Admit(new(own)); admits != c.admits {
+		_, _, err := sv.Recall("")
+		check(t, err)
+		if admits := sv.Terms().Admit(new(own)); admits != c.admits {
 			t.Errorf("%s: admitted is %v", name, admits)
 		}
 		check(t, sv.Close())
@@ -39,7 +41,7 @@ func TestATermThatCannotBeReadStopsAStart(t *testing.T) {
 	dir := t.TempDir()
 	check(t, os.Mkdir(filepath.Join(dir, termFile), 0o700))
 	sv := must(NewSaver(dir, slog.New(slog.DiscardHandler), nil))
-	if _, err := sv.Terms(); err == nil || CheckReadable(dir) == nil {
+	if _, _, err := sv.Recall(""); err == nil || CheckReadable(dir) == nil {
 		t.Error("it was taken for absent")
 	}
 	check(t, sv.Close())

@@ -102,7 +102,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, v *view.View, self *presen
 		// The first second's work is due at once.
 		served: now, ticked: now - time.Second,
 		disk: newDisk(x, cfg.Saved), crawl: crawl{credited: now, grew: now}, sectors: make([]sector, 1), began: now,
-		relay: newRelay(x), lister: newLister(x), renewal: renewal{began: now - renewalGap, signed: now - renewalGap},
+		relay: newRelay(x), lister: newLister(x), renewal: newRenewal(now),
 	}
 	l.silent.hash = l.relay.hash
 	l.readAgain(&l.sectors[0])

@@ -61,6 +61,7 @@ func (l *Learner) pullFor(peer exchange.Contact, flags wire.Flags, tries exchang
 		var room [wire.MaxPacked]prefix.Host
 		hosts := r.Tips.AppendHosts(room[:0])
 		l.listed(l.familiesOf(hosts))
+		l.search(hosts)
 		got := list{sender: peer.Host, caughtUp: r.Flags&wire.CatchingUp == 0, slow: l.x.Now()-asked > slowList, forKeepers: flags&(wire.Crawl|wire.Sector) == wire.Crawl}
 		l.take(got, l.sift(hosts), report)
 	}})

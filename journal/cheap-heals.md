@@ -1,0 +1,32 @@
+# A cut is no crowd that has left
+
+## Problem
+
+Among 50,000 daemons a heal took 86 to 92 ms of each one's CPU, where 18 would do. Seven tenths of that were lists and the flood that they draw. A cut leaves full prefixes silent, which was [the sign of a crowd that has left](crowds-that-leave.md). So 25 s into a cut every node began to read 190 lists, and those fell in the heal.
+
+## The rule
+
+**Silence begins only a search. A renewal needs two listed hosts that answer where none of the remembered ones does.** While a twentieth of the draws find a full prefix silent, the node takes two hosts without a place from each list that it gets anyway. It pings the prefix's first host, and if that is silent the listed one, and if that answers all four. In a cut the first answers, or else the listed one is silent too.
+
+Until a renewal begins, the last place of a full prefix now stays with its rank. So a cut also costs fewer audits, and does not use up the renewal that a crowd may need next.
+
+## Figures
+
+These are from the copy of the run: 100 cores on one modelled host among 50,000 nodes, with halves cut for 45 s. Packets are counted, and CPU is reckoned from them. Cells are packets in; ms.
+
+| | The cut | The heal | The next 15 s | Half; 90% serve |
+|---|---|---|---|---|
+| 0.9.2 | 19,900; 108 | 15,400; 59 | 16,300; 76 | 10.7; 12.4 s |
+| The search | 13,000; 86 | 3,100; 25 | 6,400; 60 | 6.5; 9.3 s |
+
+The search costs about 230 pings in all. `TestACutAndItsHealCostFewListsWhicheverPrefixesAreFull` fails without it.
+
+## What lost
+
+**Comparing silences.** A prototype read lists only if full prefixes were silent more often than the others. It has 18 lines, and its heal took 26 ms. But it is one more guess, and by arithmetic it errs both ways:
+
+- Data centres fill their prefixes, and are cut off together. That passes for a crowd, and so does any cut where nearly all prefixes are full.
+- With three tenths of the prefixes full, its standard error in a cut of half is 2 points, for a threshold of 5. In the lab the attackers' prefixes hide that, since they are full and answer on both sides.
+- Beside that many lasting crowds and a cut, a crowd that hides 6% is 2.3 standard errors. A halted node could miss it, and count too few.
+
+**Waiting for lists to name the prefixes that draws have found silent** was not built. It needs a table, and among 12,000 prefixes gets one hit in 4 s.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
@@ -37,5 +38,25 @@ func TestACutAndItsHealCostFewListsWhicheverPrefixesAreFull(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// A cut leaves capped providers silent too. A node that started afresh for that would have to join again at the heal.
+func TestACutUnderAMapCostsNoFreshStart(t *testing.T) {
+	t.Parallel()
+	for _, length := range []time.Duration{45 * time.Second, 2 * time.Minute} {
+		onSeeds(t, fmt.Sprint(length), 4, func(t *testing.T, seed uint64) {
+			s, cut := amongClouds(t, 5000, 10, 1000, seed), true
+			var to prefix.Host
+			s.sent = func(d datagram) { to = d.to }
+			s.passes = func() bool { return !cut || s.isHostile(to) || indexOf(to)/10%5 < 2 }
+			s.passUntil(false, notice)
+			s.passWhile(false, length)
+			cut = false
+			if took := s.passUntil(true, time.Minute); s.victim.past.rejoined != 0 {
+				t.Errorf("it has started afresh, and served after %v", took)
+			}
+			s.pass(time.Minute).wantAtMost(t, 12.5)
+		})
 	}
 }

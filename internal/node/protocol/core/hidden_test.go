@@ -274,19 +274,19 @@ func TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves(t *testing.T) {
 	}
 }
 
-func TestDrawsCanBeInDoubtForMinutesAfterACrowdHasLeftWithHalfOfTheNetwork(t *testing.T) {
+func TestDrawsAreNotInDoubtForLongAfterACrowdHasLeftWithHalfOfTheNetwork(t *testing.T) {
 	t.Parallel()
-	var doubted time.Duration
-	for seed := uint64(0); seed < 50 && doubted <= 90*time.Second; seed++ {
+	onSeeds(t, "", 20, func(t *testing.T, seed uint64) {
 		s := newSiege(t, 3000, seed)
 		s.neighbours = func(i int) int { return 20 * (i % 2) }
 		s.settle(Config{})
 		s.neighbours, s.prefixes = nil, 1500
 		left := s.now
 		s.pass(5 * time.Minute)
-		doubted = s.victim.status().Relearned - left
-	}
-	knownbug.Shows(t, "halted-node-relearns-again", doubted > 90*time.Second, "its draws are in doubt for %v", doubted)
+		if doubted := s.victim.status().Relearned - left; doubted > 90*time.Second {
+			t.Errorf("its draws are in doubt for %v", doubted)
+		}
+	})
 }
 
 func TestAttackersWhoFeignALeavingCrowdCastDoubtOnlyOnTheStartOfAHalt(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/protocol/learn"
 	"github.com/tessellate/peersample/internal/node/protocol/memory"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/reach"
 )
 
 // Draws forget the dead one by one, which takes minutes after the loss of most of a network. Lists
@@ -14,9 +15,10 @@ import (
 const (
 	// Under leastAnswering of its draws answered, a memory can't fill the view.
 	leastAnswering = 0.25
-	// relearnAfter is how long that must have lasted, and relearnGap the least time between two fresh starts in one halt.
+	// relearnAfter is how long that must have lasted.
 	relearnAfter = 5 * time.Second
-	relearnGap   = 2 * time.Minute
+	// A fresh start may learn a crowd that has yet to leave, but liars can feign that. So the waits in one halt double from firstGap to relearnGap.
+	firstGap, relearnGap = 20 * time.Second, 2 * time.Minute
 	// A cut can look just like dead hosts that hide live ones. So a node waits for hiddenAfter, in which a short cut heals.
 	hiddenAfter = 15 * time.Second
 	// But a cut takes whole prefixes. It need not wait if clearlyThinned of the answers come from a host that was not asked first.
@@ -41,15 +43,16 @@ func (c *Core) shedDead(now Instant) {
 	c.past.wasAway = c.past.wasAway && !c.serving
 	if linkIsDead := now >= c.past.replied+hiddenAfter; c.serving {
 		// The last fresh start has worked. But it may have learned a crowd that has yet to leave, so the next need not wait.
-		c.uncoverAt = now + hiddenAfter
+		c.uncoverAt, c.past.gap = now+hiddenAfter, 0
 	} else if linkIsDead || !c.gate.CutOff() {
 		c.uncoverAt = max(c.uncoverAt, now+hiddenAfter)
 	}
 	thinned := now+hiddenAfter >= c.relearnAt && c.hostsHaveLeft(now)
-	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide()) {
+	if now < c.relearnAt && !thinned && (now < c.uncoverAt || !c.deadMayHide(now)) {
 		return
 	}
-	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+relearnGap, false
+	c.past.gap = min(max(2*c.past.gap, firstGap), relearnGap)
+	c.relearnAt, c.uncoverAt, c.past.wasAway = now+relearnGap, now+c.past.gap, false
 	// Those from before the halt may be the very dead that it is to shed.
 	c.relearn(now, c.past.won)
 	c.learn.SetDiskAside()
@@ -68,11 +71,13 @@ func (c *Core) relearn(now Instant, winners int) {
 		}
 	}
 	c.gate.Afresh(now)
+	c.view.ForgetOutcomes()
 }
 
-// hostsHaveLeft reports whether a node is cut off for a loss that has thinned the prefixes which still answer.
+// hostsHaveLeft reports whether a node has just been cut off for a loss that has thinned the prefixes which still answer.
+// Later in a halt a renewal finds the living. It gives them the last place, which looks the same.
 func (c *Core) hostsHaveLeft(now Instant) bool {
-	return c.gate.CutOff() && c.view.Outcomes().Detours >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
+	return c.gate.CutOff() && now < c.changed+hiddenAfter && c.view.Outcomes().Detours >= clearlyThinned && now < c.past.replied+linkWorks && c.gate.ClearlyLacks(now-hiddenAfter)
 }
 
 // noteDoubt notes when the dead may last have hidden live prefixes.
@@ -83,12 +88,16 @@ func (c *Core) noteDoubt(now Instant) {
 	}
 }
 
-// deadMayHide reports whether a newcomer might count the prefixes that the node lacks. A capped AS's dead are
-// shed even if it would not, since the censuses by which a floor is lowered must count and list what is left there.
-func (c *Core) deadMayHide() bool {
+// deadMayHide reports whether a newcomer might count the prefixes that the node lacks.
+//
+// Any cut leaves capped ASes silent, and a fresh start makes its heal as dear as a join. So one is made at once only if it could end the halt.
+// Otherwise it waits for a relearnGap, and serves the censuses by which a floor is lowered: they must count and list what is left there.
+func (c *Core) deadMayHide(now Instant) bool {
 	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
 	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
-	return lacks && (c.past.wasAway || c.view.Outcomes().Capped >= leastHidden)
+	capped := c.view.Outcomes().Capped
+	couldServe := c.gate.Meter.Live()+capped*c.memory.Population() >= c.gate.Needed()*reach.LeastShare/reach.FloorShare
+	return lacks && (c.past.wasAway || capped >= leastHidden && (couldServe || now >= c.uncoverAt+relearnGap))
 }
 
 func (c *Core) startLearning(saved, seeds []prefix.Host) {

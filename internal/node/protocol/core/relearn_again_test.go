@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
@@ -70,20 +69,15 @@ func TestACrowdThatLeavesSoonAfterACutStopsNoNodeForAMinute(t *testing.T) {
 	}
 }
 
-func TestACrowdWhoseRestLeavesDuringAFreshStartStopsANodeUntilTheNext(t *testing.T) {
+func TestACrowdWhoseRestLeavesDuringAFreshStartStopsNoNodeForAMinute(t *testing.T) {
 	t.Parallel()
-	var longest time.Duration
-	for seed := uint64(1); seed <= 5 && longest <= time.Minute; seed++ {
-		s := amongACrowd(t, 8000, seed)
+	onSeeds(t, "", 5, func(t *testing.T, seed uint64) {
+		s := amongACrowd(t, 8000, seed+1)
 		s.prefixes = 4000
-		longest = s.longestRefusal(func(time.Duration) {
+		s.wantNoLongRefusal(func(time.Duration) {
 			if s.victim.past.rejoined > s.now && s.victim.memory.Len() > 2000 {
 				s.prefixes = 1000
 			}
 		})
-		if !s.serving() {
-			t.Errorf("it never serves again: %s", s.describe())
-		}
-	}
-	knownbug.Shows(t, "slow-leaving-crowd-halts", longest > time.Minute, "it refuses for %v in a row", longest)
+	})
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
@@ -19,6 +20,8 @@ type past struct {
 	wasAway bool
 	// rejoined is when the latest fresh start is over at the latest, and relearned is that of the Status.
 	rejoined, relearned Instant
+	// gap is the wait after that fresh start, or zero if the node has served since.
+	gap time.Duration
 	// won counts the winners since the node last served.
 	won int
 }

@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// Each list has up to probesPerList of its hosts probed, so liars choose only their share of the probes.
-	probesPerList = 2
+	// A list has up to probesPerList of its hosts probed, so liars choose only some of the probes. One list in searchGap does.
+	probesPerList, searchGap = 2, 750 * time.Millisecond
 	// A renewal takes leastUncovered hosts that the dead have hidden, each within searchTime of the last.
 	leastUncovered, searchTime = 2, 30 * time.Second
 	// Lists name a host for up to 25 s after it has left. So much of that remains when a renewal begins.
@@ -33,9 +33,9 @@ const (
 type renewal struct {
 	// Full prefixes were silent from suspected until signed, with no rest of a renewalGap.
 	suspected, signed time.Duration
-	// uncovered counts the hidden hosts that have been found, the last of them at found.
-	uncovered int
-	found     time.Duration
+	// A list was last searched then. Uncovered counts the hidden hosts that have been found, the last of them at found.
+	searched, found time.Duration
+	uncovered       int
 	// The latest began then. So many of its lists are still owed, and the next is due then.
 	began time.Duration
 	owed  int
@@ -46,7 +46,7 @@ type renewal struct {
 
 func newRenewal(now time.Duration) renewal {
 	long := now - renewalGap
-	return renewal{suspected: long, signed: long, began: long}
+	return renewal{suspected: long, signed: long, searched: long, began: long}
 }
 
 // Uncovering reports whether the dead are likely to hide live prefixes still. A true loss
@@ -77,9 +77,11 @@ func (l *Learner) advanceRenewal() {
 
 // search probes a few of a list's hosts that have no place, while that could begin a renewal.
 func (l *Learner) search(listed []prefix.Host) {
-	if r, now := &l.renewal, l.x.Now(); now >= r.signed+searchTime || now < r.began+renewalGap-searchTime {
+	r, now := &l.renewal, l.x.Now()
+	if now >= r.signed+searchTime || now < r.began+renewalGap-searchTime || now < r.searched+searchGap {
 		return
 	}
+	r.searched = now
 	placeless := slices.DeleteFunc(slices.Clone(listed), func(h prefix.Host) bool {
 		return l.novelty(h) < memory.Crowded || !l.x.Admits(h) || l.self.Is(h) || l.rests(h)
 	})

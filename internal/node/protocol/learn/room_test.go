@@ -33,7 +33,8 @@ func TestARenewalIsReadSlowlyOnAFullHost(t *testing.T) {
 		for _, h := range hosts(0, 12_000, 0) {
 			r.vouch(h)
 		}
-		r.needs.Met, r.needs.Serving, r.needs.Emptied = true, true, true
+		r.needs.Met, r.needs.Serving = true, true
+		r.renewal.uncovered, r.renewal.found = leastUncovered, r.now
 		r.x.SetLate(late)
 		r.pass(listsLag + 2*time.Second)
 		for end := r.now + 10*time.Second; r.now < end; r.pass(step) {

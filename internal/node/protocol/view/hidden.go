@@ -37,3 +37,6 @@ func (v *View) noteOutcome(a *attempt, answered prefix.Host) {
 
 // Outcomes returns those of the latest tries.
 func (v *View) Outcomes() Outcomes { return v.outcomes }
+
+// ForgetOutcomes is for a new memory, of which they say nothing.
+func (v *View) ForgetOutcomes() { v.outcomes = Outcomes{} }

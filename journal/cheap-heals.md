@@ -6,7 +6,7 @@ Among 50,000 daemons a heal took 86 to 92 ms of each one's CPU, where 18 would d
 
 ## The rule
 
-**Silence begins only a search. A renewal needs two listed hosts that answer where none of the remembered ones does.** While a twentieth of the draws find a full prefix silent, the node takes two hosts without a place from each list that it gets anyway. It pings the prefix's first host, and if that is silent the listed one, and if that answers all four. In a cut the first answers, or else the listed one is silent too.
+**Silence begins only a search. A renewal needs two listed hosts that answer where none of the remembered ones does.** While a twentieth of the draws find a full prefix silent, the node takes two hosts without a place from a list that it gets anyway, about once a second. It pings the prefix's first host, and if that is silent the listed one, and if that answers all four. In a cut the first answers, or else the listed one is silent too.
 
 Until a renewal begins, the last place of a full prefix now stays with its rank. So a cut also costs fewer audits, and does not use up the renewal that a crowd may need next.
 
@@ -20,6 +20,19 @@ These are from the copy of the run: 100 cores on one modelled host among 50,000 
 | The search | 13,000; 86 | 3,100; 25 | 6,400; 60 | 6.5; 9.3 s |
 
 The search costs about 230 pings in all. `TestACutAndItsHealCostFewListsWhicheverPrefixesAreFull` fails without it.
+
+## Under a map
+
+The run of 50,000 had no AS map. With the real one the copy showed a second false alarm, and a worse one. Any cut leaves a twentieth of the draws silent in capped providers. So 15 s into it every node set its memory aside, and its heal was a whole join.
+
+**A node now does that at once only if those draws, had they been answered, would put it over its line.** Otherwise a fresh start can serve only its census, which says meanwhile what it may not see. That one waits until the halt is 135 s old.
+
+| With the search, and the real map | The cut | The heal | The next 15 s | Half; 90% serve |
+|---|---|---|---|---|
+| Afresh after 15 s | 20,300; 129 | 37,500; 137 | 8,300; 59 | 27.8; 33.2 s |
+| Only if that could end the halt | 13,000; 87 | 3,200; 26 | 6,900; 61 | 7.1; 9.9 s |
+
+After a longer cut under a map a heal is still a join. `TestACutUnderAMapCostsNoFreshStart` fails without the rule.
 
 ## What lost
 

@@ -1070,7 +1070,7 @@ Every node of `harness.Network` now [follows `-seed`](bugs/closed/test-reads-a-s
 `TestALinkWithRoomGivesItsVotesSoonAfterItsDelayHasSwung` shares its body with a new test of a swing that fades. Its own periods, times and limit are the same.
 ## A second fresh start
 
-`TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/open/slow-leaving-crowd-halts.md). Its limit and workload are the same.
+`TestAHaltedNodeWithUnevenStepsAsksTheLastHostOfAPrefixInTime` rules out a fresh start by setting a time in the core. That is now `relearnAt`, since [serving resets `uncoverAt`](bugs/closed/slow-leaving-crowd-halts.md). Its limit and workload are the same.
 
 ## Jobs with new names
 

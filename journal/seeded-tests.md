@@ -147,7 +147,7 @@ Milder breaks passed: no soundings in haste, no release from a hold after a dead
 
 The package took 1,081 s of CPU before. Four later runs took 1,077, 1,119, 1,167 and 1,309 s, on a machine whose load varied. They include this release's other new tests, and lack about 7 s that were added last. Twenty seeds of the whole would take over 6 core-hours, and were not run. The last four fresh seeds of the whole package failed 5, 4, 1 and no tests, and all but the one below were then treated. So more remain, and a fresh seed may well fail one.
 
-`TestACrowdThatLeavesSlowlyStopsNoNodeForAMinute` failed once in about 30 seeds, with a refusal of 69 s, and none of 15 in 0.8.2. That looks like [the open bug](bugs/open/slow-leaving-crowd-halts.md), and the test is unchanged.
+`TestACrowdThatLeavesSlowlyStopsNoNodeForAMinute` failed once in about 30 seeds, with a refusal of 69 s, and none of 15 in 0.8.2. That looks like [the open bug](bugs/closed/slow-leaving-crowd-halts.md), and the test is unchanged.
 
 ## Twenty fresh seeds
 
@@ -173,7 +173,7 @@ Both were in 0.9.1. A rare failure is no sign of a harmless one: the worst had t
 | `TestStartsInARunningNetworkTakeSeconds` | 5 of 14 | With two thirds of a disk of 12,000 dead, 4 of 90 restarts took 24 to 28 s, for 22. The median is 12, and the promise a minute. The tail was not traced | That case has 25 runs for 9, of which 4 may take up to 45 s |
 | `TestStartWithAWholeMemoryTakesSecondsAndOneView` | 3 of 14 | 3 of 70 heals sent up to 1,183 challenges, for 540. Soundings after an unlucky run are the likely cause | 24 runs for 10, of which 2 may cost up to four views |
 | `TestASizeThatWasCountedAmongTheDeadStopsANodeInACut` | 1 of 14 | One node of 84 had a low count, so the cut lay just under its line. It stopped after 68 s, for 60, and attackers had 13.8% | 12 runs for 6, of which one may take 2 minutes. Its samples since the cut must keep the 15% |
-| `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves` | 3 of 14 | [A halted node learns again](bugs/open/halted-node-relearns-again.md) | Unchanged |
+| `TestTheHostsThatACrowdKeptOutAreKnownAMinuteAfterItLeaves` | 3 of 14 | [A halted node learns again](bugs/closed/halted-node-relearns-again.md) | Unchanged |
 | `TestNodeDealsOnlyFromManyDrawsWhateverFillsItsMemory` | 1 of 13 | [A noisy count raises the requirement](bugs/closed/noisy-count-raises-size.md) | Unchanged |
 | `TestSecondsOfDroppedNewFlowsCostUnderAMinute` | 2 of 14 | [The fault passes for a full router](bugs/open/router-outlasts-loss.md#a-false-alarm) | Unchanged |
 | `TestNodeWhoseLinkIsDownFor4SecondsInEvery20ServesThreeQuartersOfItsRounds` | 1 of 14 | The same | Unchanged |

@@ -30,4 +30,4 @@ The short refusal remains. Until a node has new addresses, half of its draws are
 
 At first the old memory was audited like a disk. One with a third of dead hosts passed by luck and came back whole, so a modelled node refused for a minute. It is now only a source of ways in.
 
-On 0.8.2 (6412e987) the script failed once: three of six daemons refused for all of 120 s. Its cores were shared with heavy tests, and two other scripts lost their peers in the same minute. In three later runs all 18 daemons served 77 to 82%, as did 18 of 0.8.1 beside them. With half of all hosts silent for 14 to 30 s as the crowd left, each of 18 was back within 120 s, the slowest after 114 s, and that of 0.8.1 after 73. That run left no trace. But a model shows the like: after a partial cut of 30 s that healed 20 s before the crowd left, a node refused for 90 s or more, since its fresh start in the cut was followed by none for 2 minutes. It is [now back in 34 s](../open/slow-leaving-crowd-halts.md).
+On 0.8.2 (6412e987) the script failed once: three of six daemons refused for all of 120 s. Its cores were shared with heavy tests, and two other scripts lost their peers in the same minute. In three later runs all 18 daemons served 77 to 82%, as did 18 of 0.8.1 beside them. With half of all hosts silent for 14 to 30 s as the crowd left, each of 18 was back within 120 s, the slowest after 114 s, and that of 0.8.1 after 73. That run left no trace. But a model shows the like: after a partial cut of 30 s that healed 20 s before the crowd left, a node refused for 90 s or more, since its fresh start in the cut was followed by none for 2 minutes. It is [now back in 34 s](../closed/slow-leaving-crowd-halts.md).

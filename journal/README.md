@@ -146,6 +146,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [wait-ready.md](wait-ready.md) | Waiting in the daemon, and the rest of a start's CPU |
 | [stock.md](stock.md) | Rounds that are drawn ahead and cost no draws |
 | [held-rounds.md](held-rounds.md) | `WhenDue` has the node draw for its held rounds only while its reader misses some |
+| [catching-up.md](catching-up.md) | A quick loop over `WhenDue` makes up for a stall of its host |
 | [api-limit.md](api-limit.md) | What the API costs a vote, and why most of it stays |
 | [cheaper-loop.md](cheaper-loop.md) | What a wake-up touches, the roofline after kept keys, and why five wake-ups a poll lost |
 | [cheaper-votes.md](cheaper-votes.md) | Tags for boxes, chained polls, and dead hosts that passed for a policer; why prefetching lost |

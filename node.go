@@ -110,6 +110,7 @@ func Start(ctx context.Context, config Config) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(err, n.disk.Close())
 	}
+	n.driver.Terms = n.disk.Terms()
 	n.run(local, advertise, saved.Memory, saved.Files.Signed)
 	return n, nil
 }

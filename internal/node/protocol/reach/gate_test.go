@@ -350,3 +350,47 @@ func TestNewcomerThatIsMakingItsProofIsNotCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestProofOutlastsALongStepOnlyWhileItsTriesAreRecent(t *testing.T) {
+	for length, proofs := range map[time.Duration]int{longestStall + time.Second: 1, recentTime + time.Second: 2} {
+		r := newRig(t, 1, 667, 1000, 1000)
+		r.until(true, ordinaryJoin)
+		r.while(true, time.Minute)
+		waiting, began := r.answers[r.now+step], r.now
+		for ; r.now < began+length; r.now += step {
+			if r.Awake(r.now); r.Serving(r.now) && r.now > r.shown+recentTime || !r.Serving(r.now) && proofs == 1 {
+				t.Fatalf("%v into a step, serving is %v", r.now-began, r.Serving(r.now))
+			}
+		}
+		r.answers[r.now+step] = waiting
+		r.step()
+		if r.until(true, ordinaryJoin); r.proofs != proofs {
+			t.Errorf("after a step of %v it has made %d proofs", length, r.proofs)
+		}
+	}
+}
+
+// The tries that press a node are few, and were picked for being the worst of many runs.
+func TestLostAnswersOfAMomentStateNoDeepCut(t *testing.T) {
+	pressed := 0
+	for seed := range uint64(300) {
+		r := newRig(t, seed, 800, 1000, 1000)
+		r.SetDrawn(1)
+		r.until(true, ordinaryJoin)
+		r.while(true, 40*time.Second)
+		lossy, left := int(4+seed%8), float64(seed%5*100)
+		for n := range 60 {
+			if r.live = 1000; n < lossy {
+				r.live = left
+			}
+			if r.step(); r.Pressed() {
+				if pressed++; r.Reach() < unfairShare {
+					t.Fatalf("seed %d: it serves, and states a reach of %.2f", seed, r.Reach())
+				}
+			}
+		}
+	}
+	if pressed == 0 {
+		t.Error("no node was pressed")
+	}
+}

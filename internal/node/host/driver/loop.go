@@ -44,6 +44,7 @@ type loop struct {
 	overflow         overflow
 	voting           voting
 	spacing          spacing
+	backlog          backlog
 	// sending says that packets of the sampler's last step may have yet to leave.
 	sending bool
 	// busy says that the last step read a whole batch.
@@ -64,6 +65,7 @@ func newLoop(d *Driver, stepped func(*core.Core, core.Instant)) *loop {
 	// Two thirds of the room are left for a flood that grows within a step.
 	l := &loop{Driver: d, stepped: stepped, due: d.now, capacity: capacity, gather: min(mostGathered, capacity/3)}
 	l.voting, l.spacing = voting{due: poll.Never, gather: poll.GatherTime}, newSpacing(d.now)
+	l.backlog.until = d.now
 	l.overflow.queues, _ = d.transport.(queues)
 	return l
 }
@@ -115,7 +117,7 @@ func (l *loop) nextPause(last time.Duration, packets int) time.Duration {
 // a reply to each request. A few oversized ones count for the room that they took.
 func (l *loop) step(now core.Instant) int {
 	l.Wakeups.Add(1)
-	l.courtesy = 0
+	l.courtesy, l.backlog.began = 0, now
 	// A voter, and a node that holds packets back, step far more often than the sampler's timers need.
 	hurried := l.voting.active || len(l.out.packets) > 0
 	samplerDue := l.pauses.suspected.Swap(false) || !hurried || l.overflow.strained || now-l.lastStep >= l.longest-l.voting.longest()
@@ -200,6 +202,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
 	defer l.mu.Unlock()
 	l.lookAtDate(locked)
 	l.core.Awake(locked)
+	sheds := l.backlog.sheds(locked)
 	for i := range packets {
 		if i > 0 && l.standsBack() {
 			l.mu.Unlock()
@@ -209,7 +212,7 @@ func (l *loop) receive(now core.Instant, packets []udp.Packet, keeps bool) {
 		if !p.Local.IsValid() {
 			p.Local = l.LocalAddr() // a custom Transport need not say
 		}
-		if taken := l.receivePoll(locked, p) || keeps && l.keep(p); !taken {
+		if taken := l.receivePoll(locked, p) || keeps && l.keep(p) || sheds && l.core.Shed(p.Data); !taken {
 			l.core.Receive(locked, prefix.From(p.Remote), prefix.From(p.Local), p.Data, &l.out)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/cache"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Rest is the longest step of a node that serves. Waking costs more than the work
@@ -39,6 +40,18 @@ func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 
 // Awake says that the coming step is under way, and has packets to read. A long step is then not taken for a pause.
 func (c *Core) Awake(now Instant) { c.gate.Awake(now) }
+
+// Shed drops a packet unread and reports true, unless it may be a reply. It is for a step that has no time left for others' requests.
+func (c *Core) Shed(packet []byte) bool {
+	if wire.KindOf(packet).IsReply() {
+		return false
+	}
+	counters := &c.x.Counters
+	counters.Received++
+	counters.ReceivedBytes += uint64(len(packet))
+	counters.Shed++
+	return true
+}
 
 // SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
 const SendTime = 2 * time.Second

@@ -22,7 +22,7 @@ func (c server) Serve(from, local prefix.Host, p *wire.Packet) exchange.Fate {
 		if !c.learn.CalledSelf(from, p.Nonce) {
 			c.self.NoteArrival(from, local, p)
 			c.learn.Knocked(from, local, p)
-			c.x.SendCookie(from, local, p, c.self.PingFlags())
+			c.x.SendCookie(from, local, p, c.self.PingFlags()|c.learn.PingFlags(from))
 		}
 	case wire.Challenge:
 		// Signing for another address would let a relay there pass as this node.

@@ -86,7 +86,7 @@ func (l *Learner) inShortCut() bool {
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
-func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() }
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.launching() }
 
 // lanes counts those of a whole reading.
 func (l *Learner) lanes() float64 {
@@ -107,14 +107,14 @@ func (l *Learner) advanceCrawl() {
 	c := &l.crawl
 	elapsed := min(l.x.Now()-c.credited, spareTime)
 	c.credited = l.x.Now()
-	l.keepUp(elapsed)
+	l.seekMates(elapsed)
 	if l.inShortCut() || l.need.Serving && l.need.Choked {
 		c.credit = 0
 		return
 	}
 	rate := max(l.lanes()/sweepTime.Seconds()*l.room(), leastRate)
 	if l.launch.waits {
-		rate = l.waitingRate()
+		rate = 0
 	}
 	if spare := rate * spareTime.Seconds(); c.credit < spare {
 		c.credit += rate * elapsed.Seconds()

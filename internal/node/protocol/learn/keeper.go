@@ -25,6 +25,8 @@ const (
 	turns = 1 << 16
 	// keptRoom is twice a sector's share of the floor. What fills it is no fair sample of a larger sector.
 	keptRoom = 512
+	// newestRoom finds last a search for two seconds.
+	newestRoom = 2 * searchRate
 )
 
 // keeper holds a live host in each prefix of the node's own sector.
@@ -39,6 +41,9 @@ type keeper struct {
 	own, sectors int
 	// kept is in the order of the prefixes.
 	kept []keptHost
+	// newest are the hosts of the last few prefixes that came, unless they have been pulled for that.
+	newest []prefix.Host
+	growth growth
 	// clock runs at full speed for haste more.
 	clock, haste time.Duration
 }
@@ -59,7 +64,7 @@ func (l *Learner) followSector() {
 	if own == k.own && sectors == k.sectors {
 		return
 	}
-	k.own, k.sectors = own, sectors
+	k.own, k.sectors, k.newest, k.growth = own, sectors, nil, growth{}
 	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return !l.inOwnSector(e.host) })
 	// A node that serves is in no hurry, and its requirement may waver.
 	if !l.need.Serving {
@@ -85,6 +90,7 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 	case len(k.kept) < keptRoom:
 		k.kept = slices.Insert(k.kept, at, entry)
 		k.noteChanges(1)
+		k.newest = append(k.newest[max(len(k.newest)-newestRoom+1, 0):], host)
 	}
 }
 

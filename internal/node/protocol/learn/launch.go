@@ -4,43 +4,74 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/limit"
+	"os"
+	"strconv"
 )
 
-// When a whole network starts, a sweep that comes too soon must be made again. So until the network is
-// large enough a node only keeps up with its own sector, by pulling others of it. Their lists, and
-// any other sector's, also measure the network.
+// When a whole network starts, a reading that comes too soon must be made again, and all nodes read together. So a launch has three parts:
+//
+//	Until the network has its floor, a node only keeps up with its own sector.
+//	It then takes one list of each other sector, to have fair keepers to draw.
+//	It waits for those keepers to say that their sectors are still, and takes their lists.
 
 const (
-	// The network is large enough once the node's own sector shows nearSize floors.
+	// A network that stops growing at nearSize floors is read all the same.
 	nearSize = 0.9
-	// Nothing is gained by knowing the sector soon while it is small. At the floor, mateRate pulls
-	// a second are added to gossip, and bring a newcomer to all its sector in about 5 s.
-	mateRate = 1.5
 	// A node that knows mostlyKnown of the floor has a disk, or has swept already.
 	mostlyKnown = 0.75
 	// After longestLaunch a node sweeps anyway. On the poorest link few lists pass, and the rest of its start takes over 20 s.
 	longestLaunch = 24 * time.Second
-	// Attackers make up about half of hostileSize. Until its sector is larger, the node follows searchRate
-	// leads a second. One gossip pull in holderOdds always goes to a holder, in case they crowd into its sector.
+	// It waits for keepers until longestReading after its start, and then has lastReading for their lists.
+	lastReading = 10 * time.Second
+	// Attackers make up about half of hostileSize. Until its sector is larger, the node seeks its honest keepers with searchRate
+	// pulls a second. One gossip pull in holderOdds always goes to a holder, in case attackers crowd into its sector.
 	hostileSize = 0.25
 	searchRate  = 2
 	holderOdds  = 4
 )
 
-// launch tells whether it is too soon to sweep.
+var gossipOdds = func() float64 {
+	if v, err := strconv.ParseFloat(os.Getenv("G"), 64); err == nil {
+		return v
+	}
+	return 1
+}()
+
+// launch tells whether it is too soon to read.
 type launch struct {
 	// young is the share of the latest lists whose senders were catching up.
 	young float64
 	// credit is how many pulls are due on top of gossip.
 	credit float64
-	// waits is the answer, and over is set once that can't be yes again.
+	// waits says that the network is too small, and over is set once that can't be so again.
 	waits, over bool
+	// held is set once most keepers have said that it still grows. Attackers are too few for that.
+	held bool
 }
 
 func (l *Learner) followLaunch() {
-	c := &l.launch
-	c.over = c.over || l.timesFloor(len(l.keeper.kept)) >= nearSize || l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-l.began >= longestLaunch
+	c, size := &l.launch, l.ownSize()
+	l.keeper.growth.follow(l.x.Now(), len(l.keeper.kept))
+	c.over = c.over || size >= 1 || size >= nearSize && !l.ownSectorGrows() ||
+		l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-l.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
+	c.held = !l.hasServed && (c.held || l.mayHold() && l.heldLanes() > len(l.sectors))
+}
+
+// mayHold reports whether the node has the time to wait for a keeper whose sector grows.
+func (l *Learner) mayHold() bool { return !l.hasServed && l.x.Now()-l.began < longestReading }
+
+// launching reports whether the node has found the network, and waits for the rest of it.
+func (l *Learner) launching() bool {
+	return l.launch.waits && l.ownSize() >= hostileSize || l.launch.held && l.awaited.Lists
+}
+
+// longestWait returns that of a first view for its lists.
+func (l *Learner) longestWait() time.Duration {
+	if l.launch.held {
+		return longestReading + lastReading
+	}
+	return longestReading
 }
 
 // noteList averages over the lists of about one reading.
@@ -52,22 +83,21 @@ func (l *Learner) hostsAreGains() bool {
 	return len(l.sectors) == 1 && !l.hasServed && l.launch.young > 0.5
 }
 
-// waitingRate returns how many leads a node that waits pulls in a second: none, unless all its sector may be attackers.
-func (l *Learner) waitingRate() float64 {
-	if l.timesFloor(len(l.keeper.kept)) < hostileSize {
-		return searchRate
-	}
-	return 0
-}
-
-// keepUp pulls for a node that waits, given the time since its last step.
-func (l *Learner) keepUp(elapsed time.Duration) {
-	c, size := &l.launch, l.timesFloor(len(l.keeper.kept))
-	if !c.waits && (!l.awaited.Lists || l.keeper.sectors == 0) {
+// seekMates pulls for a node whose sector may be all attackers, given the time since its last step.
+// Those are learned first, and soon have no more prefixes, so it asks the latest finds.
+func (l *Learner) seekMates(elapsed time.Duration) {
+	c, k := &l.launch, &l.keeper
+	if !c.waits || l.ownSize() >= hostileSize {
 		return
 	}
-	for c.credit += mateRate * min(size*size, 1) * elapsed.Seconds(); c.credit >= 1; c.credit-- {
-		l.pullMate()
+	for c.credit += searchRate * elapsed.Seconds(); c.credit >= 1; c.credit-- {
+		if n := len(k.newest) - 1; n >= 0 {
+			mate := k.newest[n]
+			k.newest = k.newest[:n]
+			l.visit(mate, func(SeedState) {})
+		} else if !l.pullLead() {
+			l.pullMate()
+		}
 	}
 }
 

@@ -149,7 +149,9 @@ func (l *Learner) gossip() {
 	case l.need.Choked && (l.inShortCut() || l.need.Serving && !l.settled()):
 		// The audits would take the room that a start needs.
 		return
-	case l.launch.waits:
+	case l.launching() && l.x.Random.Float64() >= gossipOdds:
+		return
+	case l.launch.waits || l.launching():
 		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()
 	case l.stuck():
 		pulled = l.x.Random.IntN(2) == 0 && l.pullLead()
@@ -182,22 +184,27 @@ func (l *Learner) novelty(host prefix.Host) memory.Novelty {
 // ping remembers a host if it answers, and tells done. Nil stands for silence.
 // A host in a prefix that was unknown is a find, to be passed on and pulled from.
 func (l *Learner) ping(host prefix.Host, tries exchange.Tries, done func(*exchange.Contact)) {
+	l.pingFor(host, tries, func(peer *exchange.Contact, _ wire.Flags) { done(peer) })
+}
+
+// pingFor also tells what the host says of itself.
+func (l *Learner) pingFor(host prefix.Host, tries exchange.Tries, done func(*exchange.Contact, wire.Flags)) {
 	isFind := l.isFind(l.novelty(host))
 	l.x.Ask(exchange.Request{Kind: wire.Ping, To: host, Tries: tries, Done: func(r *exchange.Reply) {
 		if r == nil {
-			done(nil)
+			done(nil, 0)
 			return
 		}
 		contact := r.Contact
 		l.silent.heard(host)
-		l.self.Greet(contact, false)
+		l.self.Greet(contact, r.Flags&wire.Wanted != 0)
 		if r.Flags&wire.NotServing == 0 && !l.self.Is(host) {
 			l.vouch(host)
 			if isFind {
 				l.passOn(contact)
 			}
 		}
-		done(&contact)
+		done(&contact, r.Flags)
 	}})
 }
 

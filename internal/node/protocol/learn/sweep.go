@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tessellate/peersample/internal/node/protocol/exchange"
 	"github.com/tessellate/peersample/internal/node/protocol/memory"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/reach"
@@ -20,7 +19,7 @@ import (
 //	A first view waits until nearly all sectors have been.
 //
 // Attackers are at most an eighth of a memory that holds the floor, so the last reading is nearly always honest.
-// A join takes two readings. A restart takes one, and in a launch they go on until the network stops growing.
+// A join takes two readings, and a restart one. A launch puts its last off until the network has stopped growing (launch.go).
 
 const (
 	// A network of under leastSectors is not divided. Ten random lists cover it, which is cheaper than keeping a sector.
@@ -31,12 +30,8 @@ const (
 	prefixesPerLane, leastLanes, soleLanes = 150, 2, 6
 	// A sector has grown once it has gained grownShare. Each second, fading of its gains are forgotten, so churn never adds up to that.
 	grownShare, fading = 0.04, 0.1
-	// While a sector lacks its share of the floor, another keeper is tried after seekTime of a ping or an audit, or stepTime of a pull.
-	seekTime, stepTime = 500 * time.Millisecond, 1250 * time.Millisecond
-	// Such a sector is also read again after rereadTime, if others grow.
+	// A sector that lacks its share of the floor is also read again after rereadTime, if others grow.
 	rereadTime = 6 * time.Second
-	// A search of the memory for a sector's host is expected to meet searchHits of them.
-	searchHits = 8
 
 	// The sectors are read once attackers, who are hostileShare of the keepers, can be expected to hide under mostHidden of the network.
 	hostileShare, mostHidden = 1.0 / 8, 0.03
@@ -62,16 +57,6 @@ type sector struct {
 	lanes       []lane
 	// saved says that it has not grown since it came from the disk.
 	saved bool
-}
-
-// lane is one list of a reading.
-type lane struct {
-	// keeper was last asked in it, and is waited for until busy. Pulled says that its list is on its way. It is stale if that was in an earlier reading, or it has been given up.
-	keeper        prefix.Host
-	busy          time.Duration
-	pulled, stale bool
-	// read says that its list has come, and its news has been audited.
-	read bool
 }
 
 func (l *Learner) sectorOf(host prefix.Host) int {
@@ -144,13 +129,15 @@ func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
 func (s *sector) noteLatest(host prefix.Host) { s.latest = [leastLanes]prefix.Host{host, s.latest[0]} }
 
 // readAgain begins a reading. Hosts of a short sector come in a stream, so the keepers that have been asked there keep their time.
+// A fair keeper's list that is yet to be taken counts for the new reading, and so does the one that has brought the growth.
 func (l *Learner) readAgain(s *sector) {
 	lanes := max(s.size/prefixesPerLane, leastLanes, soleLanes/len(l.sectors))
 	s.gains, s.grew, s.lanes = 0, l.x.Now(), append(s.lanes, slices.Repeat([]lane{{busy: l.x.Now()}}, max(lanes-len(s.lanes), 0))...)[:lanes]
 	for i := range s.lanes {
-		if in := &s.lanes[i]; l.isShort(s) && !in.read {
+		switch in := &s.lanes[i]; {
+		case l.isShort(s) && !in.read:
 			in.stale = true
-		} else {
+		case !in.fair || in.read:
 			*in = lane{busy: s.grew}
 		}
 	}
@@ -166,94 +153,6 @@ func (l *Learner) passSecond() {
 	}
 }
 
-// freeLane returns one of a sector's in which a keeper is to be asked, or -1.
-func (l *Learner) freeLane(s *sector) int {
-	if l.x.Now()-s.grew >= longestReading || s.size == 0 && s.latest[0].IsZero() {
-		return -1
-	}
-	return slices.IndexFunc(s.lanes, func(in lane) bool { return !in.read && in.busy <= l.x.Now() })
-}
-
-// askKeeper asks one in the sector that has waited longest, and reports whether any has a free lane.
-func (l *Learner) askKeeper() bool {
-	// It starts at a random sector, or all nodes of a launch would ask the same keepers at once.
-	best, start := -1, l.x.Random.IntN(len(l.sectors))
-	for n := range l.sectors {
-		if i := (start + n) % len(l.sectors); (best < 0 || l.sectors[i].asked < l.sectors[best].asked) && l.freeLane(&l.sectors[i]) >= 0 {
-			best = i
-		}
-	}
-	if best < 0 {
-		return false
-	}
-	s, now := &l.sectors[best], l.x.Now()
-	nth, keeper := l.freeLane(s), s.latest[0]
-	// Attackers can crowd into a sector, and so be most of its keepers. Then other sectors' lists bring the hosts that they hide.
-	if s.latest = [leastLanes]prefix.Host{s.latest[1]}; !l.isShort(s) && nth > 0 || keeper.IsZero() || s.has(keeper) {
-		keeper = l.drawKeeper(best)
-	}
-	if s.asked = now; keeper.IsZero() {
-		s.lanes[nth].busy, s.lanes[nth].stale = now+seekTime, true
-		l.crawl.credit++
-		return true
-	}
-	s.lanes[nth] = lane{keeper: keeper, busy: now + l.patience(s, seekTime)}
-	l.ping(keeper, exchange.Twice, func(peer *exchange.Contact) {
-		switch in := s.lane(nth); {
-		case peer != nil && (in.keeper == keeper || l.isShort(s) && !in.pulled):
-			l.pullKeeper(s, nth, *peer)
-		case in.keeper == keeper:
-			in.busy = l.x.Now()
-		}
-	})
-	return true
-}
-
-func (s *sector) has(keeper prefix.Host) bool {
-	return slices.ContainsFunc(s.lanes, func(in lane) bool { return in.keeper == keeper })
-}
-
-// patience returns how long a keeper is waited for. Attackers answer first, so one that was drawn has until its requests end.
-func (l *Learner) patience(s *sector, whileShort time.Duration) time.Duration {
-	if l.isShort(s) {
-		return whileShort
-	}
-	return longestReading
-}
-
-// lane returns the nth, or a spare one if the sector has since shrunk.
-func (s *sector) lane(nth int) *lane {
-	if nth >= len(s.lanes) {
-		return &lane{pulled: true}
-	}
-	return &s.lanes[nth]
-}
-
-func (l *Learner) pullKeeper(s *sector, nth int, keeper exchange.Contact) {
-	*s.lane(nth) = lane{keeper: keeper.Host, busy: l.x.Now() + l.patience(s, stepTime), pulled: true}
-	l.pullFor(keeper, wire.Crawl|wire.Sector, exchange.Twice, func(state SeedState) {
-		switch in := s.lane(nth); {
-		case in.keeper != keeper.Host:
-		case state == SeedCrawling:
-			in.busy, in.pulled = l.x.Now()+l.patience(s, seekTime), false
-		default:
-			in.busy, in.read = l.x.Now(), !in.stale && state != SeedSilent
-		}
-	})
-}
-
-// drawKeeper returns the first host of a prefix of a sector, with the chance that this has in a draw, or zero.
-func (l *Learner) drawKeeper(sector int) prefix.Host {
-	var places [memory.Places]prefix.Host
-	for range searchHits * len(l.sectors) * min(l.memory.Cells(), 1) {
-		_, hosts := l.memory.Draw(memory.Cell(l.x.Random.IntN(l.memory.Cells())), l.x.Random.Uint64(), places[:0])
-		if len(hosts) > 0 && l.sectorOf(hosts[0]) == sector && !l.sectors[sector].has(hosts[0]) {
-			return hosts[0]
-		}
-	}
-	return prefix.Host{}
-}
-
 // hidden returns about what share of the network attackers may be hiding, going by the lists that have passed, and by
 // those that have been asked for. A sector may lack all but its share of the floor, and what it lacks is hidden if all its keepers are hostile.
 func (l *Learner) hidden() (now, soon float64) {
@@ -266,7 +165,7 @@ func (l *Learner) hidden() (now, soon float64) {
 			if in.read {
 				read++
 			}
-			if in.read || !in.stale && in.busy > l.x.Now() && !l.isShort(s) {
+			if in.read || !in.stale && !in.held && in.busy > l.x.Now() && !l.isShort(s) {
 				asked++
 			}
 		}
@@ -292,7 +191,7 @@ func (l *Learner) followReading() {
 	if l.reading = hidden >= mostHidden; stale && (woke || !l.need.Hopeful) {
 		l.began = now
 	}
-	if l.awaited = (view.Awaited{Read: l.awaited.Read}); l.hasServed && !stale || now-l.began >= longestReading {
+	if l.awaited = (view.Awaited{Read: l.awaited.Read}); l.hasServed && !stale || now-l.began >= l.longestWait() {
 		return
 	}
 	if l.reading {

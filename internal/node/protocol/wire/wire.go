@@ -107,7 +107,7 @@ const (
 
 	// Chained (Challenge): the nonce of a long one, or the ticket of a short one, is a link of a hash chain.
 	Chained Flags = 0x02
-	// Wanted (Answer, signed): the sender has a use for a Push from the receiver.
+	// Wanted (Answer, signed; Cookie): the sender has a use for a Push from the receiver.
 	Wanted Flags = 0x10
 	// HasFile (Answer, signed): the sender's network file names publishers too.
 	HasFile Flags = 0x20
@@ -129,6 +129,11 @@ const (
 	OnePort Flags = 0x20
 	// Attests (Peers): it sets Unmet, and the ping that an Introduce causes has the push's Receipt for a cookie.
 	Attests Flags = 0x40
+
+	// Growing (Cookie): the sender has yet to serve, and its sector is still gaining prefixes.
+	Growing Flags = 0x20
+	// Small (Cookie, with Growing): that sector lacks its share of the floor.
+	Small Flags = 0x40
 
 	// Check (Push): have a stranger ping the sender.
 	Check Flags = 0x20

@@ -35,6 +35,8 @@ type rig struct {
 	answers func(prefix.Host) bool
 	list    func(prefix.Host) []prefix.Host
 	flags   wire.Flags
+	// says, if set, gives the flags of their replies to pings.
+	says func(prefix.Host) wire.Flags
 
 	flying []request
 	// pinged and pulled log where those were sent.
@@ -114,6 +116,9 @@ func (r *rig) reply(q request) {
 		return
 	}
 	reply := wire.Packet{Kind: wire.Cookie, Nonce: p.Nonce, Cookie: 1}
+	if r.says != nil {
+		reply.Flags = r.says(q.to)
+	}
 	if p.Kind == wire.Pull {
 		reply.Kind, reply.Flags = wire.Peers, r.flags
 		reply.Tips, _ = wire.AppendList(nil, r.list(q.to), wire.TipRoom, true)

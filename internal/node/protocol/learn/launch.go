@@ -4,8 +4,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/limit"
-	"os"
-	"strconv"
 )
 
 // When a whole network starts, a reading that comes too soon must be made again, and all nodes read together. So a launch has three parts:
@@ -29,13 +27,6 @@ const (
 	searchRate  = 2
 	holderOdds  = 4
 )
-
-var gossipOdds = func() float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("G"), 64); err == nil {
-		return v
-	}
-	return 1
-}()
 
 // launch tells whether it is too soon to read.
 type launch struct {

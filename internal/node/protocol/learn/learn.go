@@ -8,7 +8,8 @@
 // A lie can cost a node time, and never a sample: the gate counts only what answers.
 //
 // So that lists need not overlap, the prefixes are divided into sectors. Each node keeps hearing from
-// one (keeper.go). A newcomer reads them all (sweep.go), as fast as it may (crawl.go), once the network is large enough (launch.go).
+// one (keeper.go). A newcomer reads them all (sweep.go, lane.go), as fast as it may (crawl.go). In a launch it
+// waits (launch.go) for the keepers to say that their sectors have stopped growing (growth.go).
 package learn
 
 import (
@@ -149,7 +150,8 @@ func (l *Learner) gossip() {
 	case l.need.Choked && (l.inShortCut() || l.need.Serving && !l.settled()):
 		// The audits would take the room that a start needs.
 		return
-	case l.launching() && l.x.Random.Float64() >= gossipOdds:
+	case l.launching() && l.x.Random.IntN(2) == 0:
+		// Pushes bring most of its sector, and other lists come too soon.
 		return
 	case l.launch.waits || l.launching():
 		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()

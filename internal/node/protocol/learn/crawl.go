@@ -86,7 +86,7 @@ func (l *Learner) inShortCut() bool {
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
-func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.launching() }
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.underWay() }
 
 // lanes counts those of a whole reading.
 func (l *Learner) lanes() float64 {

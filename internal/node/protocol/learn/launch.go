@@ -52,9 +52,9 @@ func (l *Learner) followLaunch() {
 // mayHold reports whether the node has the time to wait for a keeper whose sector grows.
 func (l *Learner) mayHold() bool { return !l.hasServed && l.x.Now()-l.began < longestReading }
 
-// launching reports whether the node has found the network, and waits for the rest of it.
-func (l *Learner) launching() bool {
-	return l.launch.waits && l.ownSize() >= hostileSize || l.launch.held && l.awaited.Lists
+// underWay reports whether a newcomer has found the network, so that its readings will bring the rest.
+func (l *Learner) underWay() bool {
+	return !l.hasServed && l.ownSize() >= hostileSize && (l.awaited.Lists || l.launch.held && l.x.Now()-l.began < l.longestWait()+lastReading)
 }
 
 // longestWait returns that of a first view for its lists.

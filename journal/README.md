@@ -100,6 +100,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
+| [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |
 | [balanced-seeds.md](balanced-seeds.md) | A seed that is the nodes' own balancer |
 | [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
 | [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |
@@ -145,6 +146,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [wait-ready.md](wait-ready.md) | Waiting in the daemon, and the rest of a start's CPU |
 | [stock.md](stock.md) | Rounds that are drawn ahead and cost no draws |
 | [held-rounds.md](held-rounds.md) | `WhenDue` has the node draw for its held rounds only while its reader misses some |
+| [catching-up.md](catching-up.md) | A quick loop over `WhenDue` makes up for a stall of its host |
 | [api-limit.md](api-limit.md) | What the API costs a vote, and why most of it stays |
 | [cheaper-loop.md](cheaper-loop.md) | What a wake-up touches, the roofline after kept keys, and why five wake-ups a poll lost |
 | [cheaper-votes.md](cheaper-votes.md) | Tags for boxes, chained polls, and dead hosts that passed for a policer; why prefetching lost |

@@ -6,7 +6,7 @@ import (
 )
 
 // number is this release's, as in the changelog. packaging/build.sh reads it here.
-const number = "0.9.2"
+const number = "0.9.3"
 
 // release is set by the linker for packaged builds.
 var release string

@@ -86,7 +86,7 @@ func (l *Learner) inShortCut() bool {
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
-func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.underWay() }
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.launch.on }
 
 // lanes counts those of a whole reading.
 func (l *Learner) lanes() float64 {
@@ -107,7 +107,7 @@ func (l *Learner) advanceCrawl() {
 	c := &l.crawl
 	elapsed := min(l.x.Now()-c.credited, spareTime)
 	c.credited = l.x.Now()
-	l.seekMates(elapsed)
+	l.keepUp(elapsed)
 	if l.inShortCut() || l.need.Serving && l.need.Choked {
 		c.credit = 0
 		return

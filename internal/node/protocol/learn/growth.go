@@ -22,11 +22,20 @@ const (
 type growth struct {
 	size int
 	grew time.Duration
+	// told counts those of its prefixes in which a host has said that it grows.
+	told int
 }
 
 func (g *growth) follow(now time.Duration, size int) {
 	if float64(size) > (1+stillShare)*float64(g.size) {
 		g.size, g.grew = size, now
+	}
+}
+
+func (k *keeper) noteSaid(key prefix.Key, says wire.Flags) {
+	if at, kept := k.find(key); kept && says&wire.Growing != 0 && !k.kept[at].told {
+		k.kept[at].told = true
+		k.growth.told++
 	}
 }
 

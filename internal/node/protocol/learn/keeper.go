@@ -52,6 +52,8 @@ type keptHost struct {
 	key   prefix.Key
 	host  prefix.Host
 	heard time.Duration
+	// told says that the prefix is counted in the keeper's growth.
+	told bool
 }
 
 // followSector takes up another sector if the node's address or its requirement has changed.
@@ -82,11 +84,11 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 	if !l.inOwnSector(host) {
 		return
 	}
-	k, entry := &l.keeper, keptHost{key, host, l.keeper.clock}
+	k, entry := &l.keeper, keptHost{key: key, host: host, heard: l.keeper.clock}
 	at, found := k.find(key)
 	switch {
 	case found:
-		k.kept[at] = entry
+		k.kept[at].host, k.kept[at].heard = host, entry.heard
 	case len(k.kept) < keptRoom:
 		k.kept = slices.Insert(k.kept, at, entry)
 		k.noteChanges(1)
@@ -112,8 +114,9 @@ func (l *Learner) wantsHost(key prefix.Key, host prefix.Host) bool {
 // It has passed an audit, so liars can aim no more of these pings than of the draws.
 func (l *Learner) confirm(host prefix.Host) {
 	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom && l.isPulled() {
-		l.ping(host, exchange.Twice, func(peer *exchange.Contact) {
+		l.pingFor(host, exchange.Twice, func(peer *exchange.Contact, says wire.Flags) {
 			if peer != nil {
+				l.keeper.noteSaid(l.x.Rules.Of(host), says)
 				return
 			}
 			// Liars name dead hosts so that their prefixes seem known. In a launch only keepers can find that out, and the live ones are then news to them.

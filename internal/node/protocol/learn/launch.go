@@ -20,7 +20,12 @@ const (
 	// After longestLaunch a node sweeps anyway. On the poorest link few lists pass, and the rest of its start takes over 20 s.
 	longestLaunch = 24 * time.Second
 	// It waits for keepers until longestReading after its start, and then has lastReading for their lists.
-	lastReading = 10 * time.Second
+	// After longestOn it seeks peers as any node does that lacks them.
+	lastReading, longestOn = 10 * time.Second, 50 * time.Second
+	// Attackers have 0.125 floors at most, so toldSize of the node's own sector tell of a launch.
+	toldSize = 0.15
+	// Other newcomers get no pushes. At the floor they add mateRate pulls a second to gossip.
+	mateRate = 1.5
 	// Attackers make up about half of hostileSize. Until its sector is larger, the node seeks its honest keepers with searchRate
 	// pulls a second. One gossip pull in holderOdds always goes to a holder, in case attackers crowd into its sector.
 	hostileSize = 0.25
@@ -36,8 +41,8 @@ type launch struct {
 	credit float64
 	// waits says that the network is too small, and over is set once that can't be so again.
 	waits, over bool
-	// held is set once most keepers have said that it still grows. Attackers are too few for that.
-	held bool
+	// on is set once more keepers have said that it still grows than attackers have.
+	on bool
 }
 
 func (l *Learner) followLaunch() {
@@ -46,20 +51,16 @@ func (l *Learner) followLaunch() {
 	c.over = c.over || size >= 1 || size >= nearSize && !l.ownSectorGrows() ||
 		l.memory.Population() >= mostlyKnown*l.need.Prefixes || l.x.Now()-l.began >= longestLaunch
 	c.waits = !c.over && l.keeper.sectors > 0
-	c.held = !l.hasServed && (c.held || l.mayHold() && l.heldLanes() > len(l.sectors))
+	told := l.timesFloor(l.keeper.growth.told) > toldSize || l.heldLanes() > len(l.sectors)
+	c.on = !l.hasServed && (c.on && l.x.Now()-l.began < longestOn || told && l.mayHold())
 }
 
 // mayHold reports whether the node has the time to wait for a keeper whose sector grows.
 func (l *Learner) mayHold() bool { return !l.hasServed && l.x.Now()-l.began < longestReading }
 
-// underWay reports whether a newcomer has found the network, so that its readings will bring the rest.
-func (l *Learner) underWay() bool {
-	return !l.hasServed && l.ownSize() >= hostileSize && (l.awaited.Lists || l.launch.held && l.x.Now()-l.began < l.longestWait()+lastReading)
-}
-
 // longestWait returns that of a first view for its lists.
 func (l *Learner) longestWait() time.Duration {
-	if l.launch.held {
+	if l.launch.on {
 		return longestReading + lastReading
 	}
 	return longestReading
@@ -74,22 +75,31 @@ func (l *Learner) hostsAreGains() bool {
 	return len(l.sectors) == 1 && !l.hasServed && l.launch.young > 0.5
 }
 
-// seekMates pulls for a node whose sector may be all attackers, given the time since its last step.
-// Those are learned first, and soon have no more prefixes, so it asks the latest finds.
-func (l *Learner) seekMates(elapsed time.Duration) {
-	c, k := &l.launch, &l.keeper
-	if !c.waits || l.ownSize() >= hostileSize {
+// keepUp pulls from the node's own sector, given the time since its last step.
+func (l *Learner) keepUp(elapsed time.Duration) {
+	c, size := &l.launch, l.ownSize()
+	rate, pull := mateRate*min(size*size, 1), l.pullMate
+	switch {
+	case c.waits && size < hostileSize && l.crawl.credit < 1:
+		rate, pull = searchRate, l.pullNewest
+	case c.on || !c.waits && (!l.awaited.Lists || l.keeper.sectors == 0):
 		return
 	}
-	for c.credit += searchRate * elapsed.Seconds(); c.credit >= 1; c.credit-- {
-		if n := len(k.newest) - 1; n >= 0 {
-			mate := k.newest[n]
-			k.newest = k.newest[:n]
-			l.visit(mate, func(SeedState) {})
-		} else if !l.pullLead() {
-			l.pullMate()
-		}
+	for c.credit += rate * elapsed.Seconds(); c.credit >= 1; c.credit-- {
+		pull()
 	}
+}
+
+// pullNewest pulls one of the latest finds, and reports whether there was anybody. Attackers are learned first, and soon have no more prefixes.
+func (l *Learner) pullNewest() bool {
+	k := &l.keeper
+	if len(k.newest) == 0 {
+		return l.pullLead() || l.pullMate()
+	}
+	mate := k.newest[len(k.newest)-1]
+	k.newest = k.newest[:len(k.newest)-1]
+	l.visit(mate, func(SeedState) {})
+	return true
 }
 
 // pullMate pulls a random host of the node's own sector, and reports whether there was one.

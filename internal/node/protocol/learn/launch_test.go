@@ -82,7 +82,7 @@ func TestLiarsWhoSayThatTheirSectorsGrowHoldUpNoJoin(t *testing.T) {
 			for k.pass(step); k.Awaited().Lists; k.pass(step) {
 				sum += step
 			}
-			if k.launch.held {
+			if k.launch.on {
 				t.Errorf("liars say %#x, seed %d: the node takes that for a launch", lie, seed)
 			}
 		}

@@ -150,10 +150,10 @@ func (l *Learner) gossip() {
 	case l.need.Choked && (l.inShortCut() || l.need.Serving && !l.settled()):
 		// The audits would take the room that a start needs.
 		return
-	case l.underWay() && l.x.Random.IntN(2) == 0:
+	case l.launch.on && l.x.Random.IntN(2) == 0:
 		// Pushes bring most of its sector, and other lists come too soon.
 		return
-	case l.launch.waits || l.underWay():
+	case l.launch.waits || l.launch.on:
 		pulled = l.x.Random.IntN(holderOdds) > 0 && l.pullMate()
 	case l.stuck():
 		pulled = l.x.Random.IntN(2) == 0 && l.pullLead()

@@ -138,7 +138,7 @@ func (l *Learner) askSeeds() {
 		if s.State != SeedSilent && l.growing() {
 			retry = max(retry, answeredRetry)
 		}
-		if s.asking || l.x.Now()-s.asked < retry || s.State != SeedSilent && l.underWay() {
+		if s.asking || l.x.Now()-s.asked < retry || s.State != SeedSilent && l.launch.on {
 			continue
 		}
 		// The exchange's own check would count a private seed again at every step.

@@ -129,7 +129,7 @@ func (l *Learner) noteGain(host prefix.Host, novelty memory.Novelty) {
 func (s *sector) noteLatest(host prefix.Host) { s.latest = [leastLanes]prefix.Host{host, s.latest[0]} }
 
 // readAgain begins a reading. Hosts of a short sector come in a stream, so the keepers that have been asked there keep their time.
-// A fair keeper's list that is yet to be taken counts for the new reading, and so does the one that has brought the growth.
+// A launch expects growth from the first list that it has waited for. So that counts for the new reading, as do the other fair keepers that it has asked.
 func (l *Learner) readAgain(s *sector) {
 	lanes := max(s.size/prefixesPerLane, leastLanes, soleLanes/len(l.sectors))
 	s.gains, s.grew, s.lanes = 0, l.x.Now(), append(s.lanes, slices.Repeat([]lane{{busy: l.x.Now()}}, max(lanes-len(s.lanes), 0))...)[:lanes]
@@ -137,7 +137,7 @@ func (l *Learner) readAgain(s *sector) {
 		switch in := &s.lanes[i]; {
 		case l.isShort(s) && !in.read:
 			in.stale = true
-		case !in.fair || in.read:
+		case !in.fair || in.read || !l.launch.on:
 			*in = lane{busy: s.grew}
 		}
 	}

@@ -20,7 +20,7 @@ import (
 const (
 	// maxPart bounds what ReadPart unpacks.
 	maxPart     = 1 << 30
-	partVersion = 7
+	partVersion = 8
 )
 
 // HostInfo is what a driver says of the host on which it judged.

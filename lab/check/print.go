@@ -28,8 +28,7 @@ func (s *Summary) Print(w io.Writer) {
 	}
 	s.printStarts(w)
 	for _, side := range s.Splits {
-		fmt.Fprintf(w, "  %s, %s: %d of %d nodes refused (%d stopped), %.1f%% of the rounds were served, %.1f%% hostile meanwhile\n",
-			side.Split, side.Side(), side.Refused, side.Nodes, side.RefusedAfter.Count, 100*side.Served, 100*side.Share)
+		fmt.Fprintf(w, "  %s\n", side)
 	}
 	if s.Borne != nil {
 		fmt.Fprintf(w, "  in the losses that must be borne: %s\n", s.Borne)
@@ -42,9 +41,7 @@ func (s *Summary) Print(w io.Writer) {
 	}
 	voting.Print(w, s.Voting)
 	measure.PrintHosts(w, s.HostRows)
-	if len(s.HostRows) > 1 {
-		measure.PrintSound(w, s.HostRows, s.failuresByHost())
-	}
+	measure.PrintSound(w, s.HostRows, s.failuresByHost())
 	for _, note := range s.Notes {
 		fmt.Fprintf(w, "  note: %s\n", note)
 	}

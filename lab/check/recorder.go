@@ -41,6 +41,9 @@ type Recorder struct {
 	counters func() timing.Spent
 	streams  bool
 	lived    timing.Spent
+	// See Ran.
+	steady  timing.Use
+	lastRan time.Duration
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
@@ -299,6 +302,8 @@ type Row struct {
 	MaxRSS                                      int64
 	// Lived adds up its processes that have ended.
 	Lived timing.Spent
+	// Steady is what they used in steady seconds.
+	Steady timing.Use
 }
 
 // finish judges the node as if the run ended at end, and leaves r as it was.
@@ -323,6 +328,7 @@ func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 		CPU:           r.cpu,
 		MaxRSS:        r.maxRSS,
 		Lived:         r.lived,
+		Steady:        r.steady,
 	}
 }
 

@@ -161,3 +161,12 @@ func (s SplitSide) Side() string {
 	}
 	return "large side"
 }
+
+func (s SplitSide) String() string {
+	given := "no sample was given"
+	if s.Samples > 0 {
+		given = fmt.Sprintf("%d samples were given, %.1f%% hostile", s.Samples, 100*s.Share)
+	}
+	return fmt.Sprintf("%s, %s: %d of %d nodes refused (%d stopped), %.1f%% of the rounds were served until %v after its end; while it lasted, %s",
+		s.Split, s.Side(), s.Refused, s.Nodes, s.RefusedAfter.Count, 100*s.Served, aftermath, given)
+}

@@ -169,9 +169,9 @@ func Summarize(w *World, parts ...*Part) (*Summary, error) {
 	}
 	s.addCost(r)
 	s.addStarts(r)
-	s.addTime(r)
 	s.FirstSeconds = r.totals.FirstRounds.Seconds()
 	s.HostRows = r.hostRows()
+	s.addTime(r)
 	s.PromisesHeld = s.Complete && !slices.ContainsFunc(s.Verdicts, func(v Verdict) bool { return v.Outcome != Held })
 	return s, nil
 }

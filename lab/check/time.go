@@ -28,11 +28,24 @@ func (r *Recorder) spent() (s timing.Spent) {
 // Lived adds the last reading of a process.
 func (r *Recorder) Lived(last timing.Spent) { r.lived = r.lived.Plus(1, last) }
 
+// Ran notes the CPU time that the node's process has used from the last call until t. Those seconds are steady if
+// the node serves, and they lie outside faults and long after its latest start or heal. It does not move the node's clock.
+func (r *Recorder) Ran(t, cpu time.Duration) {
+	span, l := Span{r.lastRan, t}, &r.life
+	r.lastRan = t
+	settled := l.inStint && l.serving && span.From >= l.Stints[len(l.Stints)-1].From+measure.SteadyAge
+	if settled && !slices.ContainsFunc(r.judge.world.Faults, span.meets) {
+		r.steady.Time, r.steady.CPU = r.steady.Time+span.To-span.From, r.steady.CPU+cpu
+	}
+}
+
+// addTime needs the summary's HostRows.
 func (s *Summary) addTime(r *run) {
 	var starts [startKinds][]timing.Start
 	var all timing.Spent
+	var steady []timing.Use
 	for _, row := range r.rows {
-		all = all.Plus(1, row.Lived)
+		all, steady = all.Plus(1, row.Lived), append(steady, row.Steady)
 		host, several := r.hostOf[row.Node]
 		if several {
 			host++
@@ -47,20 +60,22 @@ func (s *Summary) addTime(r *run) {
 			span := Span{stint.From, stint.From + took}
 			starts[stint.Cause] = append(starts[stint.Cause], timing.Start{
 				Node: r.name(row.Node), Host: host, At: span.From.Seconds(), Seconds: took.Seconds(),
-				Spent: stint.Spent, Handicaps: r.world.handicaps(row.Node, &stint, span),
+				Late: took > stint.allowed(), Spent: stint.Spent, Handicaps: r.world.handicaps(row.Node, &stint, span),
 			})
 		}
 	}
-	t := &s.Time
+	t, sound := &s.Time, measure.SoundHosts(s.HostRows)
 	for cause := range startKinds {
 		if len(starts[cause]) > 0 {
 			t.Phases = append(t.Phases, timing.PhaseOf(cause.phrase(), starts[cause]))
+			t.AddLate(cause.phrase(), starts[cause], sound)
 		}
 	}
 	if !s.Real {
 		return
 	}
 	t.SetDaemons(all)
+	t.SetSteady(steady)
 	t.Cores = r.cores(time.Duration(all.CPU) * time.Millisecond)
 	for i, when := range []string{"", ", in faults"} {
 		calls := [...]measure.Latencies{r.totals.Latency, r.totals.FaultLatency}[i]
@@ -84,7 +99,6 @@ func (s *Summary) addTime(r *run) {
 // handicaps lists what the plan held against a node in a span that it took to serve.
 func (w *World) handicaps(node int, stint *Stint, span Span) (found []string) {
 	n := &w.Nodes[node]
-	meets := func(fault Span) bool { return fault.From < span.To && span.From < fault.To }
 	var live, near bool
 	for _, seed := range n.Seeds {
 		if s := &w.Nodes[seed]; anyHolds(s.Up, span.From) {
@@ -97,7 +111,7 @@ func (w *World) handicaps(node int, stint *Stint, span Span) (found []string) {
 		has  bool
 	}{
 		{"never served", stint.Serving < 0},
-		{"in a fault", slices.ContainsFunc(w.Faults, meets)},
+		{"in a fault", slices.ContainsFunc(w.Faults, span.meets)},
 		{"poor link", n.Slow}, {"NAT", n.Unreachable}, {"singled out", n.Victim}, {"greedy", n.Greedy}, {"is a seed", n.Seed},
 		{"seeds down", needsSeeds && !live}, {"seeds far", needsSeeds && live && !near},
 	} {

@@ -49,6 +49,8 @@ type Span struct{ From, To time.Duration }
 
 func (s Span) holds(t time.Duration) bool { return s.From <= t && t < s.To }
 
+func (s Span) meets(o Span) bool { return o.From < s.To && s.From < o.To }
+
 // moment returns the span of a single time.
 func moment(t time.Duration) Span { return Span{t, t} }
 

@@ -298,9 +298,12 @@ func (o *observer) noteTimes(text string, times uint64) {
 }
 
 func (o *observer) bill(s *subject, due machine.Usage) {
-	o.enter(s)
+	now := o.enter(s)
 	defer o.exit(s)
 	s.recorder.Usage(due.CPU, due.MaxRSS)
+	if !s.stopping.Load() { // the last bill includes what the kernel spends on ending the process
+		s.recorder.Ran(now, due.CPU)
+	}
 }
 
 // drain empties the subject's tap, but for handshakes after a time. Those would move

@@ -198,9 +198,17 @@ const (
 	unsoundStall = 0.25
 )
 
-// PrintSound says which failures fell on sound hosts, by each measure of standing still.
-// Failures are counted by kind and host.
-func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
+// Sound is the hosts that had under a tenth stolen, and that by one measure never stood still.
+type Sound struct {
+	Measure string
+	Hosts   map[int]bool
+}
+
+// SoundHosts returns them by each measure, the most lenient first. A run on one host has none.
+func SoundHosts(hosts []HostRow) (all []Sound) {
+	if len(hosts) <= 1 {
+		return nil
+	}
 	for _, by := range []struct {
 		name    string
 		seconds func(HostRow) float64
@@ -209,18 +217,31 @@ func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
 		{"standstill", func(h HostRow) float64 { return max(h.StallSeconds, h.Standstill) }},
 		{"standstill or wait for a core", func(h HostRow) float64 { return max(h.StallSeconds, h.Standstill, h.Queued) }},
 	} {
-		sound := slices.DeleteFunc(slices.Clone(hosts), func(h HostRow) bool { return h.Steal >= unsoundSteal || by.seconds(h) >= unsoundStall })
+		sound := Sound{by.name, map[int]bool{}}
+		for _, h := range hosts {
+			if h.Steal < unsoundSteal && by.seconds(h) < unsoundStall {
+				sound.Hosts[h.Host] = true
+			}
+		}
+		all = append(all, sound)
+	}
+	return all
+}
+
+// PrintSound says which failures fell on sound hosts. They are counted by kind and host.
+func PrintSound(w io.Writer, hosts []HostRow, failures map[string]map[int]int) {
+	for _, sound := range SoundHosts(hosts) {
 		var found []string
 		for _, kind := range slices.Sorted(maps.Keys(failures)) {
 			count := 0
-			for _, h := range sound {
-				count += failures[kind][h.Host]
+			for host := range sound.Hosts {
+				count += failures[kind][host]
 			}
 			if count > 0 {
 				found = append(found, fmt.Sprintf("%d %s", count, kind))
 			}
 		}
 		fmt.Fprintf(w, "  hosts: %d of %d had under a tenth stolen and no %s of %gs; failures on those: %s\n",
-			len(sound), len(hosts), by.name, unsoundStall, cmp.Or(strings.Join(found, ", "), "none"))
+			len(sound.Hosts), len(hosts), sound.Measure, unsoundStall, cmp.Or(strings.Join(found, ", "), "none"))
 	}
 }

@@ -11,8 +11,8 @@ const (
 	firstServing = 10 * time.Second
 	// fewestSamples is half of what that time should give. The share of fewer says little.
 	fewestSamples = 400
-	// steadyAge is the age from which a process that serves runs steadily.
-	steadyAge = 90 * time.Second
+	// SteadyAge is the age from which a process that serves runs steadily.
+	SteadyAge = 90 * time.Second
 	// peakWindow is the time over which a seed's load is taken.
 	peakWindow = 5 * time.Second
 )
@@ -111,7 +111,7 @@ func (s *Starts) Carry(now time.Duration, t Traffic, calm bool) {
 	if r.Flows == 0 {
 		r.Flows = t.FlowMax
 	}
-	if calm && age >= steadyAge {
+	if calm && age >= SteadyAge {
 		s.Steady.Add(Steady{packetsOf(t), elapsed, t.FlowSum, t.FlowWindows, t.FlowMax})
 	}
 }

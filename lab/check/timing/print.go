@@ -46,7 +46,9 @@ func (t *Table) Print(w io.Writer) {
 	}
 	fmt.Fprint(w, "Where the time goes\n\n")
 	grid(w, []string{"Seconds to serve", "Nodes", "Half", "90%", "Last", "Long tail", "By the run's clock"}, phases)
+	printLate(w, t.Late)
 	grid(w, heads, time)
+	t.Steady.print(w)
 	grid(w, []string{"Milliseconds", "Count", "Typical", "Slowest 1%", "0.1%"}, requests)
 	if c := t.Cores; c != nil {
 		grid(w, []string{"Cores", "Daemons", "Attackers", "Clients and judge", "Stolen", "Other", "Idle"},

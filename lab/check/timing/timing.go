@@ -68,6 +68,8 @@ type Start struct {
 	At      float64 `json:"at_seconds"`
 	Seconds float64 `json:"seconds"`
 	Spent   Spent   `json:"-"`
+	// Late says that it took longer than the promise allows.
+	Late bool `json:"-"`
 	// Handicaps are what the plan held against it.
 	Handicaps []string `json:"handicaps,omitempty"`
 }
@@ -164,9 +166,12 @@ type Cores struct {
 	Idle  float64 `json:"idle"`
 }
 
-// Table is where the time went. The simulator's has no Daemons and no Cores.
+// Table is where the time went. The simulator's has no Daemons, Steady or Cores.
 type Table struct {
 	Phases []Phase `json:"phases"`
+	// Late has the starts of all hosts, and then those of sound ones by each measure.
+	Late   []Late  `json:"starts_over_60_seconds,omitempty"`
+	Steady *Steady `json:"steady_second,omitempty"`
 	// Daemons divides the whole lives of all.
 	Daemons  *Shares   `json:"whole_run,omitempty"`
 	Cores    *Cores    `json:"cores,omitempty"`

@@ -99,6 +99,15 @@ func (p *Memory) CappedAS(h prefix.Host) uint32 {
 	return p.quota.CappedAS(h)
 }
 
+// hasCapped reports whether a prefix has a host in an AS that is over its cap.
+func (p *Memory) hasCapped(key prefix.Key) bool {
+	if p.quota == nil {
+		return false
+	}
+	cell, found := p.table.cellOf(key)
+	return found && p.quota.HasCapped(int(cell))
+}
+
 // weight returns the number of prefixes held, with each AS counted up to its cap.
 func (p *Memory) weight() float64 {
 	if p.quota == nil {

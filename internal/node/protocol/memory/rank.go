@@ -79,12 +79,17 @@ func (p *Memory) weakest(e *entry, h prefix.Host) int {
 		surplus [Places + 1]level
 		capped  [Places + 1]uint32
 	)
+	// Of any two of these hosts, one is in the prefix's cell. So most prefixes need no look at the map.
+	hasCapped := p.hasCapped(e.key())
 	for i := range hosts {
 		hosts[i] = h
 		if i < Places {
 			hosts[i] = p.host(e, i)
 		}
-		if capped[i] = p.CappedAS(hosts[i]); i > 0 {
+		if hasCapped {
+			capped[i] = p.CappedAS(hosts[i])
+		}
+		if i > 0 {
 			subnets[i] = order.Rank(hosts[i])
 		}
 		for j := range i {

@@ -40,16 +40,6 @@ func (s system) over(as uint32, limit float64) bool { return as != 0 && float64(
 // weights are the chances that a draw of a capped AS stands, in a prefix of each kind.
 type weights struct{ ofProven, ofOthers float64 }
 
-// holders are the ASes of one prefix's hosts, of which a memory keeps four at most.
-type holders struct {
-	ases  [4]uint32
-	count uint8
-	// proven says that the first has the proven host.
-	proven bool
-}
-
-func (h *holders) all() []uint32 { return h.ases[:h.count] }
-
 // Quota follows a memory, whose size bounds its tables: under 65,536 cells. It is not safe for concurrent use.
 type Quota struct {
 	lookup  func(netip.Addr) uint32
@@ -57,7 +47,10 @@ type Quota struct {
 	systems map[uint32]system
 	// capped has the few systems that are over the cap.
 	capped map[uint32]weights
-	cells  []holders
+	cells  cells
+	// short counts the cells of each kind in which every AS is capped, since no other weighs under 1.
+	// It is nil from when an AS crosses the cap until Excess needs it.
+	short map[holders]int
 	// excess is what Excess returns, unless it is stale.
 	excess float64
 	stale  bool
@@ -65,7 +58,7 @@ type Quota struct {
 
 // New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
 func New(lookup func(netip.Addr) uint32) *Quota {
-	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]system{}, capped: map[uint32]weights{}}
+	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]system{}, capped: map[uint32]weights{}, cells: cells{whole: map[uint16]holders{}}}
 }
 
 // SetCap sets how many prefixes an AS counts for at most.
@@ -81,11 +74,16 @@ func (q *Quota) SetCap(limit float64) {
 
 // weigh must follow every change of a system's counts or of the cap.
 func (q *Quota) weigh(as uint32, s system) {
-	if s.over(as, q.limit) {
+	_, was := q.capped[as]
+	is := s.over(as, q.limit)
+	if is != was {
+		q.short = nil
+	}
+	if is {
 		all, first := float64(s.prefixes), float64(s.proven)
 		ofProven := min(1, max(q.limit/all, provenShare*q.limit/first))
 		q.capped[as], q.stale = weights{ofProven, (q.limit - first*ofProven) / max(all-first, 1)}, true
-	} else if _, was := q.capped[as]; was {
+	} else if was {
 		delete(q.capped, as)
 		q.stale = true
 	}
@@ -96,11 +94,21 @@ func (q *Quota) Cap() float64 { return q.limit }
 
 // CappedAS returns a host's AS if that is over the cap, or else zero.
 func (q *Quota) CappedAS(host prefix.Host) uint32 {
-	as := q.lookup(host.Addr())
-	if _, is := q.capped[as]; is {
+	if as := q.lookup(host.Addr()); q.isCapped(as) {
 		return as
 	}
 	return 0
+}
+
+func (q *Quota) isCapped(as uint32) bool {
+	_, is := q.capped[as]
+	return is
+}
+
+// HasCapped reports whether some host of a cell is in an AS that is over the cap. It needs no look at the map.
+func (q *Quota) HasCapped(cell int) bool {
+	h := q.cells.at(cell)
+	return slices.ContainsFunc(h.all(), q.isCapped)
 }
 
 // Systems yields each AS that a cap could limit, with the number of its prefixes.
@@ -114,9 +122,6 @@ func (q *Quota) Systems(yield func(as uint32, prefixes int) bool) {
 
 // Set notes the hosts that a cell of the memory now has, and whether the first is proven.
 func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
-	for cell >= len(q.cells) {
-		q.cells = append(q.cells, holders{})
-	}
 	now := holders{proven: proven && len(hosts) > 0}
 	for _, host := range hosts {
 		if as := q.lookup(host.Addr()); !slices.Contains(now.all(), as) {
@@ -125,14 +130,22 @@ func (q *Quota) Set(cell int, hosts []prefix.Host, proven bool) {
 		}
 	}
 	// A flood swaps hosts inside one AS all the time, which must not make each call of Excess count anew.
-	if now != q.cells[cell] {
-		q.count(q.cells[cell], -1)
-		q.count(now, 1)
-		q.cells[cell] = now
+	was := q.cells.swap(cell, now)
+	if now == was {
+		return
+	}
+	q.count(was, -1)
+	q.count(now, 1)
+	// Weighed between those two, an AS that is just over the cap would seem to cross it.
+	for _, h := range [...]holders{was, now} {
+		for _, as := range h.all() {
+			q.weigh(as, q.systems[as])
+		}
 	}
 }
 
 func (q *Quota) count(h holders, change int) {
+	q.countShort(h, change)
 	for i, as := range h.all() {
 		s := q.systems[as]
 		s.prefixes += uint16(change)
@@ -142,7 +155,15 @@ func (q *Quota) count(h holders, change int) {
 		if q.systems[as] = s; s.prefixes == 0 {
 			delete(q.systems, as)
 		}
-		q.weigh(as, s)
+	}
+}
+
+func (q *Quota) countShort(h holders, change int) {
+	if q.short == nil || h.count == 0 || slices.ContainsFunc(h.all(), func(as uint32) bool { return !q.isCapped(as) }) {
+		return
+	}
+	if q.short[h] += change; q.short[h] == 0 {
+		delete(q.short, h)
 	}
 }
 
@@ -159,9 +180,11 @@ func (q *Quota) weight(h *holders, i int) float64 {
 }
 
 // Weight returns the chance that a draw of a cell stands for any of its hosts. It is 0 for an empty cell.
-func (q *Quota) Weight(cell int) (most float64) {
-	for i := range q.cells[cell].all() {
-		most = max(most, q.weight(&q.cells[cell], i))
+func (q *Quota) Weight(cell int) float64 { return q.heaviest(q.cells.at(cell)) }
+
+func (q *Quota) heaviest(h holders) (most float64) {
+	for i := range h.all() {
+		most = max(most, q.weight(&h, i))
 	}
 	return most
 }
@@ -174,8 +197,9 @@ func (q *Quota) Allows(cell int, host prefix.Host, lot float64) bool {
 
 // WeightOf returns the chance that a draw of a cell stands for one AS. It is 0 if that has no host there.
 func (q *Quota) WeightOf(cell int, as uint32) float64 {
-	if i := slices.Index(q.cells[cell].all(), as); i >= 0 {
-		return q.weight(&q.cells[cell], i)
+	h := q.cells.at(cell)
+	if i := slices.Index(h.all(), as); i >= 0 {
+		return q.weight(&h, i)
 	}
 	return 0
 }
@@ -190,13 +214,21 @@ func (q *Quota) UsualWeight(as uint32) float64 {
 
 // Excess returns by how much the weights of all cells fall short of their number.
 func (q *Quota) Excess() float64 {
-	if q.stale {
-		q.excess, q.stale = 0, false
-		for cell := range q.cells {
-			if q.cells[cell].count > 0 {
-				q.excess += 1 - q.Weight(cell)
-			}
+	if !q.stale {
+		return q.excess
+	}
+	if q.short == nil {
+		q.short = map[holders]int{}
+		for cell := range q.cells.packed {
+			q.countShort(q.cells.at(cell), 1)
 		}
 	}
+	// A sum of whole numbers does not depend on the map's order, so a run can be replayed.
+	const one = 1 << 46
+	var sum int64
+	for h, cells := range q.short {
+		sum += int64(cells) * int64((1-q.heaviest(h))*one)
+	}
+	q.excess, q.stale = float64(sum)/one, false
 	return q.excess
 }

@@ -103,7 +103,9 @@ func (f *simFlags) simulate(cmd *cobra.Command, args []string) error {
 		return err
 	}
 	defer stop()
-	part, err := sim.Run(cmd.Context(), p, world, options)
+	ctx, unwatch := sim.Watch(cmd.Context(), int64(f.memoryGiB*(1<<30)))
+	defer unwatch()
+	part, err := sim.Run(ctx, p, world, options)
 	line.end()
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ func (b *builder) setFloors() error {
 		if err != nil {
 			return fmt.Errorf("asmap: %w", err)
 		}
-		b.Rules.AS = m.Lookup
+		b.ASMap, b.Rules.AS = m, m.Lookup
 	}
 	b.tallyStart()
 	// The cap on an AS follows the floor, which follows the capped count. That only falls, so this ends.

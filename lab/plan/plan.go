@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/tessellate/peersample/internal/node/policy/asmap"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/lab/network"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -34,6 +35,8 @@ type Plan struct {
 	HostilePrefixes []HostilePrefix
 	// Rules group the addresses as every node does.
 	Rules prefix.Rules
+	// ASMap is the map that they go by, or nil.
+	ASMap *asmap.Map
 	// Size is the live prefixes that are planned for the start, and Floors the
 	// min-prefixes of every node.
 	Size   int

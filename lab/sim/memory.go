@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -35,6 +36,9 @@ const (
 // The heap grows by so many percent between collections, as the room allows. Each collection
 // goes through every node's tables: that is up to an eighth of a run at tightGrowth, which Footprint includes.
 const tightGrowth, roomyGrowth = 15, 100
+
+// In lookEvery, 32 cores take well under a gibibyte.
+const lookEvery = 50 * time.Millisecond
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.
 func Footprint(p *plan.Plan) int64 {
@@ -90,8 +94,8 @@ func Reserve(p *plan.Plan, limit int64) error {
 	need, room := Footprint(p), limit-limit/8
 	if limit == 0 {
 		var err error
-		if limit, err = machineMemory(); err != nil {
-			return fmt.Errorf("finding this machine's memory: %w", err)
+		if limit, err = machineLimit(); err != nil {
+			return err
 		}
 		room = min(max(limit/2, need+need/3), limit-limit/8)
 	}
@@ -104,6 +108,40 @@ func Reserve(p *plan.Plan, limit int64) error {
 	debug.SetMemoryLimit(limit - limit/16)
 	preferHugePages(min(need*(110+growth)/100, limit-limit/8))
 	return nil
+}
+
+// Watch returns a context that ends as soon as the process holds over limit bytes, so that a run
+// which the estimate let through fails with a reason, and is not killed. Zero means what it does for Reserve.
+func Watch(ctx context.Context, limit int64) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() { cancel(outgrow(ctx, limit)) }()
+	return ctx, func() { cancel(nil) }
+}
+
+// outgrow waits until the process passes the limit, or ctx is done.
+func outgrow(ctx context.Context, limit int64) (err error) {
+	if limit == 0 {
+		if limit, err = machineLimit(); err != nil {
+			return err
+		}
+	}
+	for look := time.Tick(lookEvery); residentMemory() <= limit; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-look:
+		}
+	}
+	return fmt.Errorf("the run outgrew its %.1f GiB of memory; use fewer nodes, or give it more", gibibytes(limit))
+}
+
+// machineLimit leaves a sixteenth of the machine's memory to its system.
+func machineLimit() (int64, error) {
+	all, err := machineMemory()
+	if err != nil {
+		return 0, fmt.Errorf("finding this machine's memory: %w", err)
+	}
+	return all - all/16, nil
 }
 
 func gibibytes(n int64) float64 { return float64(n) / (1 << 30) }

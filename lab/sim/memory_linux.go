@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"os"
 	"runtime"
 
 	"golang.org/x/sys/unix"
@@ -10,6 +12,13 @@ func machineMemory() (int64, error) {
 	var info unix.Sysinfo_t
 	err := unix.Sysinfo(&info)
 	return int64(info.Totalram * uint64(info.Unit)), err
+}
+
+func residentMemory() int64 {
+	var size, resident int64
+	pages, _ := os.ReadFile("/proc/self/statm") // without it the run is not watched
+	_, _ = fmt.Sscan(string(pages), &size, &resident)
+	return resident * int64(os.Getpagesize())
 }
 
 // preferHugePages asks for huge pages under the heap's next size bytes. A run

@@ -11,7 +11,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -52,6 +54,7 @@ type simulation struct {
 	plan    *plan.Plan
 	judge   *check.Judge
 	army    *adversary.Army
+	asOf    func(netip.Addr) uint32 // nil without an AS map
 	sampler Sampler
 	files   files
 	// keepsLedger says that each process has an account.
@@ -75,7 +78,7 @@ func Run(ctx context.Context, p *plan.Plan, world *check.World, o Options) (*che
 	if s.sampler == nil {
 		s.sampler = func(config core.Config, now core.Instant) Node { return core.New(config, now) }
 	}
-	s.keepsLedger = o.Ledger != nil
+	s.asOf, s.keepsLedger = decodedLookup(p.ASMap), o.Ledger != nil
 	var err error
 	s.files, err = newFiles(p, o)
 	if err != nil {
@@ -106,9 +109,9 @@ func (s *simulation) run(ctx context.Context, o Options) (err error) {
 		}
 	}
 	for now := time.Second; now-time.Second < s.plan.Duration; now += time.Second {
-		s.runUntil(now)
-		if err := ctx.Err(); err != nil {
-			return err
+		s.runUntil(ctx, now)
+		if err := context.Cause(ctx); err != nil {
+			return fmt.Errorf("stopped at %v of %v: %w", now-time.Second, s.plan.Duration, err)
 		}
 		if o.Progress != nil && now < s.plan.Duration+core.Step {
 			o.Progress(now)
@@ -121,13 +124,13 @@ func (s *simulation) run(ctx context.Context, o Options) (err error) {
 }
 
 // runUntil makes all the steps before a time, which is a whole number of them.
-func (s *simulation) runUntil(now time.Duration) {
+func (s *simulation) runUntil(ctx context.Context, now time.Duration) {
 	end := job(int(now/core.Step) * len(s.schedule.batches))
 	var others sync.WaitGroup
 	for _, w := range s.workers[1:] {
-		others.Go(func() { w.work(end) })
+		others.Go(func() { w.work(ctx, end) })
 	}
-	s.workers[0].work(end)
+	s.workers[0].work(ctx, end)
 	others.Wait()
 }
 

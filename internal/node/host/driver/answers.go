@@ -1,7 +1,6 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -23,7 +22,7 @@ var ErrReplyStands = errors.New(`reply_stands: a reply has been set in place of 
 func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.SetReply(reply, now+min(expiry, poll.Never/2))
-		p.term++
+		d.Terms.End()
 		p.queriesWait.Raise()
 		return nil
 	})
@@ -33,7 +32,7 @@ func (d *Driver) SetReply(reply []byte, expiry time.Duration) error {
 func (d *Driver) ClearReply(ctx context.Context) error {
 	return d.usePolls(func(p *polls, now core.Instant) error {
 		p.ClearReply(now)
-		*term.Of(ctx) = p.term
+		*term.Of(ctx) = d.Terms.Present()
 		return nil
 	})
 }
@@ -58,7 +57,7 @@ func (d *Driver) TakeQueries(ctx context.Context, answers []PollAnswer) (queries
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if *own = cmp.Or(*own, p.term); *own != p.term || p.ReplyStands(now) {
+		if !d.Terms.Admit(own) || p.ReplyStands(now) {
 			queriesWait.Raise() // for the next that waits
 			return ErrReplyStands
 		}

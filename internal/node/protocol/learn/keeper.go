@@ -25,6 +25,8 @@ const (
 	turns = 1 << 16
 	// keptRoom is twice a sector's share of the floor. What fills it is no fair sample of a larger sector.
 	keptRoom = 512
+	// newestRoom finds last a search for two seconds.
+	newestRoom = 2 * searchRate
 )
 
 // keeper holds a live host in each prefix of the node's own sector.
@@ -39,6 +41,9 @@ type keeper struct {
 	own, sectors int
 	// kept is in the order of the prefixes.
 	kept []keptHost
+	// newest are the hosts of the last few prefixes that came, unless they have been pulled for that.
+	newest []prefix.Host
+	growth growth
 	// clock runs at full speed for haste more.
 	clock, haste time.Duration
 }
@@ -47,6 +52,8 @@ type keptHost struct {
 	key   prefix.Key
 	host  prefix.Host
 	heard time.Duration
+	// told says that the prefix is counted in the keeper's growth.
+	told bool
 }
 
 // followSector takes up another sector if the node's address or its requirement has changed.
@@ -59,7 +66,7 @@ func (l *Learner) followSector() {
 	if own == k.own && sectors == k.sectors {
 		return
 	}
-	k.own, k.sectors = own, sectors
+	k.own, k.sectors, k.newest, k.growth = own, sectors, nil, growth{}
 	k.kept = slices.DeleteFunc(k.kept, func(e keptHost) bool { return !l.inOwnSector(e.host) })
 	// A node that serves is in no hurry, and its requirement may waver.
 	if !l.need.Serving {
@@ -77,14 +84,15 @@ func (l *Learner) keep(key prefix.Key, host prefix.Host) {
 	if !l.inOwnSector(host) {
 		return
 	}
-	k, entry := &l.keeper, keptHost{key, host, l.keeper.clock}
+	k, entry := &l.keeper, keptHost{key: key, host: host, heard: l.keeper.clock}
 	at, found := k.find(key)
 	switch {
 	case found:
-		k.kept[at] = entry
+		k.kept[at].host, k.kept[at].heard = host, entry.heard
 	case len(k.kept) < keptRoom:
 		k.kept = slices.Insert(k.kept, at, entry)
 		k.noteChanges(1)
+		k.newest = append(k.newest[max(len(k.newest)-newestRoom+1, 0):], host)
 	}
 }
 
@@ -106,8 +114,9 @@ func (l *Learner) wantsHost(key prefix.Key, host prefix.Host) bool {
 // It has passed an audit, so liars can aim no more of these pings than of the draws.
 func (l *Learner) confirm(host prefix.Host) {
 	if l.inOwnSector(host) && len(l.keeper.kept) < keptRoom && l.isPulled() {
-		l.ping(host, exchange.Twice, func(peer *exchange.Contact) {
+		l.pingFor(host, exchange.Twice, func(peer *exchange.Contact, says wire.Flags) {
 			if peer != nil {
+				l.keeper.noteSaid(l.x.Rules.Of(host), says)
 				return
 			}
 			// Liars name dead hosts so that their prefixes seem known. In a launch only keepers can find that out, and the live ones are then news to them.

@@ -54,6 +54,8 @@ type Core struct {
 	// serving is what Serving said at the last step, and changed since when.
 	serving bool
 	changed Instant
+	// The timers last ran at asked, and next do at repliesDue or later.
+	asked, repliesDue Instant
 	// lossyUntil is lossyTime after the last step with many repeats, and crampedUntil after the last during a proof.
 	lossyUntil, crampedUntil Instant
 	// relearnAt is the soonest that the memory may be set aside for its many dead, and uncoverAt for what they may hide.
@@ -62,7 +64,7 @@ type Core struct {
 
 // New returns a node that has yet to send its first packet.
 func New(cfg Config, now Instant) *Core {
-	c := &Core{observer: cfg.Observer, changed: now, lossyUntil: now, crampedUntil: now}
+	c := &Core{observer: cfg.Observer, changed: now, asked: now, repliesDue: now, lossyUntil: now, crampedUntil: now}
 	c.winners = limit.NewRing[prefix.Host](keptWinners)
 	cfg.Rules.Cap = cmp.Or(cfg.Rules.Cap, quota.Cap(float64(cfg.MinPrefixes)))
 	c.secrets.source.Seed(cfg.Entropy)
@@ -113,6 +115,13 @@ func (c *Core) Advance(now Instant, out Outbox) {
 	c.noteAskers()
 	challenges := c.x.Counters.Challenges
 	c.x.SetVotes(c.polls != nil || c.NetworkVotes())
+	if now < c.repliesDue {
+		// The answers so far wait too. Attackers' come first, and would be seated before the gate had judged their draws.
+		c.gate.Awake(now)
+		c.x.AnswerAll()
+		return
+	}
+	c.asked = now
 	c.x.Advance(!c.gate.Open() || c.freeze.Checking())
 	c.noteRepeats(c.x.Counters.Challenges - challenges)
 	c.freeze.Advance(c.memory.Population() >= reach.FloorShare*c.gate.Size.Required())

@@ -53,11 +53,19 @@ func (c *Core) Shed(packet []byte) bool {
 	return true
 }
 
-// SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
-const SendTime = 2 * time.Second
+// SendTime is how long a step's packets may take to leave. Any longer, and the next step would repeat them all.
+const SendTime = time.Second
 
-// SentLate says that those of the last Advance have taken longer, as when the core is stolen in between.
-func (c *Core) SentLate(now Instant) { c.gate.Stalled(now) }
+// replyTime is for a round trip to a peer that rests.
+const replyTime = 2 * Rest
+
+// SentLate says that the packets of the last Advance have only just left, as on a host that is too slow. The node's
+// timers then wait for the replies. They would take those for lost, and the work of asking would have been in vain.
+func (c *Core) SentLate(now Instant) {
+	if c.gate.Awake(now); c.asked >= c.repliesDue {
+		c.repliesDue = now + replyTime
+	}
+}
 
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.

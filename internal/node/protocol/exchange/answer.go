@@ -58,13 +58,14 @@ func (x *Exchange) batchOf(s statement) *batch {
 		}
 	}
 	if len(a.batches) == maxBatches {
-		x.answerAll()
+		x.AnswerAll()
 	}
 	a.batches = append(a.batches, batch{statement: s})
 	return &a.batches[len(a.batches)-1]
 }
 
-func (x *Exchange) answerAll() {
+// AnswerAll signs and sends the Answers that wait for the end of the step.
+func (x *Exchange) AnswerAll() {
 	a := &x.answerer
 	for i := range a.batches {
 		x.answerBatch(&a.batches[i])

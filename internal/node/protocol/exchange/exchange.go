@@ -121,7 +121,7 @@ func (x *Exchange) Advance(hurry bool) {
 	if x.keys.ring != nil {
 		x.keys.ring.Advance(x.now)
 	}
-	x.answerAll()
+	x.AnswerAll()
 	x.verifyAnswers(hurry)
 	x.retryRequests()
 }

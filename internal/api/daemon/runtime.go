@@ -10,9 +10,9 @@ import (
 // while clients hold all that they may, when the collector would let the heap double.
 const softMemoryLimit = 64 << 20
 
-// gcPercent keeps a steady daemon's own memory near 8.3 MiB, and 10 with its kept keys. With GOGC=200 it
-// takes 4 more, and a few percent less of the processor: journal/last-of-the-cost.md and kept-keys.md.
-const gcPercent = 55
+// gcPercent keeps a steady daemon's own memory near 12 MiB. With GOGC=55 it takes 3 less,
+// and up to a tenth more of the processor: journal/steady-second.md.
+const gcPercent = 150
 
 // TuneRuntime sets up the Go runtime for a process that runs one daemon and nothing
 // else. The variables GOMAXPROCS, GOGC and GOMEMLIMIT still have the last word.

@@ -147,6 +147,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [stock.md](stock.md) | Rounds that are drawn ahead and cost no draws |
 | [held-rounds.md](held-rounds.md) | `WhenDue` has the node draw for its held rounds only while its reader misses some |
 | [catching-up.md](catching-up.md) | A quick loop over `WhenDue` makes up for a stall of its host |
+| [steady-second.md](steady-second.md) | What a steady second is spent on; 3 MiB more for the collector |
 | [api-limit.md](api-limit.md) | What the API costs a vote, and why most of it stays |
 | [cheaper-loop.md](cheaper-loop.md) | What a wake-up touches, the roofline after kept keys, and why five wake-ups a poll lost |
 | [cheaper-votes.md](cheaper-votes.md) | Tags for boxes, chained polls, and dead hosts that passed for a policer; why prefetching lost |

@@ -14,6 +14,8 @@ const (
 	mostSeats = MostDraws * tenureSeconds
 	// The highest demand holds for one to two peakTimes, so that users who ask in bursts find their seats.
 	peakTime = 30 * time.Second
+	// The steps of a launch on a full host are under slowStep apart.
+	slowStep = 3 * time.Second
 )
 
 // demand is what all users ask of the view.
@@ -30,6 +32,8 @@ type demand struct {
 	missPeaks [2]int
 	// ofSeveral is the most seats that a caller with several users wants.
 	ofSeveral int
+	// weighed is the last step, and slowUntil a tenure after the last slow one.
+	weighed, slowUntil time.Duration
 }
 
 // DrawsPerSecond returns how many seats a node that serves draws each second. Nothing else decides that.
@@ -92,6 +96,9 @@ func (v *View) weighDemand() {
 	if v.need.pressed {
 		wants = max(wants, int(drawsPerDoubtful*v.need.doubtful.at(now))*tenureSeconds)
 	}
+	if v.tooSlow() {
+		wants, missing = min(wants, slices.Max(v.peaks[:])), min(missing, slices.Max(v.missPeaks[:]))
+	}
 	if now-v.peakBegan >= peakTime {
 		v.peaks, v.missPeaks, v.peakBegan = [2]int{0, v.peaks[0]}, [2]int{0, v.missPeaks[0]}, now
 	}
@@ -101,6 +108,17 @@ func (v *View) weighDemand() {
 	}
 	v.dropFirsts(now)
 	v.weighNeed()
+}
+
+// tooSlow reports whether the host is full, and has lately made a step long. That leaves seats empty and has readers
+// miss rounds. More draws for those would keep it full, so demand does not rise, and rounds say what has come too soon.
+func (v *View) tooSlow() bool {
+	now := v.x.Now()
+	if now-v.weighed > slowStep {
+		v.slowUntil = now + tenure
+	}
+	v.weighed = now
+	return now < v.slowUntil && v.x.Spare() < idleSpare
 }
 
 func (v *View) standingSeats() (seats int) {

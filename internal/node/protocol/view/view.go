@@ -164,7 +164,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, marks: marks{},
 		tries: savings, partial: x.Now(), calledOff: x.Now() - notice,
-		demand: demand{peakBegan: x.Now()},
+		demand: demand{peakBegan: x.Now(), weighed: x.Now(), slowUntil: x.Now()},
 		need:   need{reported: x.Now()},
 	}
 	standing := make([]slot, standingSlots)

@@ -71,8 +71,9 @@ func TestNodeWithLongStepsStartsServesStopsAndHealsForLittleMoreWork(t *testing.
 		b.mean = load
 		b.join(Config{})
 		b.await("its start", 2*time.Minute)
+		// Two long steps in a row leave it no recent tries, so it refuses for a while. But it keeps its proof.
 		dealt, loaded := b.measure()
-		if dealt < 0.75 || !b.victim.gate.Open() {
+		if dealt < 0.6 || !b.victim.gate.Open() {
 			t.Errorf("with steps of %v it deals %.0f%% of its rounds: %s", load, 100*dealt, b.describe())
 		}
 
@@ -88,9 +89,34 @@ func TestNodeWithLongStepsStartsServesStopsAndHealsForLittleMoreWork(t *testing.
 
 		b.mean = 0
 		b.measure()
-		if dealt, idle := b.measure(); dealt < 0.999 || loaded > 1.5*idle {
+		if dealt, idle := b.measure(); dealt < 0.999 || loaded > 1.3*idle {
 			t.Errorf("a minute after steps of %v it deals %.0f%% of its rounds, and sends %.0f packets, for %.0f then", load, 100*dealt, idle, loaded)
 		}
 		b.got.wantAtMost(t, 12.5)
+	})
+}
+
+// The step after such a one comes at once, since it is overdue.
+func TestChallengesThatLeaveLateAreNeitherRepeatedNorLost(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, "", 6, func(t *testing.T, seed uint64) {
+		b := newBurden(t, seed)
+		b.join(Config{})
+		b.await("its start", time.Minute)
+		b.measure()
+		late, before := SendTime+Step*time.Duration(1+2*(seed%6)), b.victim.x.Counters
+		for began := b.now; b.now-began < time.Minute; {
+			for b.step(); b.advanced != b.now || b.victim.asked != b.now; {
+				b.step()
+			}
+			b.pause(late)
+			if b.victim.SentLate(b.now); !b.serving() {
+				t.Fatalf("its challenges leave %v late, and it refuses: %s", late, b.describe())
+			}
+		}
+		after := b.victim.x.Counters
+		if sent, seated := after.Challenges-before.Challenges, after.Seatings-before.Seatings; 4*sent > 5*seated {
+			t.Errorf("its challenges leave %v late, and it sends %d for %d seats", late, sent, seated)
+		}
 	})
 }

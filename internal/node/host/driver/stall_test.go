@@ -16,3 +16,15 @@ func TestAStallAfterAStepMakesItLateOnlyIfPacketsWereHeldBack(t *testing.T) {
 		}
 	}
 }
+
+// Each piece would wait for the core again, and be late for its own repeat.
+func TestNodeThatComesLateForItsHeldPacketsSendsThemAll(t *testing.T) {
+	for _, voting := range []bool{false, true} {
+		s, waiting := newSpacing(0), make([]udp.Packet, mostHeld)
+		s.until = core.Rest
+		waiting = waiting[s.allowance(0, waiting, voting):]
+		if sent := s.allowance(2*lateStep, waiting, voting); len(waiting) == 0 || sent != len(waiting) {
+			t.Errorf("it sends %d of the %d that it has held", sent, len(waiting))
+		}
+	}
+}

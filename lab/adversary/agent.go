@@ -59,8 +59,8 @@ type Agent struct {
 	trader  trader
 	timing  timing
 	// Scratch space, so that a reply allocates nothing for its packets.
-	incoming wire.Packet
-	buf      [wire.MaxPacket]byte
+	incoming, reply wire.Packet
+	buf             [wire.MaxPacket]byte
 }
 
 // SinglesOut reports whether a node of a scenario's plan is one of attack.victims.

@@ -21,22 +21,23 @@ func (g *Agent) Respond(now time.Duration, fake, victim prefix.Host, packet []by
 	if g.timing.see(p); g.hides(fake) || g.sulks(now, fake) {
 		return
 	}
-	reply := wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
+	reply := &g.reply
+	*reply = wire.Packet{Nonce: p.Nonce, Cookie: fake.Lo ^ victim.Lo | 1, Host: g.observed(now, victim)}
 	switch p.Kind {
 	case wire.Ping:
 		reply.Kind = wire.Cookie
-		out.Send(fake, victim, g.encode(&reply), max(g.baitDelay(now, fake), g.witnessLag(now, p)))
+		out.Send(fake, victim, g.encode(reply), max(g.baitDelay(now, fake), g.witnessLag(now, p)))
 	case wire.Challenge:
 		if g.ignores(now, fake, p) {
 			return
 		}
-		g.answer(now, fake, victim, p, &reply, out)
+		g.answer(now, fake, victim, p, reply, out)
 		if g.natted {
 			g.askCookie(fake, victim, out) // the challenge has opened the NAT for this fake
 		}
 		g.trade(now, fake, victim, p, out)
 	case wire.Pull:
-		g.gossip(now, fake, victim, p, &reply, out)
+		g.gossip(now, fake, victim, p, reply, out)
 	case wire.Fetch:
 		g.givePiece(now, fake, victim, p, out)
 	case wire.Cookie:

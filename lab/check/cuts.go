@@ -71,7 +71,7 @@ func (w *World) addCuts(p *plan.Plan) {
 	w.Splits = append(w.Splits, "wait for the floor")
 	sides := map[network.Link]*side{}
 	for i := range p.Nodes {
-		link := standIn(p, p.Nodes[i].Link)
+		link := p.Side(p.Nodes[i].Link)
 		s := sides[link]
 		if s == nil {
 			s = newSide(w, p, link)
@@ -92,20 +92,6 @@ func (w *World) addCuts(p *plan.Plan) {
 			w.FloorMet = min(w.FloorMet, live.From)
 		}
 	}
-}
-
-// standIn returns one link for all those that every cut treats as it does l.
-func standIn(p *plan.Plan, l network.Link) network.Link {
-	same := network.Link{DelayMS: 1, Place: network.Places}
-	for _, window := range p.Network.Windows {
-		if window.Cuts() {
-			same.Faults |= l.Faults & window.Bit
-		}
-		if l.Place < window.Hidden {
-			same.Place = min(same.Place, window.Hidden-1)
-		}
-	}
-	return same
 }
 
 func newSide(w *World, p *plan.Plan, link network.Link) *side {

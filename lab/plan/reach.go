@@ -100,6 +100,20 @@ func (p *Plan) Reach(link network.Link) Counts {
 	return reach
 }
 
+// Side returns one link for all those that every cut treats as it does l.
+func (p *Plan) Side(l network.Link) network.Link {
+	same := network.Link{DelayMS: 1, Place: network.Places}
+	for _, window := range p.Network.Windows {
+		if window.Cuts() {
+			same.Faults |= l.Faults & window.Bit
+		}
+		if l.Place < window.Hidden {
+			same.Place = min(same.Place, window.Hidden-1)
+		}
+	}
+	return same
+}
+
 // LastingPrefixes returns the live prefixes once all that leave for good have left.
 func (p *Plan) LastingPrefixes() int {
 	staying := p.fakeTally.clone()

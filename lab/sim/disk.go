@@ -23,10 +23,7 @@ type disk struct {
 
 // file is a snapshot, packed so that every node of a large run can have one.
 type file struct {
-	// hosts holds an IPv4 host as its address and port, and for an IPv6 host a
-	// zero that stands for the next of hosts6.
-	hosts  [][3]uint16
-	hosts6 []prefix.Host
+	hosts prefix.List
 	// rest is the snapshot without its hosts.
 	rest core.Snapshot
 	wall time.Duration
@@ -88,28 +85,13 @@ func (w *worker) future(until time.Duration) (restarts, old, undisturbed bool) {
 }
 
 func pack(s core.Snapshot, wall time.Duration) *file {
-	f := &file{hosts: make([][3]uint16, len(s.Hosts)), rest: s, wall: wall}
+	f := &file{hosts: prefix.ListOf(s.Hosts), rest: s, wall: wall}
 	f.rest.Hosts = nil
-	for i, h := range s.Hosts {
-		if h.Is4() && h.Port != 0 {
-			f.hosts[i] = [3]uint16{uint16(h.Lo >> 16), uint16(h.Lo), h.Port}
-		} else {
-			f.hosts6 = append(f.hosts6, h)
-		}
-	}
 	return f
 }
 
 func (f *file) unpack() core.Snapshot {
 	s := f.rest
-	s.Hosts = make([]prefix.Host, len(f.hosts))
-	hosts6 := f.hosts6
-	for i, h := range f.hosts {
-		if h[2] != 0 {
-			s.Hosts[i] = prefix.V4(uint32(h[0])<<16|uint32(h[1]), h[2])
-		} else {
-			s.Hosts[i], hosts6 = hosts6[0], hosts6[1:]
-		}
-	}
+	s.Hosts = f.hosts.Hosts()
 	return s
 }

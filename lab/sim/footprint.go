@@ -12,15 +12,15 @@ import (
 const (
 	baseBytes = 192 << 20
 	// nodeBytes is for each running node, and prefixBytes for each prefix that it remembers.
-	nodeBytes   = 690 << 10
-	prefixBytes = 22
+	nodeBytes   = 660 << 10
+	prefixBytes = 28
 	// roundBytes comes on top of a node for each round a second beyond usualRounds, since it takes more slots.
 	roundBytes  = 16 << 10
 	usualRounds = 4
 	// wideBytes comes on top for an IPv6 prefix.
 	wideBytes = 80
 	// mappedBytes comes on top for a prefix under an AS map.
-	mappedBytes = 12
+	mappedBytes = 16
 	// savedBytes is for each prefix on the disk of a node that restarts.
 	savedBytes = 24
 	// routerBytes is for the flows of a node behind a router, under the full flood.
@@ -29,7 +29,7 @@ const (
 	pressedBytes        = 1550 << 10
 	leastLost, mostLost = 0.15, 0.3
 	// cutBytes is for the soundings of a node that has lost more, until it stops.
-	cutBytes = 430 << 10
+	cutBytes = 680 << 10
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.

@@ -151,6 +151,21 @@ func TestRunThatCannotFitIsRefused(t *testing.T) {
 	}
 }
 
+// A split takes no node away, and each side's soundings are a run's peak.
+func TestTheEstimateCountsASplit(t *testing.T) {
+	const measured = 4273 << 20 // 3,000 nodes under the real map, with the collector at its tightest
+	for share, fits := range map[float64]bool{0.02: true, 0.5: false} {
+		s, err := scenario.Load("split", scenario.Overrides{Nodes: 3000})
+		if err != nil {
+			t.Fatal(err)
+		}
+		s.Population.Prefixes, s.Faults[0].Share = 2700, share
+		if need := Footprint(planOf(t, s)); (need < measured*9/10) != fits {
+			t.Errorf("a split of %v is put at %d MiB", share, need>>20)
+		}
+	}
+}
+
 // BenchmarkFlood is a cold start and a minute of steady state.
 func BenchmarkFlood(b *testing.B) {
 	p := builtin(b, "flood", 1000, 100*time.Second)

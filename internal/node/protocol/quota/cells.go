@@ -10,11 +10,13 @@ type holders struct {
 
 func (h *holders) all() []uint32 { return h.ases[:h.count] }
 
-// cells has the holders of each cell of a memory. Nine prefixes in ten have one AS, and take 4 bytes.
+// cells has the holders of each cell of a memory. Most prefixes have one AS, and take 4 bytes.
 type cells struct {
-	// packed has a form, and above it the AS of a lone one.
+	// packed has a form, and above it the AS of a lone one, or else a position in whole.
 	packed []uint32
-	whole  map[uint16]holders
+	whole  []holders
+	// free are the unused positions there.
+	free []uint32
 }
 
 // The forms of a cell.
@@ -33,7 +35,7 @@ func (c *cells) at(cell int) holders {
 	case empty:
 		return holders{}
 	case whole:
-		return c.whole[uint16(cell)]
+		return c.whole[p>>formBits]
 	default:
 		return holders{ases: [4]uint32{p >> formBits}, count: 1, proven: p&formMask == loneProven}
 	}
@@ -47,18 +49,29 @@ func (c *cells) swap(cell int, h holders) (was holders) {
 	if was = c.at(cell); was == h {
 		return was
 	}
-	if c.packed[cell] == whole {
-		delete(c.whole, uint16(cell))
+	if p := c.packed[cell]; p&formMask == whole {
+		c.free = append(c.free, p>>formBits)
 	}
 	switch as := h.ases[0] << formBits; {
 	case h.count == 0:
 		c.packed[cell] = empty
 	case h.count > 1 || as>>formBits != h.ases[0]:
-		c.packed[cell], c.whole[uint16(cell)] = whole, h
+		c.packed[cell] = c.keepWhole(h)<<formBits | whole
 	case h.proven:
 		c.packed[cell] = as | loneProven
 	default:
 		c.packed[cell] = as | lone
 	}
 	return was
+}
+
+func (c *cells) keepWhole(h holders) (position uint32) {
+	last := len(c.free) - 1
+	if last < 0 {
+		c.whole = append(c.whole, h)
+		return uint32(len(c.whole) - 1)
+	}
+	position, c.free = c.free[last], c.free[:last]
+	c.whole[position] = h
+	return position
 }

@@ -58,7 +58,7 @@ type Quota struct {
 
 // New returns the quota of an empty memory. Lookup returns an address's AS, or 0 if that is unknown.
 func New(lookup func(netip.Addr) uint32) *Quota {
-	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]system{}, capped: map[uint32]weights{}, cells: cells{whole: map[uint16]holders{}}}
+	return &Quota{lookup: lookup, limit: leastCap, systems: map[uint32]system{}, capped: map[uint32]weights{}}
 }
 
 // SetCap sets how many prefixes an AS counts for at most.

@@ -39,7 +39,7 @@ func (n *Node) censusSnapshot() (snapshot *census.Snapshot) {
 		status := c.Status(now)
 		prefixes, held := c.Prefixes()
 		snapshot = n.census.Snapshot(now, &census.Subject{
-			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held, Providers: c.Providers(),
+			Status: status, Network: n.config.Network, ID: n.id.String(), Time: n.config.WallClock(), Prefixes: prefixes, Held: held, Providers: c.Providers(), Tries: c.Tries(),
 			Rank: n.policy.File.Rank(), Published: n.policy.Published, OneFamily: c.OneFamily(cmp.Or(n.policy.Published, status.Floor)),
 		})
 	})

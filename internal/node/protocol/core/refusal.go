@@ -73,7 +73,7 @@ func (c *Core) refusal(now Instant) *Refusal {
 	case c.barred:
 		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Live())}
 	case cutOff && required > MinPeers:
-		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Short()), Need: required}
+		return &Refusal{Reason: ErrCutOff, Have: int(c.gate.Meter.Left(c.gate.Needed())), Need: required}
 	case cutOff, c.proven(now), c.memory.Len() < MinPeers:
 		return &Refusal{Reason: ErrTooFewPeers, Have: min(c.verified(now), MinPeers-1), Need: MinPeers}
 	default:

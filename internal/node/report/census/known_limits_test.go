@@ -2,15 +2,9 @@ package census
 
 import (
 	"testing"
-	"time"
 
 	"github.com/tessellate/peersample/internal/knownbug"
 )
-
-func TestACensusIsTrueFromTheMomentOfALoss(t *testing.T) {
-	r := seenBy(1, scattered(0, 44), 0, 36, 2*time.Second)
-	knownbug.Shows(t, "counts-lag-a-loss", r.LivePrefixes-r.LiveError > 36, "of 36 it counts %d ± %d", r.LivePrefixes, r.LiveError)
-}
 
 func TestCensusesFromOneSideOfASplitSuggestNoFloor(t *testing.T) {
 	all := scattered(0, 100)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/report/census"
 	"github.com/tessellate/peersample/lab/plan"
 	"github.com/tessellate/peersample/lab/scenario"
@@ -13,20 +14,27 @@ import (
 // The network halts at haltAt, and the census is taken haltFor later.
 const haltAt, haltFor = 2 * time.Minute, 200 * time.Second
 
-// halted runs real nodes, among attackers who name ghosts, through a fault that strikes 40%
-// of the prefixes. It returns the censuses of those that ran throughout.
-func halted(t *testing.T, nodes int, kind scenario.Kind) (reports []census.Named, live int) {
+// struck plans a fault that strikes a share of the prefixes at haltAt.
+func struck(t *testing.T, nodes int, kind scenario.Kind, share float64, then time.Duration, tactics ...scenario.Tactic) *watch {
 	t.Helper()
 	s := scenario.Default()
-	s.Nodes, s.Seed, s.Duration.Duration = nodes, *labSeed, haltAt+haltFor
+	s.Nodes, s.Seed, s.Duration.Duration = nodes, *labSeed, haltAt+then
 	s.Clients.RoundsPerSecond = 1
-	s.Attack.Flood, s.Attack.Tactics = 1, []scenario.Tactic{scenario.Ghosts}
-	s.Faults = []scenario.Fault{{Kind: kind, Pick: scenario.Prefixes, Share: 0.4, At: scenario.Duration{Duration: haltAt}}}
+	s.Attack.Flood, s.Attack.Tactics = 1, tactics
+	s.Faults = []scenario.Fault{{Kind: kind, Pick: scenario.Prefixes, Share: share, At: scenario.Duration{Duration: haltAt}}}
 	p, err := plan.New(s, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &watch{plan: p}
+	return &watch{plan: p}
+}
+
+// halted runs real nodes, among attackers who name ghosts, through a fault that strikes 40%
+// of the prefixes. It returns the censuses of those that ran throughout.
+func halted(t *testing.T, nodes int, kind scenario.Kind) (reports []census.Named, live int) {
+	t.Helper()
+	w := struck(t, nodes, kind, 0.4, haltFor, scenario.Ghosts)
+	p := w.plan
 	w.run(t)
 	for i, n := range w.nodes {
 		if !n.ranThroughout() {
@@ -80,5 +88,42 @@ func TestHaltedNodesOnTwoSidesCallItASplit(t *testing.T) {
 		if c := verdictOf(t, reports[:20]); c.Verdict != census.Split {
 			t.Errorf("%+v", c)
 		}
+	})
+}
+
+func TestACensusDoubtsItsCountWithinSecondsOfALoss(t *testing.T) {
+	forSizes(t, []int{60}, func(t *testing.T, nodes int) {
+		type spell struct{ readings, tooHigh, doubted int }
+		var before, atOnce, soon spell
+		w, next := struck(t, nodes, scenario.Kill, 0.3, 8*time.Second, scenario.Ghosts), map[*watched]time.Duration{}
+		w.probe = func(n *watched) {
+			var s *spell
+			switch since := n.now - haltAt; {
+			case n.started > 30*time.Second || since < -30*time.Second || n.now < next[n]:
+				return
+			case since < 0:
+				s = &before
+			case since < time.Second:
+				s = &atOnce
+			case since >= 4*time.Second:
+				s = &soon
+			default:
+				return
+			}
+			next[n] = n.now + time.Second
+			r := n.report()
+			if s.readings++; r.LivePrefixes-r.LiveError > w.plan.LivePrefixes(n.now)+2 {
+				s.tooHigh++
+			}
+			if r.WindowSeconds <= 6 {
+				s.doubted++
+			}
+		}
+		w.run(t)
+		t.Logf("before the loss %+v, in its first second %+v, and from 4 to 8 s %+v", before, atOnce, soon)
+		if soon.readings == 0 || soon.tooHigh > soon.readings/4 || before.doubted > before.readings/50 {
+			t.Error("too many counts are too high, or are doubted without a loss")
+		}
+		knownbug.Shows(t, "counts-lag-a-loss", atOnce.tooHigh > 0, "%d of %d are too high in the first second", atOnce.tooHigh, atOnce.readings)
 	})
 }

@@ -44,6 +44,8 @@ type watch struct {
 	// now moves between the simulator's ticks. Before arrival, no node hears an attacker.
 	now, arrival time.Duration
 	lookup       census.Lookup
+	// probe, if set, is called after each step of each node, under mu.
+	probe func(*watched)
 
 	mu    sync.Mutex
 	nodes []*watched
@@ -101,6 +103,11 @@ func (n *watched) Advance(now core.Instant, out core.Outbox) {
 	n.clock = now
 	n.Core.Advance(now, out)
 	n.recorder.Watch(now, n.Status)
+	if n.probe != nil {
+		n.mu.Lock()
+		n.probe(n)
+		n.mu.Unlock()
+	}
 	if n.now < n.last+5*time.Second {
 		return
 	}
@@ -173,7 +180,7 @@ func (w *watch) expectTruth(t *testing.T) {
 
 func (n *watched) report() census.Report {
 	prefixes, held := n.Prefixes()
-	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock), Prefixes: prefixes, Held: held, Providers: n.Providers()}).Report()
+	return n.recorder.Snapshot(n.clock, &census.Subject{Status: n.Status(n.clock), Prefixes: prefixes, Held: held, Providers: n.Providers(), Tries: n.Tries()}).Report()
 }
 
 func (n *watched) ranThroughout() bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/core"
+	"github.com/tessellate/peersample/internal/node/protocol/reach"
 )
 
 const (
@@ -36,6 +37,8 @@ type present struct {
 	// live estimates the prefixes that answer, unless they were counted one by one.
 	live, liveError int
 	counted         bool
+	// leastMean is the lower end of the estimate, even then.
+	leastMean float64
 	// doubted says that the draws are from before the node learned its hosts anew.
 	doubted bool
 }
@@ -64,11 +67,30 @@ func (p present) afterRelearning(node *core.Status, now core.Instant) present {
 
 // afterCut drops a count that the node has since disproved. It needs fewer draws to find a cut than a census does.
 func (p present) afterCut(node *core.Status, now core.Instant) present {
-	if cut := node.Refusal; cut != nil && errors.Is(cut, core.ErrCutOff) && cut.Have < cut.Need && cut.Need <= p.live && p.start < node.Since {
+	cut := node.Refusal
+	if cut == nil || !errors.Is(cut, core.ErrCutOff) || cut.Have >= cut.Need || p.start >= node.Since {
+		return p
+	}
+	// A short run that began just before the cut counts some of both sizes.
+	if cut.Need <= p.live || now-p.start < firmTime && cut.Have < p.live-p.liveError {
 		if after := since(p.tries, node.Since); len(after) >= shortestRun {
 			return presentIn(after, now)
 		}
 		p.start, p.live, p.liveError, p.counted = node.Since, cut.Have, max(cut.Have, cut.Need-cut.Have), false
+	}
+	return p
+}
+
+// beforeSilence doubts a count that later tries speak against, though too few have settled for another. Those
+// may only be slow, so the count stands, but it is not firm and its error reaches down to them.
+func (p present) beforeSilence(tries *reach.Meter, now core.Instant) present {
+	// On a lossy link, fewer tries are answered than a count one by one would have it.
+	sure := min(float64(p.live-p.liveError), p.leastMean)
+	if tries == nil || sure <= 0 {
+		return p
+	}
+	if least, fallen := tries.Fallen(sure); fallen {
+		p.start, p.liveError, p.counted = max(p.start, now-settleTime), p.live-int(least), false
 	}
 	return p
 }
@@ -86,7 +108,7 @@ func presentIn(draws []draw, now core.Instant) present {
 		live:      round(all.mean()),
 		liveError: round(math.Hypot(z95*math.Sqrt(all.variance()/all.n), driftShare*all.mean())),
 	}
-	if canCount(p.live, len(p.winners)) {
+	if p.leastMean = float64(p.live - p.liveError); canCount(p.live, len(p.winners)) {
 		// The memory can drop a prefix at a miss that is not among these draws, and it is then never drawn again.
 		latest := p.winners[max(len(p.winners)-sureDraws*p.live, 0)]
 		live := stillAnswering(since(draws, latest.began))

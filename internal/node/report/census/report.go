@@ -12,6 +12,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/policy/floor"
 	"github.com/tessellate/peersample/internal/node/protocol/core"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
+	"github.com/tessellate/peersample/internal/node/protocol/reach"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
@@ -113,6 +114,8 @@ type Subject struct {
 	Held     float64
 	// Providers says how many it has heard of in each AS that has several.
 	Providers map[uint32]float64
+	// Tries may be nil.
+	Tries *reach.Meter
 }
 
 // Snapshot is a copy of what a recorder knows, and shares nothing with it that changes.
@@ -169,7 +172,7 @@ func (s *Snapshot) Report() Report {
 
 func (s *Snapshot) present() present {
 	node := &s.subject.Status
-	return presentOf(s.draws, s.now).afterCut(node, s.now).afterRelearning(node, s.now)
+	return presentOf(s.draws, s.now).afterCut(node, s.now).afterRelearning(node, s.now).beforeSilence(s.subject.Tries, s.now)
 }
 
 // Verdict judges the floor in force by this census.

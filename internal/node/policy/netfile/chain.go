@@ -106,14 +106,15 @@ func NewChain(local *File, private bool, kept [][]byte) *Chain {
 		before = f
 	}
 	follow(wire.MaxRotation)
+	// A crossed file is kept only beside the change of keys that crossed it.
+	for _, f := range past {
+		_ = c.TakePast(f.Signed) // the local file may be another now
+	}
 	// Only what counted before goes on counting. A draft that release 0.8 has signed looks like a published file.
 	c.beside = beside
 	c.settle(last...)
 	if f := c.Newest(); f.Signed != nil && f.Serial > 1 && c.approveCopy(f) != nil {
 		c.short = f
-	}
-	for _, f := range past {
-		_ = c.TakePast(f.Signed) // the local file may be another now
 	}
 	if local.Signed == nil && local.Proposal != "" {
 		c.shelveDropped(kept)
@@ -262,6 +263,7 @@ func (c *Chain) Fork() (try func(text []byte) (wire.Rank, error), keep func()) {
 	}
 	return try, func() {
 		if c.inForce == began {
+			fork.past = c.past // it may have grown meanwhile
 			*c = *fork
 		}
 	}

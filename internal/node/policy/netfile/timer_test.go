@@ -215,6 +215,29 @@ func TestATimerPassesOnAFileThatAChangeOfKeysHasCrossedOnlyIfOneOfItsSignersStay
 	}
 }
 
+// The node starts from a file after the change of keys, and gets that while a transfer is under way.
+func TestACrossedFileAndItsChangeOfKeysOutlastATransferAndARestart(t *testing.T) {
+	first, now := confirmedAtLaunch(t, 1000, ""), launched.Add(time.Hour)
+	text, err := first.Change(first.Rotate(Keys{[]string{alice.public, carol.public, dave.public}, first.Timers, 2}, proposer.public), nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	change := parsed(t, signedBy(t, string(first.Replacing(text)), alice, carol, proposer))
+	recent, cure := made(t, change.Next, map[string]any{"votes": true}, alice, carol), made(t, first.Next, floorOf(400), alice, bob)
+	node := chainAt(t, recent, &now)
+	_, keep := node.Fork()
+	if err := node.TakePast(change.Signed); err != nil {
+		t.Fatal(err)
+	}
+	keep()
+	_ = node.Take(cure.Signed)
+	for when, c := range map[string]*Chain{"after the transfer": node, "after a restart": restarted(t, recent.Text, node)} {
+		if len(c.crossed) != 1 {
+			t.Errorf("%s it has %d crossed files", when, len(c.crossed))
+		}
+	}
+}
+
 // The thief has the timer's key and one publisher's, and may name a list of his own.
 func TestACrossedFileNeedsTheSignaturesOfTheListThatWasReplaced(t *testing.T) {
 	first, now := confirmedAtLaunch(t, 1000, ""), launched.Add(time.Hour)

@@ -28,8 +28,12 @@ func (s *Spreader) askPast(peer exchange.Contact) {
 	}
 	if lacks > 0 && s.pastAsked < pastTries && !s.Ignore && s.fromDrawn.Take(s.x.Now()) {
 		s.pastAsked++
-		s.newTransfer(peer).askFor(wanted{rank: lastOf(lacks - 1), take: Chain.TakePast})
+		s.fetchPast(peer)
 	}
+}
+
+func (s *Spreader) fetchPast(peer exchange.Contact) {
+	s.newTransfer(peer).askFor(wanted{rank: lastOf(s.Chain.Lacks() - 1), take: Chain.TakePast})
 }
 
 // copyGap slows a search that may never end, since no peer need have a whole copy.

@@ -36,7 +36,7 @@ func (s *Spreader) newTransfer(peer exchange.Contact) *transfer {
 // The node may refuse the peer's next change of keys, and yet take a later one.
 // So after a refusal each transfer tries one way, since trying all would multiply a liar's effect.
 func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
-	const skip, skipAll, ways = 0, 1, 4
+	const skip, skipAll, past, ways = 0, 1, 2, 4
 	own, ahead := s.rank.Rotation, said.Rank.Rotation-s.rank.Rotation
 	way := ways
 	if s.refused {
@@ -47,6 +47,8 @@ func (s *Spreader) catchUp(peer exchange.Contact, said *wire.PieceBody) {
 		s.newTransfer(peer).askAfter(lastOf(own + s.x.Random.IntN(ahead)))
 	case ahead > 0 && way == skipAll: // the change that joins rivals is mostly the last
 		s.newTransfer(peer).askAfter(lastOf(own + ahead - 1))
+	case way == past && s.Chain.Lacks() > 0: // a timer's file may rest on one which that change has crossed
+		s.fetchPast(peer)
 	default:
 		s.newTransfer(peer).fetch(wanted{rank: s.rank}, said.Size)
 	}

@@ -262,6 +262,7 @@ func (o *observer) record(s *subject, asked, received time.Duration, round *peer
 	}
 	o.samples.Add(uint64(len(peers)))
 	s.serving, s.last = true, max(s.last, received)
+	s.recorder.TooSoon(round.TooSoon)
 	o.hostile.Add(uint64(s.recorder.Round(s.last, s.pointers, received-asked)))
 	s.recorder.Reach(round.Reach)
 	if o.trace != nil {
@@ -298,9 +299,12 @@ func (o *observer) noteTimes(text string, times uint64) {
 }
 
 func (o *observer) bill(s *subject, due machine.Usage) {
-	o.enter(s)
+	now := o.enter(s)
 	defer o.exit(s)
 	s.recorder.Usage(due.CPU, due.MaxRSS)
+	if !s.stopping.Load() { // the last bill includes what the kernel spends on ending the process
+		s.recorder.Ran(now, due.CPU)
+	}
 }
 
 // drain empties the subject's tap, but for handshakes after a time. Those would move

@@ -33,3 +33,7 @@ Peers could only shorten the 26 s, and today's packets do not allow that:
 - That many seated peers have died shows only to one who challenges them again, which is the cost of halving the 30 s. It does not show that one has.
 
 A date in each Answer would bring it down to about a second, once most peers have upgraded. That is a new field of the protocol, and would let peers' clocks stop a node. Some hypervisors also keep an emulated hardware clock running. The first has since been built, in a form that lets no minority stop a node. No hypervisor was at hand.
+
+**Refusing while a check is open** was tried too, in the core's model. It takes the stale time from 2.0 s to 1.25, since a node then stops at the first draws that seem ahead. But attackers whose clocks leap then stopped a node for 1.6% of the time, and one among a third of wrong dates refused within 15 s, with no freeze. So it ends no case, and gives a tenth of the network a way to stop the rest. [The experiments](../../finds/rejected-for-wrong-answers.patch) apply to 55cf7441, and `VARIANT` chooses among them.
+
+A node could also hold each round until a fresh answer has come. That would cost every call a round trip, and a freeze just after that answer would pass as before.

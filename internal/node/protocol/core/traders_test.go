@@ -104,3 +104,20 @@ func TestTradersWhoCatchRepeatsGetMoreThanTheTenthThatTheyHoldAtAMoment(t *testi
 	got := traders{stock: 400, share: 1000, catches: true}.attack(r, func() { r.cut(22) }, 5*time.Minute)
 	knownbug.Shows(t, "traders-catch-repeats", got.hostile > 0.14*got.all, "they get %.2f%%", 100*got.hostile/got.all)
 }
+
+// These have four tenths in stock, and move on to the next every 750 ms, so each repeat of a challenge meets another.
+func TestTradersWhoChangeAllTheirPrefixesAtEachRepeatPassTheBoundInAWholeNetwork(t *testing.T) {
+	t.Parallel()
+	r := newTrial(t, 300, *sweepSeed)
+	r.neighbours, r.hostile, r.prefixes = nil, 120, r.prefixes+90
+	r.tactic = func(fake prefix.Host, _, _ *wire.Packet) time.Duration {
+		if int(r.now/(750*time.Millisecond))%4 != indexOf(fake)%4 {
+			return never
+		}
+		return 0
+	}
+	r.join(r.cfg)
+	r.passUntil(true, time.Minute)
+	got := r.during(2 * time.Minute)
+	knownbug.Shows(t, "traders-catch-repeats", got.hostile > 0.15*got.all, "they get %.2f%%", 100*got.hostile/got.all)
+}

@@ -304,7 +304,7 @@ func TestProtocolSizes(t *testing.T) {
 		"Seat": wire.Seat, "Long": wire.Long, "NotServing": wire.NotServing, "CatchingUp": wire.CatchingUp, "Announce": wire.Announce,
 		"Wanted": wire.Wanted, "Check": wire.Check, "Introduce": wire.Introduce, "Crawl": wire.Crawl,
 		"Sector": wire.Sector, "Chained": wire.Chained, "Seals": wire.Seals, "Standby": wire.Standby, "Warning": wire.Warning, "Braced": wire.Braced, "Knocks": wire.Knocks, "OnePort": wire.OnePort, "Met": wire.Met, "Overloaded": wire.Overloaded,
-		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts,
+		"Unmet": wire.Unmet, "Attests": wire.Attests, "WantsFacts": wire.WantsFacts, "Growing": wire.Growing, "Small": wire.Small,
 	} {
 		statements = append(statements, fmt.Sprintf("| 0x%02x | %s |", byte(bit), name))
 	}

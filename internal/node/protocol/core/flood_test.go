@@ -198,8 +198,15 @@ func TestAwaitedPeersAreNamedOnlyWhileTheSocketOverflows(t *testing.T) {
 }
 
 func BenchmarkPushFlood(b *testing.B) {
-	s := newSiege(b, 12_000, 1)
-	s.settle(Config{})
+	for name, floor := range map[string]int{"serving": 0, "starting": 15_000} {
+		s := newSiege(b, 12_000, 1)
+		s.join(Config{MinPrefixes: floor})
+		s.pass(2 * time.Minute)
+		b.Run(name, s.benchmarkPushes)
+	}
+}
+
+func (s *siege) benchmarkPushes(b *testing.B) {
 	flood := make([]datagram, 1<<16)
 	for i := range flood {
 		from := inPrefix(i%s.hostile, 16)[i/s.hostile%16]

@@ -74,7 +74,7 @@ func (c *Core) onPull(from, local prefix.Host, p *wire.Packet) {
 
 func (c *Core) onPush(from prefix.Host, p *wire.Packet) {
 	if p.Flags&wire.Announce != 0 {
-		c.learn.Announced(exchange.Contact{Host: from}, p.Flags)
+		c.learn.Pushed(from, p.Flags)
 	}
 	if p.Flags&wire.Check != 0 {
 		c.self.Introduce(from)

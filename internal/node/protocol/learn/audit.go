@@ -55,6 +55,7 @@ func (l *Learner) audit(hosts []prefix.Host, check spotCheck, done func(passed b
 
 // admit remembers hosts.
 func (l *Learner) admit(hosts []prefix.Host) {
+	l.warmFor(len(hosts))
 	if len(l.sectors) > 1 && !l.need.Met {
 		// In the order of the list, its sender would choose each sector's latest host.
 		l.pick(hosts, len(hosts))

@@ -62,11 +62,18 @@ func (l *Learner) SectorFlags() wire.Flags {
 
 // PingFlags returns the learner's part of the reply to a ping.
 func (l *Learner) PingFlags(caller prefix.Host) wire.Flags {
-	flags, k := l.SectorFlags(), &l.keeper
-	if !l.settled() && len(k.kept) < keptRoom && l.inOwnSector(caller) {
-		if _, kept := k.find(l.x.Rules.Of(caller)); !kept && l.x.Random.IntN(wantOdds) == 0 {
-			flags |= wire.Wanted
-		}
+	flags := l.SectorFlags()
+	if !l.settled() && l.wouldKeep(caller) && l.x.Random.IntN(wantOdds) == 0 {
+		flags |= wire.Wanted
 	}
 	return flags
+}
+
+// wouldKeep reports whether a host would add a prefix to the node's sector.
+func (l *Learner) wouldKeep(host prefix.Host) bool {
+	if len(l.keeper.kept) >= keptRoom || !l.inOwnSector(host) {
+		return false
+	}
+	_, kept := l.keeper.find(l.x.Rules.Of(host))
+	return !kept
 }

@@ -27,7 +27,7 @@ var testWire = wire.NewNetwork("test")
 // makes no draws, so all that it sends is the learner's.
 type rig struct {
 	*Learner
-	t   *testing.T
+	t   testing.TB
 	now time.Duration
 	// needs is what the learner is told.
 	needs Need
@@ -48,10 +48,10 @@ type request struct {
 	packet []byte
 }
 
-func newRig(t *testing.T, saved ...prefix.Host) *rig { return newRigAt(t, prefix.Host{}, saved...) }
+func newRig(t testing.TB, saved ...prefix.Host) *rig { return newRigAt(t, prefix.Host{}, saved...) }
 
 // newRigAt returns the rig of a node that knows its address, and so keeps a sector.
-func newRigAt(t *testing.T, address prefix.Host, saved ...prefix.Host) *rig {
+func newRigAt(t testing.TB, address prefix.Host, saved ...prefix.Host) *rig {
 	r := &rig{t: t, now: time.Hour, answers: isLive, list: func(prefix.Host) []prefix.Host { return nil }}
 	random := rand.New(rand.NewPCG(1, 2))
 	x := exchange.New(exchange.Config{Network: "test", Routed: prefix.IPv4 | prefix.IPv6, Called: func(prefix.Host) {}}, random, r.now)

@@ -93,6 +93,8 @@ type Learner struct {
 	awaited view.Awaited
 	// No knock for a seed is returned until calledBack.
 	calledBack time.Duration
+	// warmed is when the memory was last read into the cache.
+	warmed time.Duration
 }
 
 // New returns a learner that has no seeds yet.

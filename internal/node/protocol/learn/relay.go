@@ -3,7 +3,6 @@ package learn
 import (
 	"time"
 
-	"github.com/tessellate/peersample/internal/node/protocol/cache"
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
 	"github.com/tessellate/peersample/internal/node/protocol/keyed"
 	"github.com/tessellate/peersample/internal/node/protocol/limit"
@@ -38,6 +37,7 @@ type relay struct {
 	// crowded holds the rest, which keeps full prefixes even.
 	roomy, crowded ring
 	crowds         crowds
+	pushers        pushers
 	// mentioned holds the mentions that are used up. It runs on clock, which passes faster in a small network.
 	mentioned    limit.Recent
 	clock, shown time.Duration
@@ -45,13 +45,15 @@ type relay struct {
 }
 
 func newRelay(x *exchange.Exchange) relay {
-	return relay{
+	r := relay{
 		roomy:     newRing(relayRoom),
 		crowded:   newRing(relayRoom),
 		crowds:    crowds{cellOf: map[prefix.Key]int{}, hash: keyed.New(x.Random)},
 		mentioned: limit.NewRecent(0, relayBytes, relayPeriod, keyed.New(x.Random)),
 		hash:      keyed.New(x.Random),
 	}
+	r.pushers = newPushers(x.Now(), r.hash)
+	return r
 }
 
 func (r *relay) passSecond(remembered int) {
@@ -99,13 +101,6 @@ func (l *Learner) drownedOut(key prefix.Key, own uint64) bool {
 		}
 	}
 	return true
-}
-
-// Warm changes nothing, but makes it cheaper to hear from many callers next.
-func (l *Learner) Warm() {
-	l.relay.mentioned.Warm()
-	cache.WarmOne(l)
-	cache.Warm(l.keeper.kept)
 }
 
 // Announced handles a caller whose address is proven, and that asks to be remembered. The flags are those of its call.

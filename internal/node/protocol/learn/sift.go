@@ -64,6 +64,7 @@ func (l *Learner) sift(listed []prefix.Host) (s sifted) {
 			marked = append(marked, n)
 		}
 	}
+	l.warmFor(len(listed))
 	for n, host := range listed {
 		key := l.x.Rules.Of(host)
 		novelty := l.memory.Classify(key, host)

@@ -27,10 +27,11 @@ func (l List) Len() int { return len(l.packed) }
 
 // All yields them in order.
 func (l List) All(yield func(Host) bool) {
+	whole := l.whole
 	for _, p := range l.packed {
 		h := V4(uint32(p[0])<<16|uint32(p[1]), p[2])
 		if h.Port == 0 {
-			h, l.whole = l.whole[0], l.whole[1:]
+			h, whole = whole[0], whole[1:]
 		}
 		if !yield(h) {
 			return

@@ -1,0 +1,53 @@
+# Where a simulation's memory goes
+
+## The problem
+
+`sim tessellate --nodes 50000` under the real AS map was put at 61 GiB. With `--memory 92` it passed 103 GiB six seconds into the heal (seed 270111), and had [never had a verdict](simulating-a-map.md#50000-nodes-on-cores-of-their-own). The heal's lists were the suspect.
+
+## Method
+
+Two runs scale. One is `tessellate`'s launch, split and heal among 6,000 nodes in 6,000 prefixes. The other is the copy of the full run, in which 400 nodes run the core among 50,000 doubles, so that each has full-sized tables.
+Heap profiles follow a forced collection, with a sample for each 128 KiB. *Live* is what a collection keeps. Each run was made once, on a busy machine.
+
+## Where it went
+
+| KB a node, in the copy of 0.9.2 under the map | Steady | 10 s into the cut | 6 s into the heal |
+|---|---|---|---|
+| **The memory that the node had shed, kept as a disk** | 0 | 0 | **470** |
+| The quotas of the map | 330 | 330 | 320 |
+| The memory of prefixes, and its index | 190 | 190 | 200 |
+| Open requests, and soundings | 25 | 340 | 180 |
+| Lists that are being audited | Under 20 | Under 20 | 130 |
+| Letters on their way | Under 20 | 30 | 80 |
+| All, with the view, the filters and the judge | 1,100 | 1,500 | 1,900 |
+
+**The suspect was half right.** Lists and letters were a quarter of the heal's growth. Most of it was that [any split made nodes start afresh](cheap-heals.md) under a map, and keep their old hosts at 24 bytes each. 50,000 times 1,900 KB is 90 GiB, before any slack.
+A split of under 2 minutes no longer does that, and a heal is now within a tenth of a steady node's size.
+
+**The peak is now 7 s into the cut.** Every node then has its soundings open, which takes 440 to 540 KB more: 35% for the requests, 40% for the soundings and their closures, and the rest for letters and the judge's tables. That is work that the protocol needs, and one daemon does not feel it. The estimate had left it out, with and without a map.
+
+## What changed
+
+| Change | Gain |
+|---|---|
+| A prefix of one AS takes 4 bytes in the quotas, not 20 | 330 KB a node became 160 at the full size, and 150 became 50 among 6,000 prefixes. A daemon gains the same |
+| The excess is summed by kind of capped prefix, not over all prefixes | It was 7% of a run's CPU, and is now under 0.5%. A daemon too |
+| A full prefix is ranked without the map, unless it has a capped host | A third of the look-ups. A daemon too |
+| The simulator decodes the map's IPv4 part once, for all nodes | With the last row, look-ups fell from 15% of a run to 6% |
+| The attackers' reply stays off the heap | A third of a run's garbage |
+
+The first four left the summary of 1,000 nodes the same, and took its CPU from 150 s to 135. Among 6,000 a steady second went from 6.5 CPU seconds to 5.3, though the protocol changed meanwhile too.
+
+## The estimate
+
+It now follows each side of every cut, and adds 680 KiB for a node that has lost over 30% of the prefixes. A node takes 660 KiB and 28 bytes a prefix, and 16 more under a map. Those are about a quarter over the live bytes, for the collector and for half-used spans.
+
+## A run that outgrows its limit
+
+The collector's limit is soft, so a run used to grow until the kernel killed it. The command now reads its resident size every 50 ms, and ends with an error once that passes `--memory`, or fifteen sixteenths of the machine. Workers stop in the middle of a virtual second, since one can take gigabytes.
+
+## What failed
+
+- **The first new estimate was too low.** It put a cut at 430 KiB a node, from a profile 10 s in. The peak is 3 s earlier, and lasts for two. The new watch ended that run, of 3,000 nodes, at 3.7 GiB.
+- **Mixed prefixes in a Go map.** Among 1,000 prefixes 4% have several ASes, but at the full size it is about a fifth, and their map took more than all the others. They are now in a slice.
+- **Not built:** smaller requests and soundings. `tessellate` at 100,000 nodes, which [once fitted](twice-the-size.md) in 114 GiB, would need that.

@@ -197,6 +197,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [layout.md](layout.md) | Where things live, the one meaning of pace, claim and trial, and the paths that older commits need |
 | [manual-for-a-newcomer.md](manual-for-a-newcomer.md) | A manual that a newcomer can follow, and the figures that were measured again for it |
 | [simulating-a-map.md](simulating-a-map.md) | Why the real map filled the simulator, and gave no verdict |
+| [simulator-memory.md](simulator-memory.md) | Why 50,000 nodes outgrew their estimate, and what a cut takes |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |

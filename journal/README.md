@@ -157,6 +157,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
 | [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
 | [last-of-the-cost.md](last-of-the-cost.md) | Why the flooded sampler gets no cheaper, how often the collector runs, and a budget for agreeing keys |
+| [price-of-a-packet.md](price-of-a-packet.md) | What a flood packet and a listed host cost a start: the collector, pushes by prefix, and the replies that must stay |
 | [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
 | [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
@@ -196,6 +197,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [layout.md](layout.md) | Where things live, the one meaning of pace, claim and trial, and the paths that older commits need |
 | [manual-for-a-newcomer.md](manual-for-a-newcomer.md) | A manual that a newcomer can follow, and the figures that were measured again for it |
 | [simulating-a-map.md](simulating-a-map.md) | Why the real map filled the simulator, and gave no verdict |
+| [simulator-memory.md](simulator-memory.md) | Why 50,000 nodes outgrew their estimate, and what a cut takes |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |

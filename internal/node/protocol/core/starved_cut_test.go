@@ -50,7 +50,7 @@ func TestStarvedNodeNoticesASplitInHalvesSoon(t *testing.T) {
 
 // stall is for a node whose host alone is starved. It makes a step, whose packets leave only 4 to 7 s later.
 func (s *siege) stall() {
-	for s.step(); s.advanced != s.now; {
+	for s.step(); s.victim.asked != s.now; {
 		s.step()
 	}
 	s.victim.sample()
@@ -75,13 +75,29 @@ func TestNodeThatKeepsTakingBackItsTriesNoticesASplitInTime(t *testing.T) {
 	}
 }
 
-func TestNodeThatKeepsTakingBackItsTriesCannotSayThatItIsCutOff(t *testing.T) {
+func TestNodeWhoseChallengesKeepLeavingLateSaysThatItIsCutOff(t *testing.T) {
+	t.Parallel()
+	onSeeds(t, "", 12, func(t *testing.T, seed uint64) {
+		s := newSiege(t, 400, seed)
+		s.settle(Config{})
+		s.blocked = s.prefixes * 45 / 100
+		for cut := s.now; s.now-cut < 20*time.Second; {
+			s.stall()
+		}
+		if !s.victim.cutOff() {
+			t.Error(s.describe())
+		}
+	})
+}
+
+func TestNodeThatKeepsStandingStillForLongCannotSayThatItIsCutOff(t *testing.T) {
 	t.Parallel()
 	s := newSiege(t, 400, 1)
 	s.settle(Config{})
 	s.blocked = s.prefixes * 45 / 100
-	for cut := s.now; s.now-cut < 20*time.Second; {
-		s.stall()
+	for range 4 {
+		s.pause(9 * time.Second)
+		s.step()
 	}
 	knownbug.Shows(t, "starved-node-says-catching-up", !s.victim.cutOff(), "%s", s.describe())
 }

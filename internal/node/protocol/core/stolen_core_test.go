@@ -69,3 +69,30 @@ func TestANodeWhoseChallengesAllLeaveLateServesOnlyIfItsPeersAreStillInTime(t *t
 		}
 	}
 }
+
+// A flood fills the socket of a node that stands still, and only attackers' answers get in.
+func TestAnswersThatAStallHasCrowdedOutAreNotTakenForACut(t *testing.T) {
+	t.Parallel()
+	stopped := 0
+	for seed := range uint64(12) {
+		s := newSiege(t, 1000, seed)
+		s.settle(Config{})
+		s.blocked = s.prefixes
+		s.pass(2 * time.Second)
+		s.pause(5 * time.Second)
+		s.blocked = 0
+		s.victim.Overflowed(s.now)
+		for began := s.now; s.now-began < 10*time.Second; {
+			if s.step(); s.victim.cutOff() {
+				t.Fatalf("siege %d: %s", seed, s.describe())
+			}
+			if !s.serving() {
+				stopped++
+			}
+		}
+		s.passUntil(true, 10*time.Second)
+	}
+	if stopped == 0 {
+		t.Error("no node has stopped")
+	}
+}

@@ -55,7 +55,7 @@ type Gate struct {
 	hampered time.Duration
 	// shown is when the latest tries began that rule out a deep cut: see recent.go. Reused is as in SetReused.
 	shown, reused time.Duration
-	// Until stalled, a shortfall may be of tries that a stall has cost their time.
+	// Until stalled, a shortfall may be of tries that a stall has cost their answers.
 	stalled time.Duration
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
@@ -84,9 +84,6 @@ func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 // Awake says that the node is at work on its next step. On a full host that can take longer than a stall may.
 // Its proof then lasts for as long as its tries are recent: a new one would only add to the work.
 func (g *Gate) Awake(now time.Duration) {
-	if now-g.awake > shortStall {
-		g.Stalled(now)
-	}
 	if !g.lapsed(now) {
 		g.awake = now
 	}
@@ -96,9 +93,13 @@ func (g *Gate) lapsed(now time.Duration) bool {
 	return now-g.awake > longestStall || now-g.advanced > recentTime
 }
 
-// Stalled says that the open tries have lacked their time, or their repeats. They count all the same. But if they stop
-// the node, it says that it is catching up.
-func (g *Gate) Stalled(now time.Duration) { g.stalled = now + (slowPatience+lateTicks)*tick }
+// Overflowed says that the socket has dropped packets, which may have been answers. Their tries count all the same.
+// But if a stall has filled it, and they stop the node, that says that it is catching up.
+func (g *Gate) Overflowed(now time.Duration) {
+	if now-g.advanced > shortStall {
+		g.stalled = now + (slowPatience+lateTicks)*tick
+	}
+}
 
 // Afresh is Restart for a new memory. The dead of the last one delayed answers as a full link does, so a choke is forgotten too.
 func (g *Gate) Afresh(now time.Duration) {
@@ -109,7 +110,6 @@ func (g *Gate) Afresh(now time.Duration) {
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
 func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {
-	g.Awake(now)
 	elapsed, lapsed := now-g.advanced, g.lapsed(now)
 	g.advanced, g.awake = now, now
 	g.Size.pass(elapsed)

@@ -37,7 +37,7 @@ type lane struct {
 // freeLane returns one of a sector's in which a keeper is to be asked, or -1.
 func (l *Learner) freeLane(s *sector) int {
 	now := l.x.Now()
-	if now-s.grew >= longestReading || s.size == 0 && s.latest[0].IsZero() || s.awaitsEarlyList(now) {
+	if now-s.grew >= l.longestWait() || s.size == 0 && s.latest[0].IsZero() || s.awaitsEarlyList(now) || l.yields() && !l.isShort(s) {
 		return -1
 	}
 	holds := l.ownSectorGrows() && l.mayHold()
@@ -111,7 +111,7 @@ func (l *Learner) meetKeeper(s *sector, nth int, keeper exchange.Contact, says w
 	case says&wire.Growing == 0 || !l.mayHold() || s.saved:
 		l.pullKeeper(s, nth, keeper)
 	case !l.isShort(s):
-		in.held, in.busy, s.grew = true, now+heldTime, now
+		in.held, in.busy = true, now+heldTime
 	case says&wire.Small == 0 && !l.launch.waits && !s.awaitsEarlyList(now):
 		l.pullKeeper(s, nth, keeper)
 		in.early, in.stale = true, true

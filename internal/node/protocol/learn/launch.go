@@ -24,6 +24,8 @@ const (
 	lastReading, longestOn = 10 * time.Second, 50 * time.Second
 	// Attackers have 0.125 floors at most, so toldSize of the node's own sector tell of a launch.
 	toldSize = 0.15
+	// A host is full under fullSpare of its room.
+	fullSpare = 0.5
 	// Other newcomers get no pushes. At the floor they add mateRate pulls a second to gossip.
 	mateRate = 1.5
 	// Attackers make up about half of hostileSize. Until its sector is larger, the node seeks its honest keepers with searchRate
@@ -57,6 +59,9 @@ func (l *Learner) followLaunch() {
 
 // mayHold reports whether the node has the time to wait for a keeper whose sector grows.
 func (l *Learner) mayHold() bool { return !l.hasServed && l.x.Now()-l.began < longestReading }
+
+// yields reports whether the node leaves a full host's core to those that started before it, and so have less of their minute left.
+func (l *Learner) yields() bool { return l.launch.on && l.mayHold() && l.x.Spare() < fullSpare }
 
 // longestWait returns that of a first view for its lists.
 func (l *Learner) longestWait() time.Duration {

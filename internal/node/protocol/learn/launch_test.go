@@ -151,3 +151,25 @@ func TestAKeeperAsksForPushesOnlyFromPrefixesThatItsSectorLacks(t *testing.T) {
 		t.Error("a node that has settled still asks")
 	}
 }
+
+func TestOnAFullHostALaunchIsReadInTheOrderOfTheStarts(t *testing.T) {
+	const stillAfter = 10 * time.Second
+	for late, want := range map[time.Duration]time.Duration{0: stillAfter, time.Second: longestReading} {
+		k := newKeepers(t, keptNetwork*9/10)
+		began := k.now
+		k.says = func(prefix.Host) wire.Flags {
+			if k.now < began+stillAfter {
+				return wire.Growing
+			}
+			k.started = keptNetwork
+			return 0
+		}
+		k.flags = wire.CatchingUp
+		for k.pass(step); k.Awaited().Lists; k.pass(step) {
+			k.x.SetLate(late)
+		}
+		if took, known := k.now-began, k.known(hosts(0, keptNetwork, 0)); took < want || took >= want+lastReading || known < keptNetwork*97/100 {
+			t.Errorf("with steps %v late it waits for %v, and then knows %d prefixes", late, took, known)
+		}
+	}
+}

@@ -169,7 +169,7 @@ func (l *Learner) hidden() (now, soon float64) {
 				asked++
 			}
 		}
-		if len(s.lanes) > 0 && l.x.Now()-s.grew < longestReading {
+		if len(s.lanes) > 0 && l.x.Now()-s.grew < l.longestWait() {
 			lack, each := (1-reach.FloorShare*min(l.timesFloor(s.size), 1))/float64(len(l.sectors)), leastLanes/float64(len(s.lanes))
 			if s.saved {
 				lack *= savedLack

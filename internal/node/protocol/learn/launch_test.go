@@ -173,3 +173,29 @@ func TestOnAFullHostALaunchIsReadInTheOrderOfTheStarts(t *testing.T) {
 		}
 	}
 }
+
+// Liars never say that it is too soon, so each new draw of a keeper would be another chance for them.
+func TestAKeeperWhoseSectorGrowsIsWaitedForAndNotReplaced(t *testing.T) {
+	const starts = 6
+	hidden := 0
+	for seed := range uint64(starts) {
+		k := newKeepers(t, keptNetwork*85/100)
+		*k.x.Random = *rand.New(rand.NewPCG(seed, 4))
+		stillAt := k.now + longestReading - 2*time.Second
+		k.amidLiars(0, func() wire.Flags {
+			if k.now < stillAt {
+				return wire.Growing
+			}
+			k.started = keptNetwork
+			return 0
+		})
+		for k.pass(step); k.Awaited().Lists; {
+			k.pass(step)
+		}
+		k.pass(2 * time.Second)
+		hidden += keptNetwork - k.known(hosts(0, keptNetwork, 0))
+	}
+	if share := float64(hidden) / starts / keptNetwork; share > 0.015 {
+		t.Errorf("liars hide %.1f%% of the network", 100*share)
+	}
+}

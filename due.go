@@ -32,8 +32,10 @@ const oneStall, calmTime = 2 * time.Second, time.Minute
 // A refusal or an error is yielded at once, and drops every round still held. A
 // round is also dropped if one of its peers has under 250 ms left, or if the reader comes so late that the next is due, and 250 ms
 // at least. Those that a step of the date expires are drawn again, and shown to early again.
-// A loop that takes less than an interval over each round makes up for a stall of its process or its source: it gets
-// the rounds that are under 1 s late, as far as they were drawn under 3.25 s ago.
+// At an interval of over 750 ms, a source that is a [Sampler] is asked shortly before each round whether it still serves.
+//
+// A loop that takes less than an interval over each round loses none to a stall of its process or its source
+// that leaves them all under 1 s late, and within 3.25 s of their draws.
 //
 // The source is told of each round that is dropped, also as the loop ends. The rounds of the next seconds may then say TooSoon.
 // If the reader goes on missing rounds, the source is also told how many can be held, which costs
@@ -42,13 +44,13 @@ const oneStall, calmTime = 2 * time.Second, time.Minute
 func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) iter.Seq2[Event, error] {
 	interval := cmp.Or(request.Interval, DefaultInterval)
 	return func(yield func(Event, error) bool) {
-		var reader sync.WaitGroup
+		var workers sync.WaitGroup
 		turns := clock.TurnsOf(ctx)
-		defer func() { defer turns.Take()(); reader.Wait() }()
+		defer func() { defer turns.Take()(); workers.Wait() }()
 
 		// The stream ends only once the rounds that are held have been counted as missed.
 		reading, stop := context.WithCancel(context.WithoutCancel(ctx))
-		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns, date: dateOf(source)}
+		h := &held{interval: interval, changed: clock.NewSignal(), turns: turns, workers: &workers, date: dateOf(source)}
 		h.dropped.Patience = fresh.Grace
 		began := time.Now()
 		gains := clock.Gains(func() time.Duration { return time.Since(began) }, h.date)
@@ -61,7 +63,7 @@ func WhenDue(ctx context.Context, source Streamer, request StreamRequest, early 
 		defer leave()
 		defer context.AfterFunc(ctx, leave)()
 		awaitTurn := turns.Take()
-		reader.Go(func() {
+		workers.Go(func() {
 			awaitTurn()
 			h.end(h.read(reading, source, request, early))
 		})
@@ -112,6 +114,7 @@ type held struct {
 	changed  clock.Signal
 	dropped  missed.Rounds
 	turns    clock.Turns
+	workers  *sync.WaitGroup
 	date     func() time.Time
 	// passed counts each step forward of the date as time, since it may follow a freeze, and no step back.
 	passed func() time.Duration
@@ -137,7 +140,7 @@ type held struct {
 func (h *held) read(ctx context.Context, source Streamer, request StreamRequest, early func(Round)) error {
 	var skipped uint64
 	var before time.Duration
-	own, allowed := request.Open, 0
+	own, allowed, asked := request.Open, 0, waiterFor(source, request)
 	resume := func(from Event, due time.Time, elapsed time.Duration) {
 		skipped, before = from.Number-1, elapsed
 		request.Missed, request.Behind = 0, min(max(request.Ahead-time.Until(due), 0), MaxAhead)
@@ -164,7 +167,13 @@ streams:
 			if event.Refusal == nil && early != nil {
 				early(event.Round)
 			}
-			h.add(event, allowed)
+			if h.add(event, allowed); event.Refusal == nil && asked != nil {
+				awaitTurn := h.turns.Take()
+				h.workers.Go(func() {
+					awaitTurn()
+					h.withdrawIfRefused(ctx, asked, event, due)
+				})
+			}
 			if first := h.dropExpired(caughtUp); first.Number > 0 {
 				resume(first.Event, first.due, event.Elapsed)
 				continue streams
@@ -211,8 +220,7 @@ func (h *held) add(event Event, allowed int) {
 		// The source hears of the drops up to here before it draws the next.
 		defer func() { h.spare = allowed }()
 		if event.Refusal != nil {
-			h.refusal = event
-			h.dropWhile(func() bool { return true })
+			h.refuse(event)
 			return
 		}
 		passed, came := h.passed(), h.date()
@@ -223,6 +231,11 @@ func (h *held) add(event Event, allowed int) {
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})
+}
+
+func (h *held) refuse(event Event) {
+	h.refusal = event
+	h.dropWhile(func() bool { return true })
 }
 
 // dropWhile drops the oldest rounds, and tells their source.
@@ -237,14 +250,16 @@ func (h *held) dropWhile(drop func() bool) {
 }
 
 func (h *held) dropMissed(now time.Time) {
-	before := len(h.rounds)
-	if h.dropWhile(func() bool { return h.missed(now) }); len(h.rounds) == before {
-		return
-	}
-	if now.Sub(h.lastMiss) >= calmTime {
-		h.firstMiss = now
-	}
-	h.lastMiss = now
+	h.dropWhile(func() bool {
+		if !h.missed(now) {
+			return false
+		}
+		if now.Sub(h.lastMiss) >= calmTime {
+			h.firstMiss = now
+		}
+		h.lastMiss = now
+		return true
+	})
 }
 
 // missed reports whether the oldest round is due, and of no more use.
@@ -256,8 +271,9 @@ func (h *held) missed(now time.Time) bool {
 	// The next round may be due though it has not come: after a pause it is still in a socket.
 	then := now.Add(-max(0, leastLate-h.interval))
 	overtaken := len(h.rounds) > 1 && !h.rounds[1].due.After(then) || !then.Before(oldest.due.Add(h.interval))
-	// The process or its source has stood still, and the loop is about to catch up.
-	if quick := h.busySince.IsZero() || now.Sub(h.busySince) < h.interval; quick && now.Before(oldest.lastCall) {
+	// The process or its source has stood still, and the loop is about to catch up, unless that stall has cost a round already.
+	quick := h.busySince.IsZero() || now.Sub(h.busySince) < h.interval
+	if quick && now.Before(oldest.lastCall) && oldest.due.After(h.lastMiss) {
 		overtaken = false
 	}
 	// A round that expires while its reader is late says nothing of the others.

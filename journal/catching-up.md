@@ -12,6 +12,7 @@ In both cases the rounds were still good, and the loop was ready for them. A cal
 
 - A loop that takes under an interval over each round gets rounds until they are 1 s late, which is the grace of every other message. A slow loop loses them at 250 ms, as before, so it falls no further behind.
 - A late round must have been drawn under 3.25 s ago. Every peer is then sure to have 250 ms left. To go by the peers' own expiries would save more rounds, but attackers can have younger proofs, and the rounds with most of them would survive.
+- A stall that has cost a round is not made up for in part: the loop goes on with the round that is due. Our first form handed over the last second of any pause, and a tester's [older script](bugs/closed/whendue-overtaken.md) failed again.
 - The source is told of that patience, and skips no interval within it.
 - The Go client draws for such a reader at most 2.5 s before a round is due, for 3 s, since the stock and the late reader share the same 3.25 s.
 
@@ -44,3 +45,6 @@ After a stall the application gets up to four rounds at once. A daemon that stal
 |---|---|---|
 | 9103 | 603; 0 | 112; 33 |
 | 9104 | 621; 0 | 115; 30 |
+| 9108, with four stops of 0.30 to 0.49 s, as a sound host may have | 268; 0 | 89; **0** |
+
+In the first two, no client dropped a round, and yet a quarter of the nodes were slow. The judge lets one round slip over the edge of its 10 s. A stop of over 0.25 s before an edge pushes two over it, for a caller of `Sample` too. That fits those figures, but the runs kept no trace to show it. No client can mend it, short of handing rounds over early.

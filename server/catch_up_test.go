@@ -25,6 +25,8 @@ func TestAQuickLoopOverWhenDueMakesUpForStallsOfItsProcessAndItsDaemon(t *testin
 		{"its daemon's", 20 * time.Second, 0, 2950 * time.Millisecond, false},
 		{"its daemon's, before it has a stock", 0, 0, 2450 * time.Millisecond, false},
 		{"longer ones", 0, 2 * time.Second, 5 * time.Second, true},
+		{"a longer one of its own", 0, 1400 * time.Millisecond, 0, true},
+		{"a longer one of its daemon's", 0, 0, 4 * time.Second, true},
 	} {
 		for seed := range uint64(4) {
 			bubble.Run(t, fmt.Sprint(c.name, ", seed ", seed), func(t *testing.T) {
@@ -35,7 +37,7 @@ func TestAQuickLoopOverWhenDueMakesUpForStallsOfItsProcessAndItsDaemon(t *testin
 				ctx := clock.Turns(func() func() {
 					return func() { time.Sleep(time.Until(time.Unix(0, thaw.Load()))) }
 				}).In(t.Context())
-				got, stalled, stallAt := uint64(0), 0, time.Now().Add(c.first)
+				got, last, stalled, stallAt := uint64(0), uint64(0), 0, time.Now().Add(c.first)
 				early := func(peersample.Round) {
 					if time.Now().Before(stallAt) {
 						return
@@ -52,6 +54,10 @@ func TestAQuickLoopOverWhenDueMakesUpForStallsOfItsProcessAndItsDaemon(t *testin
 					if late := time.Since(event.DueAt); event.Refusal == nil && late >= peersample.DefaultInterval && (late >= fresh.Grace || time.Since(event.DrawnAt) >= 3250*time.Millisecond) {
 						t.Fatalf("round %d came %v late, and %v after its draw", event.Number, late, time.Since(event.DrawnAt))
 					}
+					if late := time.Since(event.DueAt); c.daemons == 0 && event.Number > last+1 && late >= peersample.DefaultInterval {
+						t.Fatalf("round %d came %v late, though the one before it was lost", event.Number, late)
+					}
+					last = event.Number
 					if got++; !c.loses && (event.Number != got || event.TooSoon > 0 || event.Refusal != nil) {
 						t.Fatalf("round %d came in place of %d, with %d too soon: %v", event.Number, got, event.TooSoon, event.Refusal)
 					}

@@ -80,6 +80,32 @@ func TestAtAnyIntervalNoRoundComesLongAfterTheNodeHasBegunToRefuse(t *testing.T)
 	}
 }
 
+func TestAtAnyIntervalWhenDueYieldsNoRoundLongAfterTheNodeHasBegunToRefuse(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 92))
+	for _, ms := range []int{800, 1100, 2500, 5000, 30_000} {
+		for run := range 12 {
+			trip, refusesIn := time.Duration(run%2)*150*time.Millisecond, time.Minute+time.Duration(random.Int64N(int64(3*time.Second)))
+			request := peersample.StreamRequest{Request: twenty, Interval: time.Duration(ms) * time.Millisecond, Ahead: time.Duration(500+random.IntN(2500)) * time.Millisecond}
+			bubble.Run(t, fmt.Sprintf("%d ms, %v ahead, %v away, after %v", ms, request.Ahead, trip, refusesIn), func(t *testing.T) {
+				r := newRig(t)
+				address, _ := r.farAway(t, "unix", trip)
+				time.AfterFunc(refusesIn, func() { r.fake.refuse(&peersample.Refusal{Reason: peersample.ErrCutOff}) })
+				refusesAt := time.Now().Add(refusesIn)
+				for event, err := range peersample.WhenDue(t.Context(), newClient(t, address), request, nil) {
+					check(t, err)
+					late := time.Since(refusesAt)
+					if event.Refusal != nil && late >= 0 {
+						return
+					}
+					if event.Refusal != nil || late > 750*time.Millisecond+trip {
+						t.Fatalf("event %d came %v after it: %v", event.Number, late, event.Refusal)
+					}
+				}
+			})
+		}
+	}
+}
+
 // tunnel carries connections to the rig until hangUp is called. What is sent in its last moments is lost.
 func (r *rig) tunnel(t *testing.T, trip time.Duration) (address string, hangUp func()) {
 	far, _ := r.farAway(t, "unix", trip)

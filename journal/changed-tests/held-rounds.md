@@ -4,3 +4,5 @@
 |---|---|---|
 | `TestWhenDueReportsEveryRoundThatItHoldsOrDrops` | Replaced by `TestWhenDueMarksEveryRoundThatHasCountedOnOneWhichWasDropped` | It required `Open` to cover all that is held, which is the replaced rule. The new one checks what that was for, over 40 seeds: no round comes unmarked after more unused ones than its source had allowed for |
 | `TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly` | Marks are counted from the 80th round | The first two stalls now mark 40 rounds, where 24 were allowed in all. That is the price of the change. The check for unmarked early seats still covers every round |
+| `TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuse` | No longer expected to fail, and renamed | Its case [is mended](../bugs/open/when-due-misses-refusal.md). Another test shows what is left |
+| `TestTheStockLeavesTimeToDial` | Its stock gets a reader's record | The timetable now reads that. Its checks are the same |

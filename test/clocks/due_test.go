@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
-	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/host/fresh"
 	"github.com/tessellate/peersample/test/harness"
 )
@@ -50,15 +49,16 @@ func TestADateThatWasSetBackHidesNoFreezeFromWhenDue(t *testing.T) {
 	})
 }
 
-// A refusal comes only in place of a round, so at a long interval none withdraws the round that is held.
-func TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuse(t *testing.T) {
+// A refusal comes only in place of a round, so at a long interval WhenDue must ask for it.
+func TestWhenDueYieldsNoHeldRoundAfterItsNodeHasBegunToRefuse(t *testing.T) {
 	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
 		time.AfterFunc(time.Millisecond, func() { _ = p.SetMinPrefixes(peersample.Floors{All: 2000}) }) // the status shows whether it has worked
 		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: 5 * time.Second, Ahead: peersample.MaxAhead}
 		for event, err := range peersample.WhenDue(t.Context(), p.Node, request, nil) {
 			harness.WantNoError(t, err)
-			status := p.Status()
-			knownbug.Shows(t, "when-due-misses-refusal", event.Refusal == nil && !status.Serving, "it yields a round, and the node says %v", status.Refusal)
+			if status := p.Status(); status.Serving || event.Refusal == nil || event.Number != 1 || len(event.Peers) > 0 {
+				t.Errorf("it yields %+v, and the node says %v", event, status.Refusal)
+			}
 			return
 		}
 	})

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample"
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
 	"github.com/tessellate/peersample/test/harness"
@@ -51,6 +52,18 @@ func TestEveryMethodStatesItsPaceAndUnderTheFloorOnlyASlowOneIsRefused(t *testin
 		check(false)
 		press(p)
 		check(true)
+	})
+}
+
+// WhenDue asks only whether its node serves, which one that has begun to refuse slow callers does.
+func TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuseItsPace(t *testing.T) {
+	harness.AmongPuppets(t, 500, func(t *testing.T, p *harness.Puppets) {
+		time.AfterFunc(time.Millisecond, func() { _ = p.SetMinPrefixes(peersample.Floors{All: 520}) }) // the refusal shows whether it has worked
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: 5 * time.Second, Ahead: peersample.MaxAhead}
+		event, err := first(peersample.WhenDue(t.Context(), p.Node, request, nil))
+		harness.WantNoError(t, err)
+		_, err = p.SampleRound(peersample.Request{Count: 20, Pace: 4})
+		knownbug.Shows(t, "when-due-misses-refusal", event.Refusal == nil && err != nil, "it yields a round, and a call at its pace gets %v", err)
 	})
 }
 

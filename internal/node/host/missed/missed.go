@@ -10,14 +10,17 @@ import (
 
 // Rounds has that count. It is safe for concurrent use.
 type Rounds struct {
-	// Patience is for how long after it was due the reader still takes a round, though the next is due. It is set before the stream begins.
+	// Patience is how far the reader may fall behind and still catch up. It is set before the stream begins.
 	Patience time.Duration
 	dropped  atomic.Int64
 }
 
 // Passed returns how many intervals the source must skip, when the next round was due so long ago.
 func (r *Rounds) Passed(late, interval time.Duration) uint64 {
-	return uint64(max(late-max(r.Patience-interval, 0), 0) / interval)
+	if late < r.Patience || late < 0 {
+		return 0
+	}
+	return uint64(late / interval)
 }
 
 // Add notes so many more that were dropped.

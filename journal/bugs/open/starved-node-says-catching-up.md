@@ -1,11 +1,16 @@
 # A starved node that is cut off says `catching_up`
 
-Open. It refuses in time, but for the wrong reason, which the lab counts against recovery.
+Open, but narrower. It refuses in time, but for the wrong reason, which the lab counts against recovery. A caller that allows partial rounds gets none meanwhile.
 
-A node whose challenges keep leaving late [can't tell a cut from its own stalls](../../recent-evidence.md). So it says `catching_up` until its steps are in time again. A caller that allows partial rounds gets none meanwhile.
+Any step of over 4 s used to cause it. [Such steps now keep their answers](../../slow-hosts.md#the-rules), and the node says `cut_off` as it stops. `TestNodeWhoseChallengesKeepLeavingLateSaysThatItIsCutOff` shows that.
 
-With 110 samplers on a core of which 60 or 66% was stolen, 56 and 67 still said so 20 s after a split in halves. In 0.8.2 none did, in two runs. With the first mend of the late notice at most one did, probably because its early lapses freed the core.
+Two cases are left:
 
-It could say `cut_off` whenever its proof lapses so. But a theft of 10 s would then be taken for a cut. Those runs were made while a node still took its late tries back.
+- A node that stands still for over 8 s must prove its count afresh, and forgets its tries. If that happens again and again, it never has enough.
+- The word changes only at a step. With steps of 10 s, the node's tries grow too old before it has judged the later ones.
 
-`TestNodeThatKeepsTakingBackItsTriesCannotSayThatItIsCutOff` shows it.
+On a core that was too slow, 3 to 5 of 45 daemons still said so 20 s into a split in halves. Beside them, 4 to 18 of the old ones did.
+
+It could say `cut_off` whenever its proof lapses. But every pause would then be taken for a cut.
+
+`TestNodeThatKeepsStandingStillForLongCannotSayThatItIsCutOff` shows the first case.

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -134,23 +133,48 @@ func TestFirstViewFollowsAMemoryThatGrowsDuringTheWait(t *testing.T) {
 // After a launch or a heal every node draws its view at the same time. So a node sprints only on an idle host, and only once.
 func TestNewViewIsDrawnAtThreeTimesTheUsualPaceUnlessTheHostIsIdle(t *testing.T) {
 	t.Parallel()
-	for late, limit := range map[time.Duration]int{0: 16 * DefaultDraws, 25 * time.Millisecond: 5 * DefaultDraws} {
+	for late, limit := range map[time.Duration]float64{0: 16 * DefaultDraws, 25 * time.Millisecond: 5 * DefaultDraws} {
 		s := newSiege(t, 2000, 1)
 		s.runsAlready()
 		s.join(Config{})
-		s.each = func() { s.victim.SetLate(late) }
-		seats := map[Instant]int{}
+		// A step sends what has fallen due since the last, so its challenges are spread over that time.
+		var seats []float64
+		sent, counted := 0, s.now
 		s.sent = func(d datagram) {
 			if p := d.parse(); p.Kind == wire.Challenge && p.Flags&wire.Seat != 0 {
-				// A second would hold one step of a node that rests, or two.
-				seats[s.now/(2*Rest)]++
+				sent++
+			}
+		}
+		s.each = func() {
+			s.victim.SetLate(late)
+			if steps := int((s.advanced - counted) / Step); steps > 0 {
+				seats = append(seats, slices.Repeat([]float64{float64(sent) / float64(steps)}, steps)...)
+				sent, counted = 0, s.advanced
 			}
 		}
 		s.passUntil(true, time.Minute)
 		s.pass(time.Minute)
-		busiest := slices.Sorted(maps.Values(seats))
-		if slices.Reverse(busiest); busiest[0] < 3*DefaultDraws || busiest[0] > limit || busiest[3] > 5*DefaultDraws {
-			t.Errorf("with steps %v late it sent %v challenges for seats in its busiest spans of 1.5 s", late, busiest[:4])
+		const span = int(2 * Rest / Step)
+		var busiest []float64
+		for range 4 {
+			first, most := 0, 0.0
+			for i := range len(seats) - span {
+				if sum := sumOf(seats[i : i+span]); sum > most {
+					first, most = i, sum
+				}
+			}
+			busiest = append(busiest, most)
+			clear(seats[first : first+span])
+		}
+		if t.Logf("with steps %v late it sent %.0f challenges for seats in its busiest spans of 1.5 s", late, busiest); busiest[0] < 3*DefaultDraws || busiest[0] > limit || busiest[3] > 5*DefaultDraws {
+			t.Fail()
 		}
 	}
+}
+
+func sumOf(numbers []float64) (sum float64) {
+	for _, n := range numbers {
+		sum += n
+	}
+	return sum
 }

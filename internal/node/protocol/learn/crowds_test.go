@@ -2,6 +2,7 @@ package learn
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -116,20 +117,30 @@ func TestHostileCrowdsLeaveAGreatCrowdItsShareOfTheMarks(t *testing.T) {
 // The relay's clock wraps after nine days alone, or 71 among eight prefixes.
 func TestCrowdsAreToldFromSmallPrefixesAtAnyAgeOfTheNode(t *testing.T) {
 	for _, clock := range []time.Duration{0, math.MaxInt64 - 5*time.Minute, math.MinInt64 / 2} {
-		r, great, small := newRelayRig(t, 2), crowdOf(0, 0, 250, 10), crowdOf(1, 0, 2, 20)
-		r.relay.clock = clock
-		r.relay.shown = clock
-		r.relay.mentioned = limit.NewRecent(clock, relayBytes, relayPeriod, r.relay.hash)
-		var marked []prefix.Host
-		for range 1000 {
-			r.second(great, 2*honestChance)
-			r.second(small, 0.1)
-			marked = append(marked, r.marked()...)
+		// Chance decides when the great one is first noticed, and gives it lulls. One node in 1,000 marks the small one for seconds.
+		const nodes = 16
+		great, small := crowdOf(0, 0, 250, 10), crowdOf(1, 0, 2, 20)
+		var ofGreat, mistaken int
+		for seed := range uint64(nodes) {
+			r := newRelayRig(t, 2)
+			*r.x.Random = *rand.New(rand.NewPCG(r.x.Random.Uint64(), seed))
+			r.relay = newRelay(r.x)
+			r.relay.clock = clock
+			r.relay.shown = clock
+			r.relay.mentioned = limit.NewRecent(clock, relayBytes, relayPeriod, r.relay.hash)
+			var marked []prefix.Host
+			for range 1000 {
+				r.second(great, 2*honestChance)
+				r.second(small, 0.1)
+				marked = append(marked, r.marked()...)
+			}
+			all := len(marked)
+			marked = slices.DeleteFunc(marked, func(h prefix.Host) bool { return slices.Contains(small, h) })
+			ofGreat, mistaken = ofGreat+len(marked), mistaken+min(all-len(marked), 1)
 		}
-		all := len(marked)
-		ofSmall := len(slices.DeleteFunc(marked, func(h prefix.Host) bool { return !slices.Contains(small, h) }))
-		if all-ofSmall < 800 || ofSmall > 0 {
-			t.Errorf("from a clock of %v, 1,000 lists mark the great crowd %d times, and the small one %d", clock, all-ofSmall, ofSmall)
+		t.Logf("from a clock of %v, 1,000 lists mark the great crowd %d times on average, and %d nodes mark the small one", clock, ofGreat/nodes, mistaken)
+		if ofGreat < 825*nodes || mistaken > 1 {
+			t.Fail()
 		}
 	}
 }

@@ -17,8 +17,9 @@ const (
 	// That says nothing on a slow link, where over mostFar of about farAnswers are nearly late anyway.
 	// Those take minutes, or a link that the node has filled would pass for a slow one.
 	mostFar, farAnswers = 0.4, 4096
-	// Attackers can seem to fill a link only in a cut that leaves under deepShare. In any other they give such signs once in chokeOdds.
-	chokeOdds = 1e3
+	// Attackers can seem to fill a link only in a cut that leaves under deepShare. In any other they give such signs once in chokeOdds
+	// looks, and a node looks at every step.
+	chokeOdds = 1e5
 	// A table stays full for flowTime, and most shortfalls are brief. So for routerTime such a node stops at its floor.
 	// But a link may only have been down, and routers are replaced. So once it has refused for firstHold, it tries to prove
 	// its line. Each time that it chokes again makes that wait four times as long, up to longestHold. Serving pressed for clearTime clears it.
@@ -52,7 +53,7 @@ func (g *Gate) watchLink() {
 	c.overloaded = run.tries >= strainedTries && float64(run.early/run.answered) < 1-fullShare-c.far && c.far < mostFar
 	// Attackers can be late at will, and chance must not make up what they lack. Only in a deep cut can a choke be taken back.
 	early := tally{tries: run.tries * float32(run.share()), tried: run.answered, answered: run.early}
-	proven := c.overloaded && (run.live() < deepShare*g.Size.known() || early.liesUnder(run.population()*(1-attackerShare/deepShare), math.Log(chokeOdds)))
+	proven := c.overloaded && (run.liesUnder(deepShare*g.Size.known(), shortfallSurprise) || early.liesUnder(run.population()*(1-attackerShare/deepShare), math.Log(chokeOdds)))
 	if !g.Pressed() {
 		c.unpressed = now
 	}

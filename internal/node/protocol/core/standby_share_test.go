@@ -52,22 +52,37 @@ func TestFirstRoundsAmongPeersOnStandbyAreFair(t *testing.T) {
 	first.wantAtMost(t, 13)
 }
 
-// The floor is outgrown, so only the warnings tell the newcomer that a fifth is lost already.
+// joinInALoss starts a node while 22% are lost. The floor is outgrown, so only its peers, who are on standby, tell it so.
+func joinInALoss(t *testing.T, seed uint64) *siege {
+	s := newSiege(t, 2000, seed)
+	s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
+		if reply.Kind == wire.Answer {
+			reply.Flags |= wire.Standby
+			reply.Facts.Size = 2000
+		}
+		return 0
+	}
+	s.floor, s.blocked = 1200, 440
+	s.join(Config{})
+	s.askEvery(Step)
+	return s
+}
+
+// It hastens while it knows too few, so most of its first minute's tries say that there is no hope.
+func TestTriesOfAHalfLearntMemoryDelayNoStartInALoss(t *testing.T) {
+	t.Parallel()
+	late := allowMisses(t, 4)
+	for seed := range uint64(200) {
+		took := joinInALoss(t, seed).passUntil(true, 90*time.Second)
+		late.want(took <= 52*time.Second, "siege %d takes %v", seed, took)
+	}
+}
+
 func TestNewcomerThatIsToldOfALossPassesOverNobody(t *testing.T) {
 	t.Parallel()
 	var first, later share
 	for seed := range uint64(10) {
-		s := newSiege(t, 2000, seed)
-		s.honest = func(_ int, _, reply *wire.Packet) time.Duration {
-			if reply.Kind == wire.Answer {
-				reply.Flags |= wire.Standby
-				reply.Facts.Size = 2000
-			}
-			return 0
-		}
-		s.floor, s.blocked = 1200, 440
-		s.join(Config{})
-		s.askEvery(Step)
+		s := joinInALoss(t, seed)
 		s.passUntil(true, time.Minute)
 		s.each = nil
 		for began := s.now; s.now < began+time.Minute; {

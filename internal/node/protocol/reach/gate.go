@@ -107,6 +107,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
 	g.listen()
+	m.learnt = int64(stock.From / tick)
 	if g.judge(); wasOpen && !g.Open() && now < g.stalled {
 		g.Restart(now)
 		g.joining = now + joinTime/2

@@ -34,6 +34,8 @@ type Meter struct {
 	keptBefore int64
 	// barred is the latest tick that no proof may include.
 	barred int64
+	// learnt is the tick of Stock.From.
+	learnt int64
 	// patience is the one in force.
 	patience int64
 	// population is the memory's size at the last step.

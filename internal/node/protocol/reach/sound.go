@@ -166,6 +166,10 @@ func (m *Meter) present() (run tally) {
 			run, rarest = since, rarity
 		}
 	}
+	// A memory that is being learnt rises too slowly to show so, and may have had most of the tries.
+	if since := m.since(m.learnt, m.patience); since.tries >= leastTries && since.tries < run.tries {
+		return since
+	}
 	return run
 }
 

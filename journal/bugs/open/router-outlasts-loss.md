@@ -22,6 +22,19 @@ Seconds of dropped flows can pass for a full router. With 22% lost, 2 of 84 mode
 
 So can a link that is down for 4 s in every 20. One such node of about 170 was held, and served 71% of its rounds, where most serve 92%.
 
+## Near the floor
+
+With 17% lost, and attackers silent for 45 s in every 3 minutes, 220 nodes behind 4,096 entries served 74.5 ± 0.4% of their requests. Release 0.6.0, which never drew by need, served 75%. The worse nodes start pressed as their hold ends, fill the table again, and are then held four times as long.
+
+| Tried, on 80 nodes each | Served, ± 0.6 |
+|---|---|
+| No soundings after a choke while the last 64 tries meet the floor | 73.5% |
+| The same for the last 128, or the last minute's | 74.9% |
+| No pressed start while the last 256 do | 75.8% |
+| No pressed start for 100 s after a choke | 75.4% |
+
+None gains enough to be worth a rule. `TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed` expects to fail between 72 and 75%.
+
 ## Test
 
 `TestFullRouterCanOutlastALossByOverAMinute` is expected to fail. `TestSecondsOfDroppedNewFlowsCostUnderAMinute` holds the other side.

@@ -342,15 +342,24 @@ func TestNodeKeepsToItsPacketsAtAnyDepth(t *testing.T) {
 		for _, depth := range []float64{24, 26.5, 29, 50} {
 			t.Run(fmt.Sprint(prefixes, " ", depth), func(t *testing.T) {
 				t.Parallel()
-				o := newOutage(t, prefixes, *sweepSeed)
-				o.crowd()
-				o.settle(Config{})
-				o.lose(depth)
-				o.during(time.Minute)
-				o.packets = 0
-				o.during(5 * time.Minute)
-				switch sent := o.packets / 300; {
-				case prefixes <= 2000 && depth < 26 && sent <= 1.4*most:
+				// Just under its line a node is pressed for a part of the time, which luck decides.
+				nodes, isLoud := 1, prefixes <= 2000 && depth < 27
+				if isLoud {
+					nodes = 4
+				}
+				var sent, served float64
+				for seed := range uint64(nodes) {
+					o := newOutage(t, prefixes, *sweepSeed+seed)
+					o.crowd()
+					o.settle(Config{})
+					o.lose(depth)
+					o.during(time.Minute)
+					o.packets = 0
+					got := o.during(5 * time.Minute)
+					sent, served = sent+o.packets/300/float64(nodes), served+got.all/got.asked/float64(nodes)
+				}
+				switch {
+				case isLoud && sent <= most+42*served:
 					knownbug.Shows(t, "loud-in-a-loss", sent > most, "it sends %.0f packets a second", sent)
 				case sent > most:
 					t.Errorf("it sends %.0f packets a second", sent)

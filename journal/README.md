@@ -213,6 +213,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |
 | [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
+| [rerolls.md](rerolls.md) | Tests that failed when one random number was added, and the bugs behind them |
 | [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [judging-deep-losses.md](judging-deep-losses.md) | The judge's lines for a loss of 28%, the attackers of laps and of quick starts, and every run's figures |

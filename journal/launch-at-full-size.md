@@ -48,3 +48,11 @@ This file has the tables of the main job at full size, with 100 daemons to a cor
 **Why the last were last.** A slower machine, and then overload that fed on itself. Three hosts were 97 to 99% busy over the whole run, where the median was 66%. Their last starters stood in the run queue for 99% of the time, and used 1.2 s of CPU, five times the usual. On one of them only 29 to 73 of the 100 daemons served at any time in the last 100 s, and they kept changing.
 
 **What follows.** The machines were busy, so only less work helps. A launch pulls 426 lists, and each honest one earns about 100 hostile packets at either end. With their audits and that flood they are seven tenths of its CPU. A heal pulls 190, because a cut looks like a crowd that has left.
+
+## The second run: the question
+
+This section was written before the run.
+
+**Do 50,000 daemons now start and heal within their minute on the same 500 cores, and where does their time go?** One machine carries 4,000, which have a third of the sectors and so of the lists. The copy of the run has all the sectors, but reckons its CPU, and its doubles neither believe lies nor fall behind. Neither has the tunnel, the theft, or hosts that differ twofold. The command, the seed and the hosts are those of the first run, which is also the fewest hosts on which it is known to run. It should take 20 minutes, or 160 core-hours.
+
+The musts were set beforehand. A daemon takes at most 180 ms for a launch, 30 for a heal and 2.7 for a steady second. On sound hosts at most 1% of the starts take over 60 s, 67 nodes are slow, and 15 refuse.

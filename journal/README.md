@@ -98,6 +98,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
+| [waiting-for-keepers.md](waiting-for-keepers.md) | A launch takes three lists of each sector, since keepers say when theirs is still. It amends reading-twice.md |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |
@@ -213,6 +214,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |
 | [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
+| [rerolls.md](rerolls.md) | Tests that failed when one random number was added, and the bugs behind them |
 | [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [judging-deep-losses.md](judging-deep-losses.md) | The judge's lines for a loss of 28%, the attackers of laps and of quick starts, and every run's figures |

@@ -76,11 +76,11 @@ func (g *Gate) Usable(stock Stock) time.Duration {
 	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick
 }
 
-// Ample reports whether the node has such a hope, in a network that runs: it knows a size, or a peer has stated one.
+// Ample reports whether the node has such a hope, in a network that runs: the caller knows that, the node knows a size, or a peer has stated one.
 // Like Hopeful, it sets only the rate of draws.
-func (g *Gate) Ample() bool {
+func (g *Gate) Ample(runs bool) bool {
 	states := func(s statement) bool { return s.size > 0 }
-	return g.Meter.seemsEnough(ampleFloors*g.Needed()) && (g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], states))
+	return g.Meter.seemsEnough(ampleFloors*g.Needed()) && (runs || g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], states))
 }
 
 // Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so

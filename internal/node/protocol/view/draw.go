@@ -48,6 +48,8 @@ type attempt struct {
 	// hasty is set if it was made in the hope of a proof. The slow and the silent of such a burst
 	// all end last, which would look like a loss of hosts, so the outcomes of hidden.go leave it out.
 	hasty bool
+	// scout is set if it is for no seat: see scout.go.
+	scout bool
 	// repeated counts the repeats that skips has let through.
 	repeated uint8
 	// replies is the view's count of those when it began.
@@ -198,7 +200,7 @@ func (v *View) tryPrefix(i int) {
 	}
 	v.tries--
 	s := v.slots[i]
-	a := &attempt{hasty: v.hastens(), replies: uint32(v.replies())}
+	a := &attempt{hasty: v.hastens(), scout: v.sendsScout(i), replies: uint32(v.replies())}
 	key, hosts := v.drawSounded(a.hosts[:0])
 	if len(hosts) == 0 {
 		key, hosts = s.ranking.Next(v.memory, hosts)
@@ -254,9 +256,12 @@ func (v *View) askHost(i int) {
 		case inTime:
 			v.memory.Prove(r.Peer.Prefix, r.Host)
 			first := a.idle == nil
-			if !onStandby(r) || !v.gate.Open() {
+			switch {
+			case a.scout:
+				s.search.attempt, v.alarms[i] = nil, v.x.Now()
+			case !onStandby(r) || !v.gate.Open():
 				v.award(i, r, nth)
-			} else {
+			default:
 				a.idle = cmp.Or(a.idle, new(*r))
 				v.passHost(i, host)
 			}
@@ -275,7 +280,7 @@ func (v *View) askHost(i int) {
 		return
 	}
 	// Attackers could save up the answers of many extra draws, and send so many in a row that the link seems slow.
-	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i)}, isExtra(i), done)
+	v.challenge(exchange.Request{To: host, Moot: moot, Aside: isExtra(i), Unchecked: a.scout}, isExtra(i), done)
 }
 
 func (v *View) underFloor() bool { return !v.gate.Hopeful() || v.gate.Close() || v.gate.Pressed() }
@@ -334,6 +339,7 @@ func (v *View) award(i int, r *exchange.Reply, rank uint8) {
 func (v *View) noteAnswer(a *attempt, r *exchange.Reply) {
 	v.gate.Meter.Answered(a.try)
 	v.gate.Heard(a.try, r.Facts.Size, r.Facts == wire.Facts{} && r.Flags&wire.Warning != 0)
+	v.scouts.noteAnswer(r)
 	v.answers++
 }
 

@@ -58,6 +58,7 @@ func (v *View) Stock() reach.Stock {
 			stock.Draws--
 		}
 	}
+	stock.Draws += v.scoutsFrom(stock.From)
 	return stock
 }
 

@@ -36,7 +36,7 @@ type Peer = exchange.Peer
 type Hooks struct {
 	// Flags returns those to add to a challenge.
 	Flags func() wire.Flags
-	// Drawn hears of each draw's winner, once it is verified, and of when the draw began.
+	// Drawn hears of each draw's winner, and of when the draw began. Until the node serves, it may be a scout's and have no key.
 	Drawn func(began time.Duration, r *exchange.Reply)
 	// Missed hears of each draw in which no host answered, by one of those hosts.
 	Missed func(began time.Duration, host prefix.Host)
@@ -102,6 +102,7 @@ type View struct {
 	firstDrawn time.Duration
 	early      early
 	awaited    Awaited
+	scouts     scouts
 	// thin is set while the view rests on too few draws.
 	thin bool
 	// guests have won contests and wait for their seats. None is due before nextGuest.

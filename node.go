@@ -223,15 +223,15 @@ func (n *Node) stepped(c *core.Core, now core.Instant) {
 }
 
 // state copies what is to be saved.
-func (n *Node) state(withMemory bool) (s store.State) {
+func (n *Node) state(withHosts bool) (s store.State) {
 	m := &s.Memory
 	n.driver.Do(func(c *core.Core, _ core.Instant) {
 		s.Files = n.policy.Kept()
-		if !withMemory {
+		kept, hosts, most := c.Keep()
+		if m.Usual, m.Met = kept.Usual, kept.Met; !withHosts {
 			return
 		}
-		kept, hosts, most := c.Keep()
-		m.Usual, m.Met, m.Hosts = kept.Usual, kept.Met, store.NewHosts(most)
+		m.Hosts = store.NewHosts(most)
 		for host := range hosts {
 			m.Hosts = m.Hosts.Append(host)
 		}

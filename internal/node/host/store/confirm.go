@@ -39,6 +39,7 @@ func (sv *Saver) ConfirmMemory(ctx context.Context, edit func(*Memory), apply fu
 		before := memoryParts(m)
 		m.SavedAt = sv.collect(false).Memory.SavedAt
 		edit(&m)
+		sv.intact = false
 		return &change{before, memoryParts(m)}, nil
 	}, apply)
 }

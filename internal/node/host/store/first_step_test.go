@@ -38,3 +38,39 @@ func TestAWordWithoutHostsLetsNoLaterRunSaveHalfACrawl(t *testing.T) {
 		check(t, sv.Close())
 	}
 }
+
+// The daemons of a host start together, and a memory takes milliseconds to copy and to write.
+func TestHostsAreCopiedOnlyForASaveThatChangesTheDisk(t *testing.T) {
+	dir, copies := t.TempDir(), 0
+	held := Memory{Network: "test", Met: 20, Usual: reach.Usual{Sizes: []reach.Seen{{Prefixes: 30}}}, Hosts: Hosts{4, 1, 2, 3, 4, 0, 1}}
+	for _, run := range []struct {
+		name   string
+		serves bool
+		met    []uint32
+		copies int
+	}{
+		{"a newcomer", false, []uint32{20, 20}, 0},
+		{"one that serves", true, []uint32{20, 20}, 2},
+		{"a restart", false, []uint32{20, 20}, 0},
+		{"one with news", false, []uint32{20, 25}, 1},
+		{"one that takes its news back", false, []uint32{20, 25}, 2},
+	} {
+		sv := must(NewSaver(dir, slog.New(slog.DiscardHandler), func(withHosts bool) State {
+			if withHosts {
+				copies++
+			}
+			return State{Memory: held}
+		}))
+		_, _, err := sv.Recall("test")
+		check(t, err)
+		copies = 0
+		for _, held.Met = range run.met {
+			sv.Watch(0, run.serves, 0)
+			sv.Save(t.Context())
+		}
+		if m := must(sv.store.LoadMemory("test")); copies != run.copies || copies > 0 && m.Met != held.Met {
+			t.Errorf("%s: %d copies, and the disk has %+v", run.name, copies, m)
+		}
+		check(t, sv.Close())
+	}
+}

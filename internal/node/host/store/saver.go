@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,14 +38,13 @@ type Saver struct {
 	Failures atomic.Uint64
 
 	log *slog.Logger
-	// collect is told whether the memory is worth copying.
-	collect func(withMemory bool) State
+	// collect is told whether the hosts are worth copying.
+	collect func(withHosts bool) State
 	// worthy is set once the node holds a memory of the whole network: it has served, or was given one.
 	worthy atomic.Bool
-	// served is set once it has served in this run, and idle is for how long it has not since. Recalled is the date of the memory that it was given.
+	// served is set once it has served in this run, and idle is for how long it has not since.
 	served    atomic.Bool
 	idle      atomic.Int64
-	recalled  time.Time
 	due       clock.Signal
 	lastError atomic.Pointer[string]
 
@@ -60,12 +60,15 @@ type Saver struct {
 	// files is what the disk has. Twice says that both copies have it. They belong to whoever holds network.
 	files NetworkFiles
 	twice bool
+	// recalled is the memory that it was given, without the hosts. Intact says that the disk still has it, and belongs to whoever holds memory.
+	recalled Memory
+	intact   bool
 	// closed is set by Close.
 	closed atomic.Bool
 }
 
 // NewSaver opens a state directory. If dir is empty, the key is new and nothing is kept.
-func NewSaver(dir string, log *slog.Logger, collect func(withMemory bool) State) (sv *Saver, err error) {
+func NewSaver(dir string, log *slog.Logger, collect func(withHosts bool) State) (sv *Saver, err error) {
 	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName)}
 	if dir == "" {
 		_, _ = rand.Read(sv.Key[:]) // documented never to fail
@@ -93,7 +96,8 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 	sv.twice = sv.store.holds(networkName, files) && sv.store.holds(networkCopyName, files)
 	memory, err := sv.store.LoadMemory(network)
 	sv.worthy.Store(len(memory.Hosts) > 0)
-	sv.recalled = memory.SavedAt
+	sv.recalled, sv.intact = memory, len(memory.Hosts) > 0
+	sv.recalled.Hosts, sv.recalled.Usual.Sizes = nil, slices.Clone(memory.Usual.Sizes)
 	return memory, files, err
 }
 
@@ -142,13 +146,22 @@ func (sv *Saver) Save(ctx context.Context) {
 }
 
 func (sv *Saver) writeMemory() error {
-	if sv.closed.Load() {
+	if sv.closed.Load() || !sv.hasNews() {
 		return nil
 	}
 	if m, worth := sv.memoryToSave(); worth {
+		sv.intact = false
 		return sv.store.SaveMemory(m)
 	}
 	return nil
+}
+
+// hasNews reports whether the memory may be worth a copy. Until a node serves, it would save the hosts that it was given, or none.
+func (sv *Saver) hasNews() bool {
+	// This waits for the node's step to end. The caller may have seen it serve before Watch has.
+	m := sv.collect(false).Memory
+	same := sv.intact && m.Met == sv.recalled.Met && reflect.DeepEqual(m.Usual, sv.recalled.Usual)
+	return sv.served.Load() || m.Usual.Accepted || sv.worthy.Load() && !same
 }
 
 // memoryToSave leaves out the hosts of half a crawl. What is left is worth saving only for an operator's word.
@@ -161,7 +174,7 @@ func (sv *Saver) memoryToSave() (m Memory, worth bool) {
 	case sv.served.Load():
 		m.SavedAt = m.SavedAt.Add(-time.Duration(sv.idle.Load()))
 	default:
-		m.SavedAt = sv.recalled
+		m.SavedAt = sv.recalled.SavedAt
 	}
 	if sv.worthy.Load() {
 		return m, len(m.Hosts) > 0

@@ -7,8 +7,6 @@ import "time"
 const (
 	FirstSave   = 30 * time.Second
 	SlowestSave = 2 * time.Minute
-	// secondSave follows the first, which may come before the crawl has ended.
-	secondSave = 5 * time.Second
 )
 
 // Schedule says when to save the memory. The zero value is ready for use.
@@ -31,7 +29,7 @@ func (s *Schedule) Due(now time.Duration, serving bool) bool {
 	s.serving = serving
 	switch {
 	case serving && changed:
-		s.interval, s.next = FirstSave/2, now+secondSave
+		s.interval, s.next = FirstSave, now+FirstSave
 	case now < s.next:
 		return changed
 	default:

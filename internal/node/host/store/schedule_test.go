@@ -14,7 +14,7 @@ func TestSavesStartWithServiceAndSlowDown(t *testing.T) {
 			saves = append(saves, second)
 		}
 	}
-	if want := []int{30, 40, 45, 75, 100, 135, 255, 375, 495}; !slices.Equal(saves, want) {
+	if want := []int{30, 40, 70, 100, 130, 250, 370, 490}; !slices.Equal(saves, want) {
 		t.Fatalf("saved at %v, want %v", saves, want)
 	}
 }
@@ -28,7 +28,7 @@ func TestServingAgainIsSavedAtOnce(t *testing.T) {
 			saves = append(saves, second)
 		}
 	}
-	if want := []int{250, 300, 305, 335}; !slices.Equal(saves, want) {
+	if want := []int{250, 300, 330}; !slices.Equal(saves, want) {
 		t.Fatalf("saved at %v, want %v", saves, want)
 	}
 }

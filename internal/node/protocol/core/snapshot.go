@@ -23,8 +23,8 @@ func (c *Core) Keep() (withoutHosts Snapshot, hosts iter.Seq[prefix.Host], most 
 }
 
 func (c *Core) known() (hosts iter.Seq[prefix.Host], most int) {
-	if saved := c.learn.Saved(); len(saved) > 0 {
-		return slices.Values(saved), len(saved)
+	if saved, count := c.learn.Saved(); count > 0 {
+		return saved, count
 	}
 	return c.hosts, memory.Places * c.memory.Len()
 }

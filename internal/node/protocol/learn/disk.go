@@ -1,7 +1,7 @@
 package learn
 
 import (
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
@@ -17,6 +17,8 @@ const (
 	// A disk that has failed is audited again after diskRetry. Those who answer are
 	// ways in, and so many pings find one even if few of its hosts are left.
 	diskRetry = 8 * time.Second
+	// A large network's disk has over usualHosts for each prefix.
+	usualHosts = 2
 )
 
 // disk holds the hosts of an earlier run. It may be old, dead or poisoned, so it is
@@ -42,7 +44,7 @@ func (l *Learner) SetDiskAside() { l.disk.setAside = true }
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	// A disk is a megabyte, and slices that grew would touch five times as many fresh pages.
 	hosts, firsts, further := make([]prefix.Host, len(saved)), 0, len(saved)
-	prefixes := map[prefix.Key]struct{}{}
+	prefixes := make(map[prefix.Key]struct{}, len(saved)/usualHosts)
 	for _, host := range saved {
 		key := x.Rules.Of(host)
 		switch _, known := prefixes[key]; {
@@ -59,11 +61,21 @@ func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 }
 
 // Saved returns the hosts of the earlier run, until the node has served, and so has a better memory to save.
-func (l *Learner) Saved() []prefix.Host {
+func (l *Learner) Saved() (hosts iter.Seq[prefix.Host], count int) {
 	if l.hasServed {
-		return nil
+		return nil, 0
 	}
-	return slices.Concat(l.disk.firsts, l.disk.further)
+	return l.disk.hosts, len(l.disk.firsts) + len(l.disk.further)
+}
+
+func (d *disk) hosts(yield func(prefix.Host) bool) {
+	for _, part := range [][]prefix.Host{d.firsts, d.further} {
+		for _, host := range part {
+			if !yield(host) {
+				return
+			}
+		}
+	}
 }
 
 // SavedPrefixes returns the number of their prefixes.

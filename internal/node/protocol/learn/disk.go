@@ -139,6 +139,3 @@ func (d *disk) checkOf(pings, hosts int) spotCheck {
 	pings = min(pings, hosts)
 	return spotCheck{pings: pings, forgiven: pings / 4}
 }
-
-// NetworkRuns reports whether the launch is over: the node has served, in this run or the last, or most lists come from peers that do.
-func (l *Learner) NetworkRuns() bool { return l.hasServed || l.disk.taken || l.launch.young < 0.5 }

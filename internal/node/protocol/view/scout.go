@@ -6,7 +6,7 @@ import (
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
 )
 
-// While lists are long in coming, no draw can be part of the first view. A node draws all the same, to count who is there and
+// While lists are long in coming, or the memory is too small, no draw can be part of the first view. A node draws all the same, to count who is there and
 // to say that it has come. That takes no signature, since attackers could sign anyway. So most such draws are scouts: their
 // answers are not verified, and get no seat. The rest give the holders that gossip needs.
 
@@ -29,7 +29,8 @@ func (v *View) sendsScout(i int) bool {
 	}
 	s := &v.scouts
 	needsSeats := v.gate.Open() || v.x.Now() < v.partial || s.translated || v.amongFew()
-	if s.last[i] = v.awaited.Long && !needsSeats && s.inRow < scoutsPerSeat; s.last[i] {
+	inVain := v.awaited.Long || v.memory.Population() < v.gate.Needed() && !v.gate.Hopeful()
+	if s.last[i] = inVain && !needsSeats && s.inRow < scoutsPerSeat; s.last[i] {
 		s.inRow++
 	} else {
 		s.inRow = 0

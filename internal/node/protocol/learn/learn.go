@@ -85,6 +85,7 @@ type Learner struct {
 	lister         lister
 	silent         silent
 	renewal        renewal
+	senders        senders
 	// began is when the present start did.
 	began time.Duration
 	// reading says that sectors have yet to be read, and awaited what that means for a first view.

@@ -94,6 +94,7 @@ func (l *Learner) take(got list, s sifted, report func(SeedState)) {
 
 	news := s.news
 	l.launch.noteList(got.caughtUp)
+	l.senders.note(got.caughtUp)
 	if got.caughtUp && !l.disk.taken {
 		l.payAhead()
 	}

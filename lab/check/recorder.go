@@ -41,6 +41,9 @@ type Recorder struct {
 	counters func() timing.Spent
 	streams  bool
 	lived    timing.Spent
+	// See Ran.
+	steady  timing.Use
+	lastRan time.Duration
 }
 
 func newRecorder(j *Judge, index int) *Recorder {
@@ -255,6 +258,13 @@ func (r *Recorder) Reach(stated float64) {
 	}
 }
 
+// TooSoon precedes a round, with how many of its peers the node has said come too soon.
+func (r *Recorder) TooSoon(peers int) {
+	if peers > 0 {
+		r.rounds.Mark()
+	}
+}
+
 // AddTraffic adds what has crossed the node's edge since about its last event.
 func (r *Recorder) AddTraffic(t measure.Traffic) {
 	w := r.judge.world
@@ -299,6 +309,8 @@ type Row struct {
 	MaxRSS                                      int64
 	// Lived adds up its processes that have ended.
 	Lived timing.Spent
+	// Steady is what they used in steady seconds.
+	Steady timing.Use
 }
 
 // finish judges the node as if the run ended at end, and leaves r as it was.
@@ -323,6 +335,7 @@ func (r *Recorder) finish(end time.Duration, totals *Totals) Row {
 		CPU:           r.cpu,
 		MaxRSS:        r.maxRSS,
 		Lived:         r.lived,
+		Steady:        r.steady,
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/host/clock"
+	"github.com/tessellate/peersample/internal/node/host/term"
 )
 
 const (
@@ -55,21 +56,23 @@ type Saver struct {
 
 	// store is nil without a state directory.
 	store *Store
-	// Each file is written by one save at a time, which may never end. So neither waits for the other.
-	memory, network slot
+	// Each file is written by one save at a time, which may never end. So none waits for another.
+	memory, network, term slot
 	// files is what the disk has. Twice says that both copies have it. They belong to whoever holds network.
 	files NetworkFiles
 	twice bool
 	// recalled is the memory that it was given, without the hosts. Intact says that the disk still has it, and belongs to whoever holds memory.
 	recalled Memory
 	intact   bool
+	// lastTerm is what the last run has left.
+	lastTerm term.Term
 	// closed is set by Close.
 	closed atomic.Bool
 }
 
 // NewSaver opens a state directory. If dir is empty, the key is new and nothing is kept.
 func NewSaver(dir string, log *slog.Logger, collect func(withHosts bool) State) (sv *Saver, err error) {
-	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName)}
+	sv = &Saver{log: log, collect: collect, due: clock.NewSignal(), memory: newSlot(memoryFile), network: newSlot(networkName), term: newSlot(termFile), lastTerm: term.Unknown}
 	if dir == "" {
 		_, _ = rand.Read(sv.Key[:]) // documented never to fail
 		return sv, nil
@@ -89,6 +92,9 @@ func (sv *Saver) Recall(network string) (Memory, NetworkFiles, error) {
 		return Memory{}, NetworkFiles{}, nil
 	}
 	files, err := sv.store.LoadNetworkFiles()
+	if err == nil {
+		sv.lastTerm, err = sv.store.loadTerm()
+	}
 	if err != nil {
 		return Memory{}, files, err
 	}
@@ -230,7 +236,7 @@ func (sv *Saver) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), closePatience)
 	defer cancel()
 	err := wait(ctx, start(func() error {
-		for _, s := range []slot{sv.memory, sv.network} {
+		for _, s := range []slot{sv.memory, sv.network, sv.term} {
 			_ = s.take(context.Background()) // it fails only when the context ends
 			defer s.release()
 		}

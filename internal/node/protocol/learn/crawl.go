@@ -86,7 +86,7 @@ func (l *Learner) inShortCut() bool {
 }
 
 // stuck reports whether the node lacks prefixes and has nobody to tell it of more.
-func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() }
+func (l *Learner) stuck() bool { return !l.need.Met && !l.crawling() && !l.launch.on }
 
 // lanes counts those of a whole reading.
 func (l *Learner) lanes() float64 {
@@ -114,7 +114,7 @@ func (l *Learner) advanceCrawl() {
 	}
 	rate := max(l.lanes()/sweepTime.Seconds()*l.room(), leastRate)
 	if l.launch.waits {
-		rate = l.waitingRate()
+		rate = 0
 	}
 	if spare := rate * spareTime.Seconds(); c.credit < spare {
 		c.credit += rate * elapsed.Seconds()

@@ -142,9 +142,9 @@ func TestClientsAskAtTheirRate(t *testing.T) {
 }
 
 func TestRestartFindsTheDiskOfThePlan(t *testing.T) {
-	// Saves come on first serving, and 5, 35 and 95 seconds later.
+	// Saves come on first serving, and 30 and 90 seconds later.
 	for disk, savedAt := range map[scenario.Disk]float64{
-		scenario.GoodDisk: 95, scenario.FullDisk: 95, scenario.OldDisk: 0, scenario.DamagedDisk: -1, scenario.EmptyDisk: -1,
+		scenario.GoodDisk: 90, scenario.FullDisk: 90, scenario.OldDisk: 0, scenario.DamagedDisk: -1, scenario.EmptyDisk: -1,
 	} {
 		t.Run(string(disk), func(t *testing.T) {
 			p, probes := runProbes(t, fmt.Sprintf(`fault = [{kind = "kill", at = "120s", for = "10s", disk = %q}]`, disk))

@@ -92,7 +92,7 @@ func New(cfg Config, now Instant) *Core {
 
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },
-		Runs:          func() bool { return c.learn.NetworkRuns() },
+		Latecomer:     func() bool { return c.learn.Latecomer() },
 		Witnessed:     func() Instant { return c.freeze.Covered() },
 	})
 	c.self = presence.New(c.x, c.view, presence.Config{

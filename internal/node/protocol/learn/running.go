@@ -12,7 +12,7 @@ func (s *senders) note(caughtUp bool) {
 	}
 }
 
-// NetworkRuns reports whether the launch is over: the node has served, in this run or an earlier one, or nearly all lists come from peers that do.
-func (l *Learner) NetworkRuns() bool {
-	return l.hasServed || l.disk.taken || l.senders.unready < fewUnready*l.senders.all
+// Latecomer reports whether the node starts after the launch: it has served in an earlier run, or nearly all lists come from peers that do.
+func (l *Learner) Latecomer() bool {
+	return !l.hasServed && (l.disk.taken || l.senders.unready < fewUnready*l.senders.all)
 }

@@ -85,13 +85,17 @@ func (g *Gate) Ample(runs bool) bool {
 
 // Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so
 // far show an ample count, or else have had a second longer and show the required one. It returns the proof's start if none do.
+// Until a size is known the floor may be far too low, and the memory stands in for one.
 func (g *Gate) Shown(age time.Duration) time.Duration {
 	m := &g.Meter
 	var run tally
-	until := m.first()
+	needed, until := g.Needed(), m.first()
+	if g.Size.counted() == 0 {
+		needed = max(needed, FloorShare*m.population)
+	}
 	for t := until; t <= m.newest-int64(age/tick); t++ {
 		run = run.plus(*m.at(t), 1)
-		if run.live() >= ampleFloors*g.Needed() || run.live() >= g.Needed() && t <= m.newest-int64((age+time.Second)/tick) {
+		if run.live() >= ampleFloors*needed || run.live() >= needed && t <= m.newest-int64((age+time.Second)/tick) {
 			until = t + 1
 		}
 	}

@@ -27,6 +27,7 @@ func (v *View) noteThin() {
 	} else {
 		v.thin = !v.fills(standingSlots * 2 / 5)
 	}
+	v.early.sprints = v.Sprinting() // the next proof decides for itself
 }
 
 // outrun reports whether callers would use up a first view faster than it is seated, and so meet its seats again too soon.

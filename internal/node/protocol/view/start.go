@@ -142,7 +142,7 @@ func (v *View) drawRates() (made, earned float64) {
 func (v *View) sprint(seconds float64) float64 {
 	s := &v.early
 	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
-	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample(says(v.hooks.Runs))) && !v.awaited.Long
+	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample(says(v.hooks.Latecomer))) && !v.awaited.Long
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
 	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Crowded() && !says(v.hooks.VotesLackRoom)

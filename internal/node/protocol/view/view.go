@@ -44,8 +44,8 @@ type Hooks struct {
 	Lost func(prefix.Host)
 	// LinkStrained and VotesLackRoom, if set, report whether a voter's link has a queue, and whether that costs votes that it owes.
 	LinkStrained, VotesLackRoom func() bool
-	// Runs, if set, reports whether the network is past its launch. No peer states a size until a minute after that.
-	Runs func() bool
+	// Latecomer, if set, reports whether the node starts after the launch. No peer states a size until a minute after that.
+	Latecomer func() bool
 	// Witnessed, if set, returns from when on a freeze of the machine would be noticed. No earlier draw is part of a proof.
 	Witnessed func() time.Duration
 }

@@ -22,10 +22,10 @@ func (s *siege) isYoung(lists wire.Flags) {
 	}
 }
 
-// Release 0.9.2 takes 4 s longer for each.
+// Release 0.9.2 takes 8.5 to 11.5 s for these joins, and 7.5 s for a restart.
 func TestStartsInAYoungNetworkTakeSeconds(t *testing.T) {
 	t.Parallel()
-	for name, median := range map[string]time.Duration{"join": 7500 * time.Millisecond, "restart": 3500 * time.Millisecond} {
+	for name, median := range map[string]time.Duration{"join": 8750 * time.Millisecond, "restart": 5500 * time.Millisecond} {
 		for _, prefixes := range []int{24, 600, 12_000} {
 			t.Run(fmt.Sprint(name, "/", prefixes), func(t *testing.T) {
 				t.Parallel()
@@ -65,17 +65,25 @@ func TestNoNodeSprintsInALaunch(t *testing.T) {
 	}
 }
 
-// The disk and the floor are from when the network had half its size, and the attackers were all there. No peer can tell of that by a size.
-func TestAHastyStartInAYoungNetworkFindsItsGrowth(t *testing.T) {
+// The disk and the floor are from when the network had half its size, and the attackers were all there. No peer can tell of that by
+// a size. The share of so many first views has a standard error of 0.2 points, and a sprint would give them 11 to 11.6%.
+func TestNoHasteInAYoungNetworkMissesItsGrowth(t *testing.T) {
 	t.Parallel()
-	var first share
-	for seed := range uint64(24) {
-		s := newSiege(t, 4000, seed)
-		s.isYoung(0)
-		s.tell(lies[0])
-		s.boot(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.prefixes/2]}, MinPrefixes: s.floor / 2, Downtime: time.Second})
-		s.passUntil(true, time.Minute)
-		first.addView(s.victim, s.isHostile)
+	for _, late := range []time.Duration{0, 1500 * time.Millisecond} {
+		var first share
+		for seed := range uint64(70) {
+			s := newSiege(t, 1500, seed)
+			s.isYoung(0)
+			honest := s.honest
+			s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+				return honest(i, request, reply) + late*time.Duration(oneIf(request.Kind == wire.Pull))
+			}
+			s.tell(lies[0])
+			s.boot(Config{Saved: Snapshot{Hosts: s.decayedDisk(1).Hosts[:s.prefixes/2]}, MinPrefixes: s.floor / 2, Downtime: time.Second})
+			s.passUntil(true, time.Minute)
+			got := s.pass(10 * time.Second)
+			first = share{first.hostile + got.hostile, first.all + got.all}
+		}
+		first.wantAtMost(t, 10.7)
 	}
-	first.wantAtMost(t, 11.5)
 }

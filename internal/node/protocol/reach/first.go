@@ -11,6 +11,8 @@ const (
 	upToDate = 0.9
 	// A memory that seems to hold ampleFloors of live prefixes is nearly sure to give a proof from one view's draws.
 	ampleFloors = 1.1
+	// With its dead, a memory may hold fittingTimes the network.
+	fittingTimes = 1.2
 )
 
 // Stock says which draws a proof must span, since its winners are the first view.
@@ -76,26 +78,26 @@ func (g *Gate) Usable(stock Stock) time.Duration {
 	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick
 }
 
-// Ample reports whether the node has such a hope, in a network that runs: the caller knows that, the node knows a size, or a peer has stated one.
-// Like Hopeful, it sets only the rate of draws.
-func (g *Gate) Ample(runs bool) bool {
-	states := func(s statement) bool { return s.size > 0 }
-	return g.Meter.seemsEnough(ampleFloors*g.Needed()) && (runs || g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], states))
+// Ample reports whether the node has such a hope. Like Hopeful, it sets only the rate of draws.
+func (g *Gate) Ample() bool { return g.Meter.seemsEnough(ampleFloors * g.Needed()) }
+
+// Sized reports whether the node knows a size, or a peer has stated one. That takes a network which has run for a minute.
+func (g *Gate) Sized() bool {
+	return g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], func(s statement) bool { return s.size > 0 })
 }
+
+// FloorFits reports whether the memory is about as large as the floor implies, or smaller.
+func (g *Gate) FloorFits() bool { return g.Meter.population <= fittingTimes*g.Size.Whole() }
 
 // Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so
 // far show an ample count, or else have had a second longer and show the required one. It returns the proof's start if none do.
-// Until a size is known the floor may be far too low, and the memory stands in for one.
 func (g *Gate) Shown(age time.Duration) time.Duration {
 	m := &g.Meter
 	var run tally
-	needed, until := g.Needed(), m.first()
-	if g.Size.counted() == 0 {
-		needed = max(needed, FloorShare*m.population)
-	}
+	until := m.first()
 	for t := until; t <= m.newest-int64(age/tick); t++ {
 		run = run.plus(*m.at(t), 1)
-		if run.live() >= ampleFloors*needed || run.live() >= needed && t <= m.newest-int64((age+time.Second)/tick) {
+		if run.live() >= ampleFloors*g.Needed() || run.live() >= g.Needed() && t <= m.newest-int64((age+time.Second)/tick) {
 			until = t + 1
 		}
 	}

@@ -142,7 +142,7 @@ func (v *View) drawRates() (made, earned float64) {
 func (v *View) sprint(seconds float64) float64 {
 	s := &v.early
 	// Open draws make a hope seem less than it is, so a sprint that has begun goes on with any.
-	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample(says(v.hooks.Latecomer))) && !v.awaited.Long
+	hope := (s.sprints && v.gate.Hopeful() || v.gate.Ample()) && !v.awaited.Long && (v.gate.Sized() || v.hurriesUnsized())
 	s.sprinted = max(s.sprinted-seconds/sprintRest, 0)
 	seconds = min(seconds, sprintStep.Seconds())
 	s.sprints = hope && s.sprinted+seconds <= longestSprint.Seconds() && v.x.Spare() >= idleSpare && !v.x.Repeating() && !v.gate.Crowded() && !says(v.hooks.VotesLackRoom)
@@ -151,6 +151,12 @@ func (v *View) sprint(seconds float64) float64 {
 	}
 	s.sprinted += seconds
 	return seconds
+}
+
+// hurriesUnsized reports whether the node may sprint in a network that is too young to state its size. Only the floor then shows
+// what lists have left out, so it must be a right one. And behind a NAT a node needs peers that it has yet to call.
+func (v *View) hurriesUnsized() bool {
+	return says(v.hooks.Latecomer) && v.gate.FloorFits() && !v.scouts.translated
 }
 
 // drawForProof draws the next slots. It passes over one that is still being drawn, so the slots bound the open requests.

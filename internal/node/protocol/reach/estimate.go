@@ -17,6 +17,8 @@ const (
 	// hopeTries tell an even split from its heal, and are wrong about once in 500.
 	// At hopeAge ticks they have their answers even from peers that rest.
 	hopeTries, hopeAge = 32, 5
+	// At secondHostAge they have them even if a prefix's first host is dead.
+	secondHostAge = 8
 )
 
 // Live returns the estimated number of live prefixes. The estimate lags, but those
@@ -43,8 +45,10 @@ func (m *Meter) estimate(needed float64) {
 	settled, open := m.steady(m.patience), m.steady(usualAnswer)
 	var least float32 = fewestTries
 	// After a sprint none is settled, and many of the youngest have yet to be answered.
-	if older := m.steady(hopeAge); settled.tries < fewestTries && older.live() > open.live() {
-		open = older
+	for _, age := range []int64{hopeAge, secondHostAge} {
+		if older := m.steady(age); settled.tries < fewestTries && older.tries >= fewestTries && older.live() > open.live() {
+			open = older
+		}
 	}
 	if settled.tries >= fewestTries {
 		m.adopt(settled)

@@ -16,7 +16,7 @@ A node without a size sprints at its first start if all of these hold:
 |---|---|
 | Under a quarter of all its lists came from peers that were catching up | The launch is over |
 | Most of the keepers that it has asked have been read | Attackers answer first, and two of their lists end the reading of a disk |
-| Its memory is at most 1.2 times what the floor implies | The floor is right, and so bounds what lists can have left out |
+| Its memory, less the dead that its draws have shown, is at most 1.2 times what the floor implies | The floor is right, and so bounds what lists can have left out |
 | It is not behind a NAT | It needs peers that it has yet to call |
 
 ## Each try

@@ -86,8 +86,14 @@ func (g *Gate) Sized() bool {
 	return g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], func(s statement) bool { return s.size > 0 })
 }
 
-// FloorFits reports whether the memory is about as large as the floor implies, or smaller.
-func (g *Gate) FloorFits() bool { return g.Meter.population <= fittingTimes*g.Size.Whole() }
+// FloorFits reports whether the memory is about as large as the floor implies, or smaller. Settled draws from it can show that the rest is dead.
+func (g *Gate) FloorFits() bool {
+	m, share := &g.Meter, 1.0
+	if settled := m.last(hopeTries, m.patience); settled.tries >= fewestTries && settled.population() >= upToDate*m.population {
+		share = settled.share()
+	}
+	return share*m.population <= fittingTimes*g.Size.Whole()
+}
 
 // Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so
 // far show an ample count, or else have had a second longer and show the required one. It returns the proof's start if none do.

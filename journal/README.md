@@ -99,6 +99,8 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
 | [waiting-for-keepers.md](waiting-for-keepers.md) | A launch takes three lists of each sector, since keepers say when theirs is still. It amends reading-twice.md |
+| [young-networks.md](young-networks.md) | A sprint before any peer states a size, and what keeps it fair |
+| [price-of-a-start.md](price-of-a-start.md) | Draws that can't count, saves that change nothing, and the start of a process |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |

@@ -11,6 +11,8 @@ const (
 	upToDate = 0.9
 	// A memory that seems to hold ampleFloors of live prefixes is nearly sure to give a proof from one view's draws.
 	ampleFloors = 1.1
+	// With its dead, a memory may hold fittingTimes the network.
+	fittingTimes = 1.2
 )
 
 // Stock says which draws a proof must span, since its winners are the first view.
@@ -76,11 +78,21 @@ func (g *Gate) Usable(stock Stock) time.Duration {
 	return time.Duration(g.Meter.usable(g.Needed(), stock)) * tick
 }
 
-// Ample reports whether the node has such a hope, in a network that runs: it knows a size, or a peer has stated one.
-// Like Hopeful, it sets only the rate of draws.
-func (g *Gate) Ample() bool {
-	states := func(s statement) bool { return s.size > 0 }
-	return g.Meter.seemsEnough(ampleFloors*g.Needed()) && (g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], states))
+// Ample reports whether the node has such a hope. Like Hopeful, it sets only the rate of draws.
+func (g *Gate) Ample() bool { return g.Meter.seemsEnough(ampleFloors * g.Needed()) }
+
+// Sized reports whether the node knows a size, or a peer has stated one. That takes a network which has run for a minute.
+func (g *Gate) Sized() bool {
+	return g.Size.Usual() > 0 || slices.ContainsFunc(g.Meter.statements.draws[:], func(s statement) bool { return s.size > 0 })
+}
+
+// FloorFits reports whether the memory is about as large as the floor implies, or smaller. Settled draws from it can show that the rest is dead.
+func (g *Gate) FloorFits() bool {
+	m, share := &g.Meter, 1.0
+	if settled := m.last(hopeTries, m.patience); settled.tries >= fewestTries && settled.population() >= upToDate*m.population {
+		share = settled.share()
+	}
+	return share*m.population <= fittingTimes*g.Size.Whole()
 }
 
 // Shown returns the latest time such that the tries from the proof's first until then have had so long, and their answers so

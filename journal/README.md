@@ -44,6 +44,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [bursts.md](bursts.md) | Why many daemons on few cores broke while half idle |
 | [capacity.md](capacity.md) | The most daemons that 32 cores carry, and why voters at four polls a second gained nothing |
 | [limits-of-a-core.md](limits-of-a-core.md) | Why a launch of voters got dearer, what skipping polls frees, why only calls break among samplers, and what is left of a theft |
+| [slow-hosts.md](slow-hosts.md) | Why daemons on a slow host took turns to stop, and the six rules against it |
 | [quotas-by-pace.md](quotas-by-pace.md) | Quotas that follow the pace, and even shares of what is left |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [quorums.md](quorums.md) | Polls that end at the deciding vote, timed with AvalancheGo's Snowman |

@@ -38,7 +38,7 @@ func TestOpenTriesSpeakAgainstACountOnlyIfTooFewAreAnswered(t *testing.T) {
 func TestARefusalCountsAllTheTriesSinceACut(t *testing.T) {
 	m := tried([2]int{100, 10}, [2]int{4, 4}, [2]int{patience, 3})
 	m.decide(tooFew, 101)
-	if m.estimate(800); math.Abs(m.Left(800)-1000*(4*4+10*3)/140.0) > 1 || m.Short() >= m.Left(800, 0) {
+	if m.estimate(800, 0); math.Abs(m.Left(800)-1000*(4*4+10*3)/140.0) > 1 || m.Short() >= m.Left(800) {
 		t.Errorf("it has %.0f, and steers by %.0f", m.Left(800), m.Short())
 	}
 }

@@ -60,7 +60,6 @@ func Run(ctx context.Context, options Options) (err error) {
 	// Readiness does not wait for samples: a founder may have no peers for days.
 	notify(systemd.SdNotifyReady, log)
 	var attendant sync.WaitGroup
-	attendant.Go(func() { tightenAfterStart(ctx, node.WaitReady) })
 	if options.Attend != nil {
 		attendant.Go(func() { options.Attend(ctx, node) })
 	}

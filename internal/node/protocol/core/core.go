@@ -88,7 +88,7 @@ func New(cfg Config, now Instant) *Core {
 		Flags:  func() wire.Flags { return c.self.ChallengeFlags() },
 		Drawn:  c.drawn,
 		Missed: c.missed,
-		Lost:   func(h prefix.Host) { c.learn.NoteLost(h) },
+		Silent: func(h prefix.Host, keepProven bool) { c.learn.Silent(h, keepProven) },
 
 		LinkStrained:  func() bool { return c.polls != nil && c.polls.LinkStrained() },
 		VotesLackRoom: func() bool { return c.polls != nil && c.polls.VotesLackRoom() },

@@ -14,7 +14,8 @@ import (
 // name only the living. So a node whose dead are all that keeps it from serving starts afresh.
 const (
 	// Under leastAnswering of its draws answered, a memory can't fill the view.
-	leastAnswering = 0.25
+	// Under leastForLine, a start under the floor takes over twice the tries, which is longer than learning anew.
+	leastAnswering, leastForLine = 0.25, 0.55
 	// relearnAfter is how long that must have lasted.
 	relearnAfter = 5 * time.Second
 	// A fresh start may learn a crowd that has yet to leave, but liars can feign that. So the waits in one halt double from firstGap to relearnGap.
@@ -36,8 +37,7 @@ const (
 
 // shedDead sets the memory aside if that is due. It is then a disk, whose hosts are only ways in.
 func (c *Core) shedDead(now Instant) {
-	m := &c.gate.Meter
-	if c.serving || m.Share() >= leastAnswering || m.Live() < c.gate.Needed() {
+	if c.serving || !c.diluted() {
 		c.relearnAt = max(c.relearnAt, now+relearnAfter)
 	}
 	c.past.wasAway = c.past.wasAway && !c.serving
@@ -72,6 +72,12 @@ func (c *Core) relearn(now Instant, winners int) {
 	}
 	c.gate.Afresh(now)
 	c.view.ForgetOutcomes()
+}
+
+// diluted reports whether enough prefixes seem to be live, and the dead among them hold up the proof of that.
+func (c *Core) diluted() bool {
+	m := &c.gate.Meter
+	return m.Share() < leastAnswering && m.Live() >= c.gate.Needed() || m.Share() < leastForLine && c.gate.Close()
 }
 
 // hostsHaveLeft reports whether a node has just been cut off for a loss that has thinned the prefixes which still answer.

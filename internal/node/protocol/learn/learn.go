@@ -128,7 +128,7 @@ func (l *Learner) Advance(need Need) {
 	l.advanceCrawl()
 	l.followReading()
 	l.advanceRenewal()
-	l.recallDropped()
+	l.judgeDropped()
 	if now-l.ticked < time.Second {
 		return
 	}

@@ -17,7 +17,6 @@ const (
 // NoteLost keeps a host that was its prefix's best. While the node lacks prefixes
 // the list stands still, so that it still names the other side after a long split.
 func (l *Learner) NoteLost(host prefix.Host) {
-	l.noteDropped(host)
 	switch {
 	case slices.Contains(l.lost, host):
 	case len(l.lost) < lostRoom:

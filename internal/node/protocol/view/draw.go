@@ -366,9 +366,10 @@ func (v *View) challenge(ask exchange.Request, extra bool, done func(*exchange.R
 		// And if extra draws could drop proven hosts, a few bad seconds would empty a small memory.
 		silent := r == nil
 		keepProven := silent && (extra || v.gate.Lacks() || v.gate.Scant() || sent < v.calledOff+notice || v.crowded())
-		wasBest := v.memory.Forget(v.x.Rules.Of(host), host, keepProven)
-		if wasBest && silent {
-			v.hooks.Lost(host)
+		if silent {
+			v.hooks.Silent(host, keepProven)
+		} else {
+			v.memory.Forget(v.x.Rules.Of(host), host, false)
 		}
 		done(nil)
 	}

@@ -40,8 +40,8 @@ type Hooks struct {
 	Drawn func(began time.Duration, r *exchange.Reply)
 	// Missed hears of each draw in which no host answered, by one of those hosts.
 	Missed func(began time.Duration, host prefix.Host)
-	// Lost hears of a prefix's best host that has gone silent.
-	Lost func(prefix.Host)
+	// Silent hears of a host that may be forgotten, unless it is proven and that is to be kept.
+	Silent func(host prefix.Host, keepProven bool)
 	// LinkStrained and VotesLackRoom, if set, report whether a voter's link has a queue, and whether that costs votes that it owes.
 	LinkStrained, VotesLackRoom func() bool
 	// Witnessed, if set, returns from when on a freeze of the machine would be noticed. No earlier draw is part of a proof.

@@ -63,7 +63,8 @@ func TestLiarsCannotFillAHaltedMemoryOrSaveUpPings(t *testing.T) {
 	if r.findSilent(slices.Concat(ghosts, poison)); r.known(ghosts)+r.known(poison) > 0 || r.known(live) < len(live) {
 		t.Errorf("it knows %d ghosts, %d dead neighbours and %d of the living", r.known(ghosts), r.known(poison), r.known(live))
 	}
-	r.needs.Close, r.pinged = true, nil
+	// The lost hosts have a rate of their own.
+	r.needs.Close, r.pinged, r.lost = true, nil, nil
 	r.pass(10 * time.Second)
 	if aimed := slices.DeleteFunc(r.pinged, func(h prefix.Host) bool { return r.x.Rules.Of(h) != r.x.Rules.Of(host(firstGhost, 0)) }); len(aimed) > 2 {
 		t.Errorf("with hope the third party's prefix gets %d pings", len(aimed))

@@ -6,7 +6,7 @@ In a cut the living are silent too. Draws dropped them in the seconds before the
 
 ## The rule
 
-**When a node stops serving, it takes back the hosts that silence has cost it in the last 20 s. Until it has hope, each prefix then keeps its first host,** unless the memory has grown beyond what it was. That replaces the pings.
+**When a node stops serving, it takes back the prefixes that silence has cost it in the last 20 s. Until it has hope, each prefix then keeps its first host,** unless the memory has grown beyond what it was. The pings stay, for older drops.
 
 ## Figures
 
@@ -21,20 +21,21 @@ One real core ran in the model, with attackers who tell every lie. It had served
 
 Among 12,000, up to 1.4% were still missing a minute later. The heal after 10 minutes there takes 5.5 s, for 8.2. `TestANodeKnowsEveryLivePrefixAsItServesAfterAHeal` fails without the rule.
 
-**It does not mend the slow return into a loss.** These are 328 nodes in each cell, among 100 to 12,000 prefixes, after half were cut for 2 minutes and 24 or 24.8% stayed lost. Cells are how many took over 45 s, and over 60:
+**It does not mend the slow return into a loss.** Here half were cut for 2 minutes, and 24 or 24.8% stayed lost. Cells are the medians in seconds, and how many nodes took over 45 s and over 60, on the fresh seed 75001:
 
-| | Seed 72001 | Seed 73001 |
+| Prefixes; nodes | Before | Now |
 |---|---|---|
-| The pings | 15; 8 | 9; 5 |
-| Nothing is forgotten until the node serves | 26; 21 | |
-| Nor until it hopes for its line | 9; 4 | |
-| **Nor until it has any hope** | | 16; 6 |
+| 300; 242 | 18 and 20; 4; 0 | 18 and 20; **17; 1** |
+| 2,000; 242 | 16 and 19; 30; 19 | 15 and 18; 24; 16 |
+| 12,000; 82 | 18 and 21; 2; 1 | 16 and 16; 1; 1 |
 
-The medians are up to 3 s shorter among 2,000 and 12,000, and 2 s longer among 300. The rest is within what the seeds differ by. Most of the slow ones are among 2,000, where a node has half the budget for soundings. That was not traced.
-
-The second row shows why hope must end the rule: a small memory that sheds its dead needs far fewer tries. The last row differs from the third for networks too small to have a line under their floor, by argument.
+So it costs a small network some time near its line, where a memory that has shed its dead needs far fewer tries. Most of the slow nodes are among 2,000, where a node has half the budget for soundings. That was not traced.
 
 ## What lost
+
+**Forgetting nothing until the node serves** left 21 of 328 nodes refusing for over a minute in such returns, for 8. Some among 100 to 2,000 prefixes did not serve in 3 minutes.
+
+**Doing without the pings** ([the patch](patches/halt-without-recall.patch), against the code before this rule) was as good in all of the above. But a node among 700 prefixes, in a loss of 23% and with attackers who trade prefixes, served 23% of its rounds for 62%. It had dropped those while it served, and no list named them.
 
 **Judging each silence 15 s late** was sketched in a study, and not built here. It changes every steady second, where taking back changes only halts. And a host that restarts would be forgotten just after it has announced itself.
 
@@ -50,8 +51,10 @@ The same study proposed one rule for draws, renewals and fresh starts: a halted 
 
 Instead each of the three now needs evidence that it can help: [hosts that are shown to be hidden, or silence that could explain the halt](cheap-heals.md).
 
-## A census's advice can be 5% low by chance
+## A census's advice was 5% low by chance
 
 `TestAHaltedNodeAdvisesARightFloorOrNoneWheneverACrowdLeaves` failed in 2 of its 450 runs on 30 seeds. Nothing was hidden there. A halted node makes ten draws a second, so after 3 minutes its count is within 4%, and it then advises though a firm count needs 3%. Over 40 fresh seeds of those two cases, the first count that it advised by was 100.6 and 99.4% of the truth, with standard deviations of 2.2 and 1.6. The test's 5% is 2.3 to 3 of those.
 
-To advise from the top of the interval would end that, and raise every such floor by 4%, which a network takes from the loss that it can bear. Neither the test nor the advice was changed.
+**A suggestion is now never under what a firm count's interval would allow:** it goes by 97% of the interval's top, if that is more than the count. That raises such a floor by about 1%, and puts the test's limit 2.9 deviations away or more. The test is unchanged, and can still fail by chance.
+
+To advise from the very top would raise every such floor by 4%, which a network takes from the loss that it can bear.

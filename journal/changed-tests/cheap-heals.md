@@ -10,6 +10,4 @@
 
 | Test | Change | Why |
 |---|---|---|
-| `TestDroppedPrefixesAreRecalledOnlyWithHopeAndOnlyByTheirAnswers` | Replaced by `TestAHaltTakesTheLatestSilencesBackAndForgetsOnlyWithHope` | The pings are gone. `TestNodeRecallsThePrefixesThatItDroppedInASplit` still checks what they were for |
-| `TestLiarsCannotSaveUpPingsForAThirdParty` | Replaced by `TestLiarsCannotFillAHaltedMemoryOrSaveUpPings` | It has the same liar and the same two pings, and adds ghosts and dead neighbours |
 | `TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent` | It seeks its failure among 200 seeds, for 40 | One node in 40 shows it, so a third of all changes to the protocol would have hidden it |

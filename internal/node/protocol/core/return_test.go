@@ -31,6 +31,7 @@ func (r *trial) lacked() (count int) {
 // Lists alone leave 45 to 80 of them out.
 func TestNodeRecallsThePrefixesThatItDroppedInASplit(t *testing.T) {
 	t.Parallel()
+	// A node that is lucky with its proof serves before it has pinged them all.
 	short := allowMisses(t, 1)
 	for seed := range uint64(5) {
 		r, _ := returnsLate(t, seed)

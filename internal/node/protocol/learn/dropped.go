@@ -1,29 +1,36 @@
 package learn
 
 import (
+	"slices"
 	"time"
 
+	"github.com/tessellate/peersample/internal/node/protocol/exchange"
 	"github.com/tessellate/peersample/internal/node/protocol/memory"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
-// In a cut the living are silent too, and a node near its line has no prefix to spare. So:
+// In a cut the living are silent too, and attackers answer on both sides. So:
 //
 //	A halt does not shrink the memory, and takes back what the seconds before it have dropped.
 //
-// Once the node has hope the cut is over, and the dead would only slow its proof. Hosts that come back
-// are drawn as any others, and a halt makes room for as many prefixes as it hears of. So liars can save nothing up.
+// It makes room for as many prefixes as it hears of, so liars can't fill it. Once the node has hope, the dead would only slow its proof.
+// Near its line it then has no prefix to spare, so it pings the others that it has dropped. Each of those comes back only by its own answer.
 
 const (
-	// The gate has noticed a cut after judgedAfter. Up to mostDropped hosts are kept for so long.
-	judgedAfter, mostDropped = 20 * time.Second, 1024
-	noHalt                   = -1
+	// The gate has noticed a cut after judgedAfter.
+	judgedAfter = 20 * time.Second
+	// mostDropped are those of a few minutes of a loss. They are pinged at recallsPerSecond.
+	mostDropped, recallsPerSecond = 1024, 100
+	recallGap                     = time.Second / recallsPerSecond
+	noHalt                        = -1
 )
 
 // dropped is what silence has lately cost the memory.
 type dropped struct {
-	// latest has the oldest first.
-	latest []silence
+	// hosts are the last of the prefixes that draws have dropped, the latest last.
+	hosts []silence
+	// due is when the next may be pinged.
+	due time.Duration
 	// held is the number of prefixes with which the present halt began, or noHalt.
 	held int
 }
@@ -35,34 +42,49 @@ type silence struct {
 
 // Silent forgets a host that has not answered a challenge. A proven one stays if keepProven is set.
 func (l *Learner) Silent(host prefix.Host, keepProven bool) {
-	d, key := &l.dropped, l.x.Rules.Of(host)
 	var places [memory.Places]prefix.Host
-	known := l.memory.AppendHosts(places[:0], key)
-	if len(known) == 0 {
-		return
-	}
-	stays := known[0] == host && l.memory.Len() <= d.held && !l.need.Hopeful && !l.need.Close
-	if stays || l.memory.Forget(key, host, keepProven) {
+	key := l.x.Rules.Of(host)
+	holds := l.memory.Len() <= l.dropped.held && !l.need.Hopeful && !l.need.Close
+	if holds && slices.Index(l.memory.AppendHosts(places[:0], key), host) == 0 || l.memory.Forget(key, host, keepProven) {
+		l.noteDropped(host)
 		l.NoteLost(host)
-	}
-	if l.need.Met && len(d.latest) < mostDropped && l.novelty(host) != memory.Known {
-		d.latest = append(d.latest, silence{host, l.x.Now()})
 	}
 }
 
-// judgeDropped takes the latest silences back as a halt begins.
-func (l *Learner) judgeDropped() {
-	d := &l.dropped
-	for len(d.latest) > 0 && l.x.Now() >= d.latest[0].at+judgedAfter {
-		d.latest = d.latest[1:]
+// noteDropped keeps one host for each prefix. Liars could otherwise name a third party after each drop, and have all nodes flood it when a cut ends.
+func (l *Learner) noteDropped(host prefix.Host) {
+	if d, key := &l.dropped, l.x.Rules.Of(host); l.novelty(host) == memory.NewPrefix {
+		d.hosts = slices.DeleteFunc(d.hosts, func(s silence) bool { return l.x.Rules.Of(s.host) == key })
+		d.hosts = append(d.hosts[max(len(d.hosts)-mostDropped+1, 0):], silence{host, l.x.Now()})
 	}
-	switch {
+}
+
+// followHalt takes the latest drops back as a halt begins.
+func (l *Learner) followHalt() {
+	switch d := &l.dropped; {
 	case l.need.Met:
 		d.held = noHalt
 	case d.held == noHalt:
-		for _, s := range d.latest {
-			l.memory.Hear(l.x.Rules.Of(s.host), s.host)
+		for _, s := range d.hosts {
+			if l.x.Now() < s.at+judgedAfter {
+				l.memory.Hear(l.x.Rules.Of(s.host), s.host)
+			}
 		}
-		d.latest, d.held = nil, l.memory.Len()
+		d.held = l.memory.Len()
+	}
+}
+
+// recallDropped pings each once, the latest first.
+func (l *Learner) recallDropped() {
+	d, now := &l.dropped, l.x.Now()
+	if !l.need.Close || l.need.Choked {
+		d.due = now
+		return
+	}
+	for d.due = max(d.due, now-time.Second/2); d.due < now && len(d.hosts) > 0; d.hosts = d.hosts[:len(d.hosts)-1] {
+		if host := d.hosts[len(d.hosts)-1].host; l.novelty(host) == memory.NewPrefix {
+			d.due += recallGap
+			l.ping(host, exchange.Twice, func(*exchange.Contact) {})
+		}
 	}
 }

@@ -49,24 +49,41 @@ func TestAHaltTakesTheLatestSilencesBackAndForgetsOnlyWithHope(t *testing.T) {
 	}
 }
 
-func TestLiarsCannotFillAHaltedMemoryOrSaveUpPings(t *testing.T) {
-	live := hosts(0, 100, 0)
+func TestLiarsCannotFillAHaltedMemory(t *testing.T) {
+	live, ghosts, poison := hosts(0, 100, 0), hosts(firstGhost, 300, 0), hosts(0, 100, 1)
 	r := servingAmong(t, live)
-	for i := range 2 * mostDropped {
-		r.hear([]prefix.Host{host(firstGhost, i%4)})
-		r.Silent(host(firstGhost, i%4), false)
-	}
 	r.needs.Met = false
 	r.pass(time.Second)
-	ghosts, poison := hosts(firstGhost+1, 300, 0), hosts(0, 100, 1)
 	r.hear(slices.Concat(ghosts, poison))
 	if r.findSilent(slices.Concat(ghosts, poison)); r.known(ghosts)+r.known(poison) > 0 || r.known(live) < len(live) {
 		t.Errorf("it knows %d ghosts, %d dead neighbours and %d of the living", r.known(ghosts), r.known(poison), r.known(live))
 	}
-	// The lost hosts have a rate of their own.
-	r.needs.Close, r.pinged, r.lost = true, nil, nil
-	r.pass(10 * time.Second)
-	if aimed := slices.DeleteFunc(r.pinged, func(h prefix.Host) bool { return r.x.Rules.Of(h) != r.x.Rules.Of(host(firstGhost, 0)) }); len(aimed) > 2 {
-		t.Errorf("with hope the third party's prefix gets %d pings", len(aimed))
+}
+
+func TestDroppedPrefixesAreRecalledOnlyWithHopeAndOnlyByTheirAnswers(t *testing.T) {
+	r, live, dead := newRig(t), hosts(0, 300, 0), hosts(firstGhost, 300, 0)
+	for _, h := range slices.Concat(live, dead) {
+		r.noteDropped(h)
+	}
+	if r.pass(time.Minute); len(r.pinged) > 0 {
+		t.Fatalf("it sends %d pings without hope", len(r.pinged))
+	}
+	r.needs.Close = true
+	if r.pass(time.Second); len(r.pinged) > recallsPerSecond {
+		t.Errorf("it sends %d pings in a second", len(r.pinged))
+	}
+	if r.pass(10 * time.Second); r.known(live) < len(live) || r.known(dead) > 0 {
+		t.Errorf("it knows %d of the live, and %d of the dead", r.known(live), r.known(dead))
+	}
+}
+
+func TestLiarsCannotSaveUpPingsForAThirdParty(t *testing.T) {
+	r := newRig(t)
+	for i := range mostDropped {
+		r.noteDropped(host(firstGhost, i%4))
+	}
+	r.needs.Close = true
+	if r.pass(time.Minute); len(r.pinged) != 2 {
+		t.Errorf("its prefix gets %d pings, want one and its repeat", len(r.pinged))
 	}
 }

@@ -128,7 +128,8 @@ func (l *Learner) Advance(need Need) {
 	l.advanceCrawl()
 	l.followReading()
 	l.advanceRenewal()
-	l.judgeDropped()
+	l.followHalt()
+	l.recallDropped()
 	if now-l.ticked < time.Second {
 		return
 	}

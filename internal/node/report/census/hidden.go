@@ -58,7 +58,8 @@ func (s *Snapshot) highest() int {
 
 // suggest judges the floor. A node that serves has no reason for haste, and so lowers it only on an hour's evidence.
 func (s *Snapshot) suggest(r *Report) (_ floor.Verdict, unsure bool) {
-	most := r.LivePrefixes + r.HiddenPrefixes
+	// A halted node draws so seldom that it advises before its error is within firmError. The excess must not lower the floor.
+	most := max(r.LivePrefixes+r.HiddenPrefixes, int(float64(r.LivePrefixes+r.LiveError)*(1-firmError)))
 	if !s.halted() {
 		most = max(most, s.highest())
 	}

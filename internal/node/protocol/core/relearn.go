@@ -14,7 +14,7 @@ import (
 // name only the living. So a node whose dead are all that keeps it from serving starts afresh.
 const (
 	// Under leastAnswering of its draws answered, a memory can't fill the view.
-	// Under leastForLine, a start under the floor takes over twice the tries, which is longer than learning anew.
+	// If the line is under leastForLine of it, a start under the floor takes over twice the tries, which is longer than learning anew.
 	leastAnswering, leastForLine = 0.25, 0.55
 	// relearnAfter is how long that must have lasted.
 	relearnAfter = 5 * time.Second
@@ -74,10 +74,13 @@ func (c *Core) relearn(now Instant, winners int) {
 	c.view.ForgetOutcomes()
 }
 
+// line returns the fewest live prefixes with which the node can serve.
+func (c *Core) line() float64 { return c.gate.Needed() * reach.LeastShare / reach.FloorShare }
+
 // diluted reports whether enough prefixes seem to be live, and the dead among them hold up the proof of that.
 func (c *Core) diluted() bool {
 	m := &c.gate.Meter
-	return m.Share() < leastAnswering && m.Live() >= c.gate.Needed() || m.Share() < leastForLine && c.gate.Close()
+	return m.Share() < leastAnswering && m.Live() >= c.gate.Needed() || c.gate.Close() && c.line() < leastForLine*c.memory.Population()
 }
 
 // hostsHaveLeft reports whether a node has just been cut off for a loss that has thinned the prefixes which still answer.
@@ -102,7 +105,7 @@ func (c *Core) deadMayHide(now Instant) bool {
 	// The estimate lags behind a link's return, and strays under the need in a loss that can be borne.
 	lacks := c.gate.Lacks() && c.gate.ClearlyLacks(c.uncoverAt-hiddenAfter)
 	capped := c.view.Outcomes().Capped
-	couldServe := c.gate.Meter.Live()+capped*c.memory.Population() >= c.gate.Needed()*reach.LeastShare/reach.FloorShare
+	couldServe := c.gate.Meter.Live()+capped*c.memory.Population() >= c.line()
 	return lacks && (c.past.wasAway || capped >= leastHidden && (couldServe || now >= c.uncoverAt+relearnGap))
 }
 

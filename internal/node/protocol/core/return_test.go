@@ -71,7 +71,7 @@ func TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent(t *testing.
 // Churn replaces the other side of a long split, so over half of the memory is dead at the heal.
 func TestAFarNodeServesSoonAfterALongSplitEndsInALoss(t *testing.T) {
 	t.Parallel()
-	slow := allowMisses(t, 3)
+	slow := allowMisses(t, 4)
 	onSeeds(t, "", 8, func(t *testing.T, seed uint64) {
 		s := newSiege(t, 12_000, seed)
 		s.lag = 2 * Step

@@ -35,7 +35,7 @@ So it costs a small network some time near its line, where a memory that has she
 
 **Forgetting nothing until the node serves** left 21 of 328 nodes refusing for over a minute in such returns, for 8. Some among 100 to 2,000 prefixes did not serve in 3 minutes.
 
-**Doing without the pings** ([the patch](patches/halt-without-recall.patch), against the code before this rule) was as good in all of the above. But a node among 700 prefixes, in a loss of 23% and with attackers who trade prefixes, served 23% of its rounds for 62%. It had dropped those while it served, and no list named them.
+**Doing without the pings** ([the patch](finds/halt-without-recall.patch), against the code before this rule) was as good in all of the above. But a node among 700 prefixes, in a loss of 23% and with attackers who trade prefixes, served 23% of its rounds for 62%. It had dropped those while it served, and no list named them.
 
 **Judging each silence 15 s late** was sketched in a study, and not built here. It changes every steady second, where taking back changes only halts. And a host that restarts would be forgotten just after it has announced itself.
 

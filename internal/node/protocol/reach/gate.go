@@ -40,8 +40,8 @@ type Gate struct {
 	need  need
 	choke choke
 
-	// advanced is the last step.
-	advanced time.Duration
+	// advanced is the last step. The node has not stood still from then until awake.
+	advanced, awake time.Duration
 	// began is when it last started to serve, and wary says that the last spell to end was short.
 	began time.Duration
 	wary  bool
@@ -55,7 +55,7 @@ type Gate struct {
 	hampered time.Duration
 	// shown is when the latest tries began that rule out a deep cut: see recent.go. Reused is as in SetReused.
 	shown, reused time.Duration
-	// Until stalled, a shortfall may be of tries that a stall has cost their time.
+	// Until stalled, a shortfall may be of tries that a stall has cost their answers.
 	stalled time.Duration
 	// soundings are due at this step, and spent is how much of their budget has yet to be earned back.
 	soundings int
@@ -69,7 +69,7 @@ type Gate struct {
 
 // NewGate returns the gate of a node that has proved nothing.
 func NewGate(now time.Duration, size Size) *Gate {
-	g := &Gate{Size: size, advanced: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, stalled: now, calm: now}
+	g := &Gate{Size: size, advanced: now, awake: now, joining: now + joinTime, learning: now + joinTime, full: now, hampered: now, stalled: now, calm: now}
 	g.shown = now - recentTime - tick
 	g.choke = choke{until: now}
 	g.Meter.moveTo(now)
@@ -81,9 +81,25 @@ func NewGate(now time.Duration, size Size) *Gate {
 // Restart forgets the proof, and every draw so far.
 func (g *Gate) Restart(now time.Duration) { g.Meter.restart(now) }
 
-// Stalled says that the open tries have lacked their time, or their repeats. They count all the same. But if they stop
-// the node, it says that it is catching up.
-func (g *Gate) Stalled(now time.Duration) { g.stalled = now + (slowPatience+lateTicks)*tick }
+// Awake says that the node is at work on its next step. On a full host that can take longer than a stall may.
+// Its proof then lasts for as long as its tries are recent: a new one would only add to the work.
+func (g *Gate) Awake(now time.Duration) {
+	if !g.lapsed(now) {
+		g.awake = now
+	}
+}
+
+func (g *Gate) lapsed(now time.Duration) bool {
+	return now-g.awake > longestStall || now-g.advanced > recentTime
+}
+
+// Overflowed says that the socket has dropped packets, which may have been answers. Their tries count all the same.
+// But if a stall has filled it, and they stop the node, that says that it is catching up.
+func (g *Gate) Overflowed(now time.Duration) {
+	if now-g.advanced > shortStall {
+		g.stalled = now + (slowPatience+lateTicks)*tick
+	}
+}
 
 // Afresh is Restart for a new memory. The dead of the last one delayed answers as a full link does, so a choke is forgotten too.
 func (g *Gate) Afresh(now time.Duration) {
@@ -94,15 +110,12 @@ func (g *Gate) Afresh(now time.Duration) {
 // Advance applies the rule, among so many remembered prefixes. Slow says that most replies are late.
 // If the node begins to serve, it must drop the winners of all draws from before proofFrom.
 func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock Stock) (begins bool, proofFrom time.Duration) {
-	elapsed := now - g.advanced
-	g.advanced = now
+	elapsed, lapsed := now-g.advanced, g.lapsed(now)
+	g.advanced, g.awake = now, now
 	g.Size.pass(elapsed)
-	if elapsed > longestStall {
+	if lapsed {
 		g.Restart(now)
 		g.Size.rest(elapsed)
-	}
-	if elapsed > shortStall {
-		g.Stalled(now)
 	}
 	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
@@ -121,7 +134,7 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.renew()
 	}
 	g.aim(elapsed)
-	m.estimate(g.Needed())
+	m.estimate(g.Needed(), g.lineWith(1))
 	g.planSoundings(elapsed)
 	g.hopeful = g.Open() || g.Close() && g.spent < g.budget() || m.seemsEnough(g.Needed())
 	fallsShort := m.verdict == tooFew && (wasOpen || !g.hopeful && now >= g.joining)
@@ -142,7 +155,7 @@ func (g *Gate) Open() bool { return g.Meter.verdict.serves() }
 
 // Serving reports whether the node may serve at a time, which may be between steps.
 func (g *Gate) Serving(now time.Duration) bool {
-	return g.Open() && now-g.advanced <= longestStall && now <= g.shown+recentTime
+	return g.Open() && !g.lapsed(now) && now <= g.shown+recentTime
 }
 
 // Hopeful reports whether draws are worth making now, because they are likely to be part of

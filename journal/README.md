@@ -105,6 +105,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |
+| [halts-keep-the-memory.md](halts-keep-the-memory.md) | A halt does not shrink the memory; why three ways to shed the dead stay |
 | [balanced-seeds.md](balanced-seeds.md) | A seed that is the nodes' own balancer |
 | [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
 | [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |

@@ -131,6 +131,7 @@ func (l *Learner) Advance(need Need) {
 	l.advanceCrawl()
 	l.followReading()
 	l.advanceRenewal()
+	l.followHalt()
 	l.recallDropped()
 	if now-l.ticked < time.Second {
 		return

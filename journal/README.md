@@ -162,7 +162,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
 | [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
 | [last-of-the-cost.md](last-of-the-cost.md) | Why the flooded sampler gets no cheaper, how often the collector runs, and a budget for agreeing keys |
-| [price-of-a-packet.md](price-of-a-packet.md) | What a flood packet and a listed host cost a start: the collector, pushes by prefix, and the replies that must stay |
+| [price-of-a-packet.md](price-of-a-packet.md) | What a flood packet and a listed host cost a start: pushes by prefix, a warm memory, and the replies that must stay |
 | [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
 | [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |

@@ -14,12 +14,15 @@ A node did not remember that an address had been silent.
 
 A table of 256 hosts counts the pings that were sent on hearsay since each was last heard from. After three, a node that has its required prefixes ignores that host in lists and Introduces for a minute at a time. The host's own call clears the count. It now gets 2 packets a minute.
 
+Up to 0.9.2 a host had one place in the table, and went unwatched while another rested there. Of three named hosts, one then got up to 4,700 packets in ten minutes, on 2 of 100 [rerolls](../../rerolls.md). It now has a choice of four: `TestAFewSilentHostsAreAllWatchedUnderAnyKey`.
+
 ## Still open
 
 - Liars who name the address under ever new ports. Counting by IP address would let them hide an honest node, by naming dead ports beside it.
 - A node that lacks prefixes. A newcomer whose seeds all lie sends 188 packets a minute.
+- Liars who keep the table full, by naming hundreds of other silent hosts too. This was read in the code, and not run.
 
-Either way it is one small ping for each list that the node asks for.
+Each way it is one small ping for each list that the node asks for.
 
 A node can't tell a third party from an honest host beside which liars name dead ports, until it has pinged the true port. So any limit for each IP address is one that liars can use up, and they write a tenth of every node's lists. That would keep a chosen newcomer out of all gossip. Sparing the usual port would only move the harm to nodes on other ports. Shunning a prefix whose list has failed does not help either: attackers have hundreds, and a node pulls from one of them only every 10 s.
 

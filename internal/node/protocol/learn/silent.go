@@ -1,6 +1,7 @@
 package learn
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
@@ -14,14 +15,16 @@ const (
 	// that lacks prefixes does not wait, since the silence may be a cut or a launch that is about to end.
 	mostUnanswered = 3
 	silentTime     = time.Minute
-	// silentPlaces hosts are watched. Liars who name more only spread the node's pings thinner.
+	// silentPlaces hosts are watched.
 	silentPlaces = 256
+	// Each has a choice of silentWays, since one that finds no place is pinged without limit.
+	silentWays = 4
 )
 
 // silent keeps liars from aiming a node's pings at a third party, by naming it again and again.
 type silent struct {
 	hash   keyed.Hash
-	places [silentPlaces]watched
+	places [silentPlaces / silentWays][silentWays]watched
 }
 
 // watched is a host that has been pinged since it was last heard from.
@@ -36,9 +39,11 @@ func (w *watched) rests(now time.Duration) bool {
 	return w.pings >= mostUnanswered && now-w.last < silentTime
 }
 
-func (s *silent) find(host prefix.Host) (place *watched, mark uint32) {
+// find returns the places that a host may have, and which of them it has, or -1.
+func (s *silent) find(host prefix.Host) (ways []watched, at int, mark uint32) {
 	sum := s.hash.Sum(host.Hi, host.Lo, uint64(host.Port)|1<<32) // the relay has the same key
-	return &s.places[keyed.Below(sum, silentPlaces)], uint32(sum)
+	ways, mark = s.places[keyed.Below(sum, len(s.places))][:], uint32(sum)
+	return ways, slices.IndexFunc(ways, func(w watched) bool { return w.mark == mark }), mark
 }
 
 // rests reports whether hearsay of a host is to be ignored.
@@ -46,23 +51,31 @@ func (l *Learner) rests(host prefix.Host) bool {
 	if !l.need.Met {
 		return false
 	}
-	w, mark := l.silent.find(host)
-	return w.mark == mark && w.rests(l.x.Now())
+	ways, at, _ := l.silent.find(host)
+	return at >= 0 && ways[at].rests(l.x.Now())
 }
 
 // pinged counts a ping at once, since many lists may come before it is given up.
+// A new host takes the place that was pinged longest ago, of those that do not rest.
 func (s *silent) pinged(now time.Duration, host prefix.Host) {
-	switch w, mark := s.find(host); {
-	case w.mark == mark:
-		w.pings, w.last = min(w.pings+1, mostUnanswered), now
-	case !w.rests(now):
-		*w = watched{mark, 1, now}
+	ways, at, mark := s.find(host)
+	if at >= 0 {
+		ways[at].pings, ways[at].last = min(ways[at].pings+1, mostUnanswered), now
+		return
+	}
+	for i := range ways {
+		if !ways[i].rests(now) && (at < 0 || ways[i].last < ways[at].last) {
+			at = i
+		}
+	}
+	if at >= 0 {
+		ways[at] = watched{mark, 1, now}
 	}
 }
 
 func (s *silent) heard(host prefix.Host) {
-	if w, mark := s.find(host); w.mark == mark {
-		*w = watched{}
+	if ways, at, _ := s.find(host); at >= 0 {
+		ways[at] = watched{}
 	}
 }
 

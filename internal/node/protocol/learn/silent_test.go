@@ -7,6 +7,7 @@ import (
 
 	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
+	"github.com/tessellate/peersample/internal/node/protocol/keyed"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 )
 
@@ -30,6 +31,21 @@ func TestAnAddressThatLiarsKeepNamingGetsOnlyARarePing(t *testing.T) {
 			if packets > 2*(mostUnanswered+minutes) || victim == named[0] && packets < minutes {
 				t.Errorf("%s: %d packets in %d minutes", name, packets, minutes)
 			}
+		}
+	}
+}
+
+func TestAFewSilentHostsAreAllWatchedUnderAnyKey(t *testing.T) {
+	r, named := newRig(t), hosts(firstGhost, 4, 0)
+	r.needs.Met = true
+	r.pass(step)
+	for range 1000 {
+		r.silent = silent{hash: keyed.New(r.x.Random)}
+		for _, h := range slices.Repeat(named, mostUnanswered) {
+			r.silent.pinged(r.now, h)
+		}
+		if resting := slices.DeleteFunc(slices.Clone(named), func(h prefix.Host) bool { return !r.rests(h) }); len(resting) < len(named) {
+			t.Fatalf("only %v rest", resting)
 		}
 	}
 }

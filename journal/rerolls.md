@@ -12,6 +12,7 @@ An overlay (`go test -overlay`) mixed a number from the environment into each co
 |---|---|---|
 | `TestNewcomerThatIsToldOfALossPassesOverNobody` | 7 of 20 | Fixed: [tries from a half-learnt memory delayed a start](bugs/closed/half-learnt-tries-delay-a-start.md) |
 | `TestAttackersWhoAnswerLateDoNotPassForAFullRouter` | 2 of 20 | Fixed: [chance passed for a full router](bugs/closed/chance-passes-for-a-full-router.md) |
+| `TestAnAddressThatLiarsKeepNamingGetsOnlyARarePing` | 2 of 100 | Fixed: [two silent hosts shared a place](bugs/open/k25-third-party.md#fix), and one was pinged without limit |
 | `TestThinLinkTellsABearableLossFromACut` | 4 of 20 | Open: [a loss that just fills a thin link](bugs/open/loss-fills-a-thin-link.md) |
 | `TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed` | 2 of 4 | Open: [a router near the floor](bugs/open/router-outlasts-loss.md#near-the-floor) |
 

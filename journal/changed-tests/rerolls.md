@@ -7,5 +7,7 @@
 | `TestThinLinkTellsABearableLossFromACut` | 4 of 20; none of 16 | [The product's](../bugs/open/loss-fills-a-thin-link.md): in two cases 3% of the nodes refuse, and in a third 0.3% | **Weaker for a rate under about 15%.** For none of 8, 7 of 64 may refuse in those two, and 2 of 32 in the third. Each must then serve within a minute of the loss's end, and all must notice the cut as before. A new test expects the failure | Soundings that are never called off |
 | `TestNodeBehindASmallRouterOrAThinLinkServesNoLessForDrawingByNeed` | 2 of 4 | Near the floor the limit of 75% is [the product's mean](../bugs/open/router-outlasts-loss.md#near-the-floor), which is 74.5, and was 74.6 in 0.9.2. The usual router's 79 was 1.6 standard errors under its mean | **Weaker near the floor:** 48 nodes for 18 must serve 72%, and under 75 is an expected failure. The usual router has 24 nodes for 6, and the same limit | A node that never chokes, which serves 31% |
 | `TestNodeKeepsToItsPacketsAtAnyDepth` | 3 of 12; none of 20 | [A pressed node](../bugs/open/loud-in-a-loss.md) among 2,000 sends 138.6 ± 1.6 a second, and the expected failure ended at 140. At 26.5% lost it is pressed for up to 40% of the time, and one in five sent over 100. Both were so in 0.9.2 | Those cases take the mean of 4 nodes. **The expected failure covers 142** for the time that they serve, at either depth. For the rest the limit is still 100 | 100 draws a second for 96 |
+| `TestChurnMakesANodeThatServesReadNoSector` | 2 of 100; none of 200 | It allowed one pull in 10 minutes, which was the seed's. That is due every 5 to 10 | Two pulls of the seed, and none of anybody else | Gains that never fade |
+| `TestNodeThatHasChokedDealsNoDrawTwice`, `TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom` | 1 of 4 for the first; none of 16 and 12 | Their set-up demanded that each of 19 nodes see its router within 4 s of refusing. 3 of 200 take 4.5 to 11 s, here and in 0.9.2 | One of 4 and two of 15 may take 15 s more. What they then assert is the same | A choke that always needs the odds against attackers |
 
 `TestNewcomerThatIsToldOfALossPassesOverNobody` only shares its set-up with a new test.

@@ -76,8 +76,10 @@ func TestChurnMakesANodeThatServesReadNoSector(t *testing.T) {
 		k.started += 3
 		k.pass(time.Second)
 	}
-	if pulls := len(k.pulled) - before; pulls > 1 || k.memory.Len() < k.started*99/100 {
-		t.Errorf("it pulls %d times in 10 minutes, and knows %d prefixes", pulls, k.memory.Len())
+	// Its seed is due every 5 to 10 minutes.
+	pulled, isKeeper := k.pulled[before:], func(h prefix.Host) bool { return h != host(0, 0) }
+	if len(pulled) > 2 || slices.ContainsFunc(pulled, isKeeper) || k.memory.Len() < k.started*99/100 {
+		t.Errorf("it pulls %v in 10 minutes, and knows %d prefixes", pulled, k.memory.Len())
 	}
 }
 

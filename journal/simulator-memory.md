@@ -31,9 +31,10 @@ A split of under 2 minutes no longer does that, and a heal is now within a tenth
 | Change | Gain |
 |---|---|
 | A prefix of one AS takes 4 bytes in the quotas, not 20 | 330 KB a node became 160 at the full size, and 150 became 50 among 6,000 prefixes. A daemon gains the same |
-| The excess is summed by kind of capped prefix, not over all prefixes | It was 7% of a run's CPU, and is now under 0.5%. A daemon too |
+| The excess is summed by kind of capped prefix, not over all prefixes | It was 7% of a run's CPU, and is now 0.5%. A daemon too |
 | A full prefix is ranked without the map, unless it has a capped host | A third of the look-ups. A daemon too |
 | The simulator decodes the map's IPv4 part once, for all nodes | With the last row, look-ups fell from 15% of a run to 6% |
+| A memory that is shed keeps its further hosts at 6 bytes each | After a split of 190 s under the map, 1,400 KB a node at the most, for 1,550. That is the cut's own peak. A daemon too |
 | The attackers' reply stays off the heap | A third of a run's garbage |
 
 The first four left the summary of 1,000 nodes the same, and took its CPU from 150 s to 135. Among 6,000 a steady second went from 6.5 CPU seconds to 5.3, though the protocol changed meanwhile too.
@@ -41,6 +42,13 @@ The first four left the summary of 1,000 nodes the same, and took its CPU from 1
 ## The estimate
 
 It now follows each side of every cut, and adds 680 KiB for a node that has lost over 30% of the prefixes. A node takes 660 KiB and 28 bytes a prefix, and 16 more under a map. Those are about a quarter over the live bytes, for the collector and for half-used spans.
+To check it, each run had the collector at its tightest, and a limit no higher than the estimate. The first row was fitted, and the others were not.
+
+| Run | Estimate, GiB | Peak resident |
+|---|---|---|
+| A split among 3,000 nodes and prefixes, under the map | 4.4 | 4.2 |
+| A split among 6,000, without it | 8.8 | 8.1 |
+| `quarter-lost` among 3,000, until 75 s after the loss | 5.1 | 4.7 |
 
 ## A run that outgrows its limit
 

@@ -2,6 +2,7 @@ package learn
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/exchange"
@@ -26,6 +27,8 @@ const (
 type disk struct {
 	// firsts has the first host of each prefix, which is the one that answered last, and further the rest.
 	firsts, further []prefix.Host
+	// shelved has the further hosts of a disk that is set aside, which are then only saved again.
+	shelved prefix.List
 	// due is the time of the next audit, unless the disk has been taken.
 	due   time.Duration
 	taken bool
@@ -39,7 +42,11 @@ type disk struct {
 func (l *Learner) TrustDisk() { l.disk.fresh = true }
 
 // SetDiskAside has the saved hosts used only as ways in, since too many are known to be dead.
-func (l *Learner) SetDiskAside() { l.disk.setAside = true }
+func (l *Learner) SetDiskAside() {
+	d := &l.disk
+	// The two lists share one array, which the copy lets go.
+	d.setAside, d.shelved, d.firsts, d.further = true, prefix.ListOf(d.further), slices.Clone(d.firsts), nil
+}
 
 func newDisk(x *exchange.Exchange, saved []prefix.Host) disk {
 	// A disk is a megabyte, and slices that grew would touch five times as many fresh pages.
@@ -65,7 +72,7 @@ func (l *Learner) Saved() (hosts iter.Seq[prefix.Host], count int) {
 	if l.hasServed {
 		return nil, 0
 	}
-	return l.disk.hosts, len(l.disk.firsts) + len(l.disk.further)
+	return l.disk.hosts, len(l.disk.firsts) + len(l.disk.further) + l.disk.shelved.Len()
 }
 
 func (d *disk) hosts(yield func(prefix.Host) bool) {
@@ -76,6 +83,7 @@ func (d *disk) hosts(yield func(prefix.Host) bool) {
 			}
 		}
 	}
+	d.shelved.All(yield)
 }
 
 // SavedPrefixes returns the number of their prefixes.
@@ -91,7 +99,7 @@ func (l *Learner) SavedPrefixes() int {
 func (l *Learner) readDisk() {
 	d := &l.disk
 	if l.settled() || d.taken && l.hasServed {
-		d.firsts, d.further = nil, nil
+		d.firsts, d.further, d.shelved = nil, nil, prefix.List{}
 	}
 	if d.taken || len(d.firsts) == 0 || l.x.Now() < d.due || l.self.SparesStrangers(l.need.Prefixes) {
 		return

@@ -78,3 +78,16 @@ func TestTheHostsThatHaveReplacedADisksAreKnownAfterOneReading(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskThatIsSetAsideIsStillSavedWhole(t *testing.T) {
+	r := newRig(t, slices.Concat(hosts(0, 100, 0), hosts(0, 100, 1), hosts(0, 100, 2))...)
+	saved, _ := r.Saved()
+	want := slices.Collect(saved)
+	r.SetDiskAside()
+	if saved, count := r.Saved(); count != 300 || !slices.Equal(slices.Collect(saved), want) {
+		t.Errorf("it saves %d hosts, or others than before", count)
+	}
+	if cap(r.disk.firsts) >= 200 {
+		t.Errorf("it keeps room for %d whole hosts", cap(r.disk.firsts))
+	}
+}

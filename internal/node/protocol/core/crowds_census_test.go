@@ -35,7 +35,7 @@ func eachCensus(t *testing.T, d core.Departure, seed uint64, judge func(r *censu
 	d.Run(t, seed, observe, func(c *core.Core, now core.Instant, truth int) {
 		if recorder.Watch(now, c.Status); truth > 0 && now%(5*time.Second) == 0 {
 			prefixes, held := c.Prefixes()
-			r := recorder.Snapshot(now, &census.Subject{Status: c.Status(now), Prefixes: prefixes, Held: held, Providers: c.Providers()}).Report()
+			r := recorder.Snapshot(now, &census.Subject{Tries: c.Tries(), Status: c.Status(now), Prefixes: prefixes, Held: held, Providers: c.Providers()}).Report()
 			judge(&r, truth)
 		}
 	})

@@ -98,6 +98,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [one-test.md](one-test.md) | The gate tests its tries against the promised depths. It replaces the hearings and three tests of a stop, and amends one-budget.md, proof-near-the-line.md and full-routers.md |
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
+| [waiting-for-keepers.md](waiting-for-keepers.md) | A launch takes three lists of each sector, since keepers say when theirs is still. It amends reading-twice.md |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |
@@ -157,6 +158,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [making-up.md](making-up.md) | What a step of the date drops is made again, and why it is not held |
 | [gossip-overload.md](gossip-overload.md) | A second attempt at gossip across an overloaded link, which failed |
 | [last-of-the-cost.md](last-of-the-cost.md) | Why the flooded sampler gets no cheaper, how often the collector runs, and a budget for agreeing keys |
+| [price-of-a-packet.md](price-of-a-packet.md) | What a flood packet and a listed host cost a start: the collector, pushes by prefix, and the replies that must stay |
 | [roofline.md](roofline.md) | How far the flooded daemon is from the hardware's limits, and the last few percent |
 | [sampler-and-floor.md](sampler-and-floor.md) | The flooded sampler beside a program that does only what it must. It supersedes the limit in roofline.md, and "never fragment" in cold-caches.md |
 | [state-on-disk.md](state-on-disk.md) | The key and memory files |
@@ -196,6 +198,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [layout.md](layout.md) | Where things live, the one meaning of pace, claim and trial, and the paths that older commits need |
 | [manual-for-a-newcomer.md](manual-for-a-newcomer.md) | A manual that a newcomer can follow, and the figures that were measured again for it |
 | [simulating-a-map.md](simulating-a-map.md) | Why the real map filled the simulator, and gave no verdict |
+| [simulator-memory.md](simulator-memory.md) | Why 50,000 nodes outgrew their estimate, and what a cut takes |
 | [final-timings.md](final-timings.md) | Every run of the timings beside earlier releases and the first working commit |
 | [discv5.md](discv5.md), [baselines.md](baselines.md) | What we compare with |
 | [namespace-tests.md](namespace-tests.md) | Real daemons on a real kernel, and that the tests fail on the old release |
@@ -211,6 +214,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [short-manual.md](short-manual.md) | A manual of eight pages, with each fact once |
 | [earlier-figures.md](earlier-figures.md) | Results of one release only, and the figures up to 0.7.0 with their methods |
 | [own-rule.md](own-rule.md) | A team's rule runs on real nodes, one goroutine at a time, so a seed gives one history |
+| [rerolls.md](rerolls.md) | Tests that failed when one random number was added, and the bugs behind them |
 | [seeded-tests.md](seeded-tests.md) | Tests that passed only on their seed, each traced to the product or the test |
 | [uplink-on-any-seed.md](uplink-on-any-seed.md) | What the uplink's tests showed on other seeds |
 | [judging-deep-losses.md](judging-deep-losses.md) | The judge's lines for a loss of 28%, the attackers of laps and of quick starts, and every run's figures |

@@ -44,6 +44,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [bursts.md](bursts.md) | Why many daemons on few cores broke while half idle |
 | [capacity.md](capacity.md) | The most daemons that 32 cores carry, and why voters at four polls a second gained nothing |
 | [limits-of-a-core.md](limits-of-a-core.md) | Why a launch of voters got dearer, what skipping polls frees, why only calls break among samplers, and what is left of a theft |
+| [slow-hosts.md](slow-hosts.md) | Why daemons on a slow host took turns to stop, and the six rules against it |
 | [quotas-by-pace.md](quotas-by-pace.md) | Quotas that follow the pace, and even shares of what is left |
 | [unseen-rounds.md](unseen-rounds.md) | Taking back the rounds of polls that nobody saw |
 | [quorums.md](quorums.md) | Polls that end at the deciding vote, timed with AvalancheGo's Snowman |
@@ -99,9 +100,12 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [quick-starts.md](quick-starts.md) | A first view in two seconds, and what a late answer may count for |
 | [quick-joins.md](quick-joins.md) | Learning a running network in five round trips |
 | [waiting-for-keepers.md](waiting-for-keepers.md) | A launch takes three lists of each sector, since keepers say when theirs is still. It amends reading-twice.md |
+| [young-networks.md](young-networks.md) | A sprint before any peer states a size, and what keeps it fair |
+| [price-of-a-start.md](price-of-a-start.md) | Draws that can't count, saves that change nothing, and the start of a process |
 | [reading-twice.md](reading-twice.md) | One rule for learning, which also ends the bias of a first view; where a start's time goes |
 | [crowds-that-leave.md](crowds-that-leave.md) | Two rules in place of the signs that a crowd has left, and what was not cut |
 | [cheap-heals.md](cheap-heals.md) | A cut passed for a crowd that had left, which made a heal dear. A renewal now needs hosts that the dead are shown to hide |
+| [halts-keep-the-memory.md](halts-keep-the-memory.md) | A halt does not shrink the memory; why three ways to shed the dead stay |
 | [balanced-seeds.md](balanced-seeds.md) | A seed that is the nodes' own balancer |
 | [kept-keys.md](kept-keys.md) | A secret for each remembered host, short handshakes, and the end of wire forms before 0.8 |
 | [kept-keys-review.md](kept-keys-review.md) | A second reading of kept keys, trap by trap, and what was tried on daemons |

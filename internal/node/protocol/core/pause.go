@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tessellate/peersample/internal/node/protocol/cache"
+	"github.com/tessellate/peersample/internal/node/protocol/wire"
 )
 
 // Rest is the longest step of a node that serves. Waking costs more than the work
@@ -37,11 +38,34 @@ func (c *Core) Pause() time.Duration {
 // SetLate says how long after it was due the coming step has begun. A node on a full host repeats less, and starts more slowly.
 func (c *Core) SetLate(late time.Duration) { c.x.SetLate(late) }
 
-// SendTime is how long a step's packets may take to leave. A challenge then still has time for a round trip and its peer's rest.
-const SendTime = 2 * time.Second
+// Awake says that the coming step is under way, and has packets to read. A long step is then not taken for a pause.
+func (c *Core) Awake(now Instant) { c.gate.Awake(now) }
 
-// SentLate says that those of the last Advance have taken longer, as when the core is stolen in between.
-func (c *Core) SentLate(now Instant) { c.gate.Stalled(now) }
+// Shed drops a packet unread and reports true, unless it may be a reply. It is for a step that has no time left for others' requests.
+func (c *Core) Shed(packet []byte) bool {
+	if wire.KindOf(packet).IsReply() {
+		return false
+	}
+	counters := &c.x.Counters
+	counters.Received++
+	counters.ReceivedBytes += uint64(len(packet))
+	counters.Shed++
+	return true
+}
+
+// SendTime is how long a step's packets may take to leave. Any longer, and the next step would repeat them all.
+const SendTime = time.Second
+
+// replyTime is for a round trip to a peer that rests.
+const replyTime = 2 * Rest
+
+// SentLate says that the packets of the last Advance have only just left, as on a host that is too slow. The node's
+// timers then wait for the replies. They would take those for lost, and the work of asking would have been in vain.
+func (c *Core) SentLate(now Instant) {
+	if c.gate.Awake(now); c.asked >= c.repliesDue {
+		c.repliesDue = now + replyTime
+	}
+}
 
 // A step that repeats manyRepeats challenges has lost most of a step's draws. Acting on that
 // at once lets the repeats through, so it need not be remembered for longer than lossyTime.

@@ -36,14 +36,16 @@ type Peer = exchange.Peer
 type Hooks struct {
 	// Flags returns those to add to a challenge.
 	Flags func() wire.Flags
-	// Drawn hears of each draw's winner, once it is verified, and of when the draw began.
+	// Drawn hears of each draw's winner, and of when the draw began. Until the node serves, it may be a scout's and have no key.
 	Drawn func(began time.Duration, r *exchange.Reply)
 	// Missed hears of each draw in which no host answered, by one of those hosts.
 	Missed func(began time.Duration, host prefix.Host)
-	// Lost hears of a prefix's best host that has gone silent.
-	Lost func(prefix.Host)
+	// Silent hears of a host that may be forgotten, unless it is proven and that is to be kept.
+	Silent func(host prefix.Host, keepProven bool)
 	// LinkStrained and VotesLackRoom, if set, report whether a voter's link has a queue, and whether that costs votes that it owes.
 	LinkStrained, VotesLackRoom func() bool
+	// Latecomer, if set, reports whether the node starts after the launch. No peer states a size until a minute after that.
+	Latecomer func() bool
 	// Witnessed, if set, returns from when on a freeze of the machine would be noticed. No earlier draw is part of a proof.
 	Witnessed func() time.Duration
 }
@@ -100,6 +102,7 @@ type View struct {
 	firstDrawn time.Duration
 	early      early
 	awaited    Awaited
+	scouts     scouts
 	// thin is set while the view rests on too few draws.
 	thin bool
 	// guests have won contests and wait for their seats. None is due before nextGuest.
@@ -164,7 +167,7 @@ func New(x *exchange.Exchange, memory *memory.Memory, gate *reach.Gate, leastDra
 		x: x, memory: memory, gate: gate, hooks: hooks, leastDraws: max(leastDraws, standingDraws), advanced: x.Now(),
 		seated: map[prefix.Key]uint16{}, understudies: map[prefix.Key]*understudy{}, marks: marks{},
 		tries: savings, partial: x.Now(), calledOff: x.Now() - notice,
-		demand: demand{peakBegan: x.Now()},
+		demand: demand{peakBegan: x.Now(), weighed: x.Now(), slowUntil: x.Now()},
 		need:   need{reported: x.Now()},
 	}
 	standing := make([]slot, standingSlots)

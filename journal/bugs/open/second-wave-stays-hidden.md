@@ -22,10 +22,10 @@ Since [the signs became one rule](../../crowds-that-leave.md), nothing is taken 
 
 ## Cost
 
-A node that serves through a true loss of crowded prefixes reads a list for each 64 prefixes every 2 minutes, until it has forgotten them.
+A node that served through a true loss of crowded prefixes read a list for each 64 prefixes every 2 minutes. It now [only pings a few hosts](../../cheap-heals.md).
 
 ## What is left
 
-A true loss looks the same, and its censuses must become firm. So the second renewal, and the wait for it, do not start the count afresh.
+The wait bounds what attackers can make a node read, since they can feign hidden hosts in their own prefixes. Two renewals in 4 minutes would cost the same and cover a second wave, but not a third. That was not built.
 
-Nor does a small share begin one. The tester's script passes, but daemons counted as few as 8,746 ± 196 after a minute, and 9,704 ± 111 after three.
+A small share begins no renewal. The tester's script passes, but daemons counted as few as 8,746 ± 196 after a minute, and 9,704 ± 111 after three.

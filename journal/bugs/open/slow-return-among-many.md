@@ -1,6 +1,6 @@
 # Among 12,000 prefixes, service returns slowly after a split that ends at 72%
 
-Open, though [most of it is mended](#recalling-the-dropped). The limit is 45 s. In the simulator [21% of the nodes served after 50 s](../../judging-deep-losses.md#losses-once-the-gate-was-one-test), a regression since fe5d76aa, and now 86% do among 10,000 prefixes. `TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt72Percent` shows it in the core's model.
+Open, though [most of it is mended](#recalling-the-dropped). The limit is 45 s. In the simulator [21% of the nodes served after 50 s](../../judging-deep-losses.md#losses-once-the-gate-was-one-test), a regression since fe5d76aa, and now 86% do among 10,000 prefixes. `TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent` shows it in the core's model. A halt now [keeps the memory](../../halts-keep-the-memory.md), which took the median there from 21 s to 16, and left the tail.
 
 ## Figures
 

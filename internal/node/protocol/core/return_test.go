@@ -68,29 +68,43 @@ func TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent(t *testing.
 	knownbug.Shows(t, "slow-return-among-many", late, "a node still refuses: %v", late)
 }
 
-// Churn replaces the other side of a long split, so over half of the memory is dead at the heal.
-func TestAFarNodeServesSoonAfterALongSplitEndsInALoss(t *testing.T) {
+// healFarAway returns how long a node on a slow link takes to serve after a long split, with 24% lost.
+// Churn has replaced the other side, so over half of the memory is dead at the heal.
+func healFarAway(t *testing.T, seed uint64) (s *siege, took time.Duration) {
+	s = newSiege(t, 12_000, seed)
+	s.lag = 2 * Step
+	s.settle(Config{})
+	s.answerPulls(func(prefix.Host) (live []prefix.Host) {
+		for range 200 {
+			i := s.random.IntN(s.live())
+			live = append(live, s.host(choose(i < s.hostile, i, i+s.blocked)))
+		}
+		return live
+	})
+	s.honest = func(i int, request, reply *wire.Packet) time.Duration {
+		return s.tactic(s.host(i), request, reply) + Step*time.Duration(s.random.IntN(3))
+	}
+	s.blocked = s.prefixes - s.hostile
+	s.pass(130 * time.Second)
+	s.prefixes += s.prefixes*76/100 - s.hostile
+	return s, s.passUntil(true, 2*time.Minute)
+}
+
+func TestMostFarNodesServeWithinAMinuteOfALongSplitThatEndsInALoss(t *testing.T) {
 	t.Parallel()
 	slow := allowMisses(t, 4)
 	onSeeds(t, "", 8, func(t *testing.T, seed uint64) {
-		s := newSiege(t, 12_000, seed)
-		s.lag = 2 * Step
-		s.settle(Config{})
-		s.answerPulls(func(prefix.Host) (live []prefix.Host) {
-			for range 200 {
-				i := s.random.IntN(s.live())
-				live = append(live, s.host(choose(i < s.hostile, i, i+s.blocked)))
-			}
-			return live
-		})
-		s.honest = func(i int, request, reply *wire.Packet) time.Duration {
-			return s.tactic(s.host(i), request, reply) + Step*time.Duration(s.random.IntN(3))
-		}
-		s.blocked = s.prefixes - s.hostile
-		s.pass(130 * time.Second)
-		s.prefixes += s.prefixes*76/100 - s.hostile
-		took := s.passUntil(true, 2*time.Minute)
+		s, took := healFarAway(t, seed)
 		slow.want(took <= time.Minute, "siege %d takes %v", seed, took)
 		s.pass(3*time.Minute).wantAtMost(t, 15)
 	})
+}
+
+func TestSomeFarNodesTakeOverAMinuteAfterALongSplitThatEndsInALoss(t *testing.T) {
+	t.Parallel()
+	var took time.Duration
+	for seed := uint64(0); seed < 100 && took <= time.Minute; seed++ {
+		_, took = healFarAway(t, seed)
+	}
+	knownbug.Shows(t, "far-node-heals-late", took > time.Minute, "it takes %v", took)
 }

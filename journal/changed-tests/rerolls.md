@@ -9,5 +9,6 @@
 | `TestNodeKeepsToItsPacketsAtAnyDepth` | 3 of 12; none of 20 | [A pressed node](../bugs/open/loud-in-a-loss.md) among 2,000 sends 138.6 ± 1.6 a second, and the expected failure ended at 140. At 26.5% lost it is pressed for up to 40% of the time, and one in five sent over 100. Both were so in 0.9.2 | Those cases take the mean of 4 nodes. **The expected failure covers 142** for the time that they serve, at either depth. For the rest the limit is still 100 | 100 draws a second for 96 |
 | `TestChurnMakesANodeThatServesReadNoSector` | 2 of 100; none of 200 | It allowed one pull in 10 minutes, which was the seed's. That is due every 5 to 10 | Two pulls of the seed, and none of anybody else | Gains that never fade |
 | `TestNodeThatHasChokedDealsNoDrawTwice`, `TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom` | 1 of 4 for the first; none of 16 and 12 | Their set-up demanded that each of 19 nodes see its router within 4 s of refusing. 3 of 200 take 4.5 to 11 s, here and in 0.9.2 | One of 4 and two of 15 may take 15 s more. What they then assert is the same | A choke that always needs the odds against attackers |
+| `TestRoundsAreIndependentHoweverTheyAreAsked`, with a tenth dead | 8 of 16 in 0.9.2, and 7 now; none of 24 | A usual caller costs 32.5 ± 1.1 challenges a second in one minute, for a limit of 33.9. An hour's bursts have 35 ± 15 seats [too soon](../bugs/open/k79-dependent-after-a-jump.md), which say so, for a limit of 40 | The first is counted over 30 minutes, with the same limit. **The second is weaker:** from 41 to 90 is an expected failure. Independence is judged as before | See [the entry](../rerolls.md#the-tests) |
 
 `TestNewcomerThatIsToldOfALossPassesOverNobody` only shares its set-up with a new test.

@@ -6,6 +6,8 @@ Open. Found with [dealing by demand](../../dealing-by-demand.md).
 
 For 4 to 13 s seats come again early. Every such seat [is now counted](../closed/larger-round-cuts-rests.md) in `tooSoon`.
 
+A burst of 20 rounds after 100 s without any is such a jump if a tenth of the memory is dead. One burst in five then has up to 22 seats too soon, and none has without the dead.
+
 ## Cause
 
 A seat begins 5.5 s after its draw, so that no peer gains by answering quickly.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tessellate/peersample/internal/knownbug"
 	"github.com/tessellate/peersample/internal/node/protocol/prefix"
 	"github.com/tessellate/peersample/internal/node/protocol/view"
 	"github.com/tessellate/peersample/internal/node/protocol/wire"
@@ -64,7 +65,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"unstated, slow":             {habit: habit{gap: time.Second, unstated: true}, mostChallenges: 33},
 		"unstated, fast":             {habit: habit{gap: fastGap, unstated: true}, mostChallenges: view.MostDraws, pastCap: true},
 		"30 users":                   {habit: habit{gap: usualGap}, users: 30, mostChallenges: 31},
-		"a tenth dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30},
+		"a tenth dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 30, meanOver: 30 * time.Minute},
 		"a third dead":               {habit: habit{gap: usualGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 72},
 		"a third dead, fast":         {habit: habit{gap: fastGap}, trouble: func(s *siege) { s.haunt(0.5) }, mostChallenges: 105},
 		"a tenth dead, bursts":       {habit: habit{idle: 100 * time.Second}, trouble: func(s *siege) { s.haunt(0.11) }, mostChallenges: 40},
@@ -112,7 +113,13 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 				}
 				challenges := s.serve(max(span, c.meanOver), callers...)
 				t.Logf("%s, %.1f challenges a second, %d seats too soon", seen.wantIndependent(t, prefixes), challenges, tooSoon)
-				if prefixes == 3000 && (challenges > 1.01*shortened*c.mostChallenges || tooSoon > rounds/100 != c.pastCap) {
+				mostTooSoon := rounds / 100
+				if c.idle > time.Minute && c.trouble != nil {
+					// Each burst is a jump in demand, and among the dead one in five lacks some seats. That makes 35 on average.
+					knownbug.Shows(t, "k79-dependent-after-a-jump", tooSoon > mostTooSoon, "%d seats come too soon", tooSoon)
+					mostTooSoon = 90
+				}
+				if prefixes == 3000 && (challenges > 1.01*shortened*c.mostChallenges || tooSoon > mostTooSoon != c.pastCap) {
 					t.Errorf("want at most %v challenges, and seats too soon only past the cap", c.mostChallenges)
 				}
 			})

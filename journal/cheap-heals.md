@@ -19,7 +19,7 @@ These are from the copy of the run: 100 cores on one modelled host among 50,000 
 | 0.9.2 | 19,900; 108 | 15,400; 59 | 16,300; 76 | 10.7; 12.4 s |
 | The search | 13,000; 86 | 3,100; 25 | 6,400; 60 | 6.5; 9.3 s |
 
-The search costs about 230 pings in all. `TestACutAndItsHealCostFewListsWhicheverPrefixesAreFull` fails without it.
+The search cost about 230 pings in all, and 100 once it took only a list a second. `TestACutAndItsHealCostFewListsWhicheverPrefixesAreFull` fails without it.
 
 ## Under a map
 
@@ -33,6 +33,25 @@ The run of 50,000 had no AS map. With the real one the copy showed a second fals
 | Only if that could end the halt | 13,000; 87 | 3,200; 26 | 6,900; 61 | 7.1; 9.9 s |
 
 After a longer cut under a map a heal is still a join. `TestACutUnderAMapCostsNoFreshStart` fails without the rule.
+
+## On real daemons
+
+Six daemons of 0.9.2 and six with both rules ran side by side among 12,000 stand-in prefixes, of which a fifth had six hosts ([the script](finds/heal-cost.py)). Half were cut for 45 s. There was no flood, so a list was cheap. Cells are the median and the worst.
+
+| | CPU in the cut, ms | In 30 s from the heal | Seconds to serve |
+|---|---|---|---|
+| 0.9.2 | 152; 172 | 152; 160 | 5.9; 6.2 |
+| Now | 152; 158 | 135; 139 | 5.8; 6.9 |
+| 0.9.2, with ten capped providers | 258; 271 | 302; 321 | 11.0; 11.9 |
+| Now | 167; 174 | 166; 169 | 6.0; 6.4 |
+
+In the lab, 100 daemons had the real map and `tessellate`'s attackers and split. A heal took 63 ms and 7,200 packets with 0.9.2, and 42 ms and 3,400 with 5e62c17b, which has other changes too. Nine tenths served after 13.4 and 9.2 s. Attackers got 9.7% of the samples in both. That is one run each.
+
+## What is left
+
+At 5e62c17b and on two fresh seeds, one with the map, the copy's heal takes 25 ms, and 90% serve after 9.3 and 9.5 s. The aim was 22 ms, and the least is 18. About half is the new view's handshakes. The rest is mostly 15 lists and their flood: a halted node makes its pull of each second, and asks every seed each 8 s. Seeds are the only way back for a node whose peers have all been replaced, so that stays.
+
+The cut takes 81 to 84 ms, where as long a steady time takes 116.
 
 ## What lost
 

@@ -33,6 +33,21 @@ The attackers' share of the first 10 s, in percent of the samples, and the mean 
 
 So the last 1 to 2 s are what fairness costs without a size, and a network that is launched under a low floor gains nothing. The losers changed a few lines each.
 
+Among the seats of the very first moment, before the far peers' have come, that restart has 10.6% for 10.2. One in a network with a size has 10.2 to 10.4.
+
+## On real daemons, and in the simulator
+
+`bench/cmd/starts -via client -short -daemons 5`, with its peers changed to state no size. It is one run of 1f05b52f and e655a1aa side by side.
+
+| Median seconds; CPU ms | Prefixes | Before | After |
+|---|---|---|---|
+| Join | 24 | 8.7; 85 | 5.5; 73 |
+| | 12,000 | 11.0; 220 | 7.1; 205 |
+| Restart | 24 | 6.9; 78 | 4.3; 69 |
+| | 12,000 | 7.1; 133 | 4.5; 113 |
+
+Among 5,200 simulated nodes, attackers got 10.14% of a launch's first 10 s under padded lists, and 9.85% under every lie, each ± 0.02. [Just before](waiting-for-keepers.md) they got 10.13 and 9.82. Later joins gave them 10.06 and 9.85%, ± 0.17.
+
 ## What else failed
 
 | Tried | What happened |

@@ -18,7 +18,7 @@ In both cases the rounds were still good, and the loop was ready for them. A cal
 
 At 1.5 s ahead and four rounds a second, through the Go client:
 
-| The longest stall that costs no round, s | Before | Now |
+| The longest stall that loses no round, s | Before | Now |
 |---|---|---|
 | The client's process, or the whole host | 0.25 | 0.75 |
 | The daemon | 2.75 | 3.0 |
@@ -29,22 +29,28 @@ At 1.5 s ahead and four rounds a second, through the Go client:
 | Option | Why not |
 |---|---|
 | Give every loop 1 s | A loop that never keeps up would get every round 1 s late |
+| Take only 0.25 s off the lead | Built, and no better in the last three runs below: 2, 7 and 1 nodes were slow |
 | Keep the stock's whole lead | A third of the rounds could be only 0.25 s late, and the daemon's 3.5 s would seldom be needed |
 | Grow the stock faster | A new view has no seats for that |
 | The same for plain streams | Their readers hold the rounds themselves, and a reader without look-ahead would get a burst |
 
 ## What it costs
 
-After a stall the application gets up to four rounds at once. A daemon that stalls for over 0.5 s now shortens the time to dial, where it had 1 s.
+After a stall the application gets up to four rounds at once. A daemon that stalls for over 0.5 s now shortens the time to dial, where it had 1 s. One of over 2 s makes rounds late, where that took 2.5 s.
 
 ## Measurements
 
-120 real daemons shared a core with their clients and attackers. The whole run was stopped seven times, for 0.30 to 0.62 s. Both builds ran at once, and changed cores for the second seed.
+120 real daemons shared a core with their clients and attackers. The whole run was stopped seven times, for 0.30 to 0.62 s. The builds ran at once, and changed cores between runs. The new one also had [held rounds](held-rounds.md).
 
 | Seed: 0.9.2; now | Rounds that clients held and dropped | Slow nodes |
 |---|---|---|
 | 9103 | 603; 0 | 112; 33 |
 | 9104 | 621; 0 | 115; 30 |
 | 9108, with four stops of 0.30 to 0.49 s, as a sound host may have | 268; 0 | 89; **0** |
+| 9114, the same | 281; 0 | 95; **0** |
+| 9113, with no stop, but 32 busy loops that outweigh the daemons, for 65 s in all | 0; 0 | 2; 1 |
+| 9115, the same | 0; 0 | 4; 5 |
 
 In the first two, no client dropped a round, and yet a quarter of the nodes were slow. The judge lets one round slip over the edge of its 10 s. A stop of over 0.25 s before an edge pushes two over it, for a caller of `Sample` too. That fits those figures, but the runs kept no trace to show it. No client can mend it, short of handing rounds over early.
+
+**Nothing was gained where daemons wait for a full core.** Two earlier pairs of that kind, whose builds were [not alike](held-rounds.md#what-it-gains), had 0 slow nodes against 7, and 18 against 0. A round that is made up for can still be late for the judge's window. Only less load helps there.

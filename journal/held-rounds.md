@@ -25,6 +25,26 @@ It amends [open-rounds.md](open-rounds.md).
 
 The TypeScript client has no look-ahead, and holds no round.
 
+## What it gains
+
+Real daemons under the flood, each read by `WhenDue` 1.5 s ahead, side by side with 0.9.2 on one core (`bench/cmd/steady`, with `WhenDue` in place of its plain stream). Each row is one run, with the collector's setting unchanged.
+
+| | Challenges a second: 0.9.2; now | CPU, as a share of 0.9.2's |
+|---|---|---|
+| The Go client, among 12,000 prefixes | 31.4; 23.7 | 0.87, and 0.88 on another seed |
+| The library | | 0.89 |
+| The Go client, among 24 | | 0.91 |
+| The library | | 0.93 |
+| A voter, which holds no round | 22.0; 21.9 | 1.01 |
+
+A node now draws 22 seats a second for such a reader. Two of those are [the margin for freezes](ages.md), and stay.
+
+In the lab, with 120 daemons on one core, challenges fell from 38 a second to 30. A sample took 39 µs for 42, 49 for 55 and 41 for 45, launch included.
+
+**A wrong trail.** In our first eight pairs in the lab the new build's launch took 2 to 160% more CPU. That build was linked with cgo, and the old one was not. Built alike, six launches each took 68 to 85 ms a daemon, against 64 to 92.
+
 ## What it costs
 
 A node that draws no more than it needs has no seats to spare for a miss. So after a prompt reader has stalled for 1.3 s, about 20 rounds say `TooSoon`: those that were held, and those of the seconds in which the draws follow. Their peers come again up to as many rounds early as were dropped. A reader that then stalls again has 20 more marked, and none from then on. Before, it had 8 in all.
+
+With fewer seats, rounds in a small network are more alike, as those of any other caller are. Among 120 prefixes, 0.2 to 0.35% shared over half with an earlier one, for 0.1 to 0.2%.

@@ -12,3 +12,12 @@
 | `TestRoundsAreIndependentHoweverTheyAreAsked`, with a tenth dead | 8 of 16 in 0.9.2, and 7 now; none of 24 | A usual caller costs 32.5 ± 1.1 challenges a second in one minute, for a limit of 33.9. An hour's bursts have 35 ± 15 seats [too soon](../bugs/open/k79-dependent-after-a-jump.md), which say so, for a limit of 40 | The first is counted over 30 minutes, with the same limit. **The second is weaker:** from 41 to 90 is an expected failure. Independence is judged as before | See [the entry](../rerolls.md#the-tests) |
 
 `TestNewcomerThatIsToldOfALossPassesOverNobody` only shares its set-up with a new test.
+
+## A second reading
+
+The diffs were read against the table. No rate was measured again, and no seed was changed.
+
+- **As strict:** the first view, whose spans now slide; the churn, which now also names whom it pulls; the usual router; and the challenges among the dead.
+- **Nearly so:** the crowds, where one node in 16 may mark the small one for any length of time, and the chokes, whose set-up is looser while their checks are the same.
+- **Weaker, as the table says:** the thin link, the router near the floor, the packets at 26.5% lost, and the bursts among the dead. In these four the old test was right and the product misses it by chance, so each is an open bug with an expected failure and a wider bound. That mends none of them.
+- The table shows no broken product that the last row's test catches. Nor does it give the thin link's rate in 0.9.2, so it is not shown that this release left that unchanged.

@@ -42,7 +42,7 @@ func TestRoundsAreIndependentHoweverTheyAreAsked(t *testing.T) {
 		"4 a second":                 {habit: habit{gap: usualGap}, networks: everySize, mostChallenges: 20},
 		"4.4 a second":               {habit: habit{gap: 229 * time.Millisecond}, mostChallenges: 20},
 		"5 a second":                 {habit: habit{gap: 200 * time.Millisecond}, mostChallenges: 25},
-		"4 a second, unevenly":       {habit: habit{gap: usualGap, uneven: true}, mostChallenges: 31},
+		"4 a second, unevenly":       {habit: habit{gap: usualGap, uneven: true}, mostChallenges: 31, meanOver: 20 * time.Minute},
 		"20 a second":                {habit: habit{gap: fastGap}, networks: everySize, mostChallenges: 31},
 		"50 a second":                {habit: habit{gap: fastestGap}, mostChallenges: 31},
 		"rounds of 40":               {habit: habit{gap: usualGap, sizes: forty}, mostChallenges: 40},

@@ -43,6 +43,8 @@ const (
 	silentLack = 3
 	// Doubt ends when the tries lie 1.5 standard errors over the line, and hope when they lie 2 under it.
 	clearSurprise, vainSurprise = 1.5 * 1.5 / 2, 2.0 * 2.0 / 2
+	// For a minute after its lists a node still finds its last few percent, which the tries so far lack. So hope then ends only 3 under it.
+	vainSoonAfterLists = 3.0 * 3.0 / 2
 	// A node with hope makes hastyTries in half a minute.
 	hastyTries = 1500
 	// A full link makes over fullLate of the answers late, which attackers are too few to do. Soundings are then not tried for soundingBreak.
@@ -179,13 +181,16 @@ func (g *Gate) hope() (urgency float64) {
 	if line >= g.Needed() || line > m.population {
 		return 0
 	}
-	run := m.present()
+	run, vain := m.present(), vainSurprise
+	if m.learnt > m.first() && run.tries >= leastTries {
+		vain = vainSoonAfterLists
+	}
 	// Soundings can fill a router, so none are made if haste alone is about to prove the floor.
 	suffices := func(t tally) bool {
 		return min(t.live(), m.population) >= g.Needed() && t.plus(t, hastyTries/t.tries-1).rarity(nearMiss*g.Needed()) >= math.Log(floorOdds)
 	}
 	switch {
-	case run.tries < hopeTries || run.liesUnder(line, vainSurprise) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):
+	case run.tries < hopeTries || run.liesUnder(line, vain) || suffices(run) || suffices(m.last(2*hopeTries, hopeAge)):
 		return 0
 	case run.live() < line:
 		return 1

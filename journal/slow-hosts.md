@@ -63,8 +63,12 @@ On real daemons, side by side. The shares are of 60 to 100 s and 150 to 190 s, w
 |---|---|---|---|---|
 | 56% of the core left; rules 1 to 4 | 67%; 93% | 25%; 0 | 18; 12 | 18; 5 |
 | 54% left, hosts swapped; all rules | 51%; 68% | 31%; 0 | 35; 13 | 4; 3 |
+| 46% left, a new seed, with the cheaper launch | 72%; 76% | 19%; 0 | 23; 9 | 0; 0 |
+| That, swapped, on another | 59%; 79% | 17%; 0 | 18; 11 | 1; 0 |
 
-All served again within 20 s of the load's end, in every run and with either code. **No round came 20 s into the split** in any of six runs, with steps of up to 48 s. In the two above, most starved daemons served as it began. So the rule of 17 s has ended the wrong answer of the large run, which had 0.9.1.
+In the last two, 1 and 29 old daemons took over 60 s to heal, and 0 and 7 new ones. But more of the new ones count as slow, 24 for 5 in the last run: they served where the old ones refused, at three quarters of their rounds. While the host is merely full, with steps under 4 s, the two do alike.
+
+All served again within 20 s of the load's end, in every run and with either code. **No round came 20 s into the split** in any of eight runs, with steps of up to 48 s. In the four above, a quarter to all of the starved daemons served as it began. So the rule of 17 s has ended the wrong answer of the large run, which had 0.9.1.
 
 ## What failed
 
@@ -84,5 +88,6 @@ A node that drops requests is sampled less, and some peers forget it for a while
 ## Left
 
 - **A daemon that refuses still costs three quarters of one that serves,** so there is little to shed. At about half of the CPU that it needs, hardly any serves.
+- Once the steps are short again, the seats that were missed are made up for. The host stays full for 10 to 20 s longer, at up to 69 challenges a second.
 - **The monitor thread.** Only its timer slack slows it, and a thread can set only its own. Setting all stops the world until each has run, so a save that hangs on the disk would stop the node. A large slack for good would make each save block the callers.
 - A node that stands still for over 8 s at a time [can't say that it is cut off](bugs/open/starved-node-says-catching-up.md).

@@ -9,7 +9,7 @@ Two cases are left:
 - A node that stands still for over 8 s must prove its count afresh, and forgets its tries. If that happens again and again, it never has enough.
 - The word changes only at a step. With steps of 10 s, the node's tries grow too old before it has judged the later ones.
 
-On a core that was too slow, 3 to 5 of 45 daemons still said so 20 s into a split in halves. Beside them, 4 to 18 of the old ones did.
+In four runs on a core that was too slow, up to 5 of 45 daemons still said so 20 s into a split in halves. Beside them, up to 18 of the old ones did.
 
 It could say `cut_off` whenever its proof lapses. But every pause would then be taken for a cut.
 

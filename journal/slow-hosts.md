@@ -36,7 +36,7 @@ Soundings, repeats of lists and fresh memories were no large part here.
 5. **Demand does not rise** on a full host within a tenure of a step of 3 s. Rounds say what has come too soon.
 6. A sampler that comes late for its held packets sends them all, as a voter did.
 
-With the fourth, a stall no longer costs answers unless it fills the socket. So only then does it make the node say `catching_up` for `cut_off`.
+With the fourth, a stall costs answers only if they needed a repeat, or if it fills the socket. Both silence whole steps. So a node that stops after a stall says `catching_up` only if it has counted under a third of the network, and otherwise `cut_off`.
 
 ## What each gains
 
@@ -77,6 +77,7 @@ All served again within 20 s of the load's end, in every run and with either cod
 | The first two rules alone, on real daemons | No gain: 20% served, for 13%, and the split was noticed later. More draws made the steps longer. They need the third |
 | Dropping only gossip | No gain, though by a mistake all of it was dropped. Reading and answering challenges cost more. And an honest pull that is repeated draws the flood twice |
 | Verifying answers while the timers wait | **Attackers got 14% of the samples.** Their answers come first, and were seated before the gate had judged those draws. An older test caught it. Answers now wait too |
+| Excusing a stop only after a stall that has filled the socket | It forgot the repeats. A second without a link, and then a stall, was taken for a cut 30 times of 30. An older test caught it. The real runs above had this rule or none |
 | No extra draws for empty seats, after a step of 2 s | It saved 5 to 10% of the packets, but left the missed rounds' draws. The fifth rule replaced it |
 | Answering a repeat only once | Not built. It would save about 5%, and cost a node on a lossy link its share |
 | Sleeping after a long step | Not built. A daemon that is starved alone would lose a quarter of what it gets |

@@ -47,9 +47,6 @@ func (c *Core) SetFamilies(families prefix.Family) {
 // Overflowed tells the node that its socket was found full.
 func (c *Core) Overflowed(now Instant) {
 	c.x.Begin(now, nil)
-	if !c.x.Overflowing() { // after that, replies have queues of their own
-		c.gate.Overflowed(now)
-	}
 	c.x.Overflowed()
 }
 

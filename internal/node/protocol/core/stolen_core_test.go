@@ -81,7 +81,6 @@ func TestAnswersThatAStallHasCrowdedOutAreNotTakenForACut(t *testing.T) {
 		s.pass(2 * time.Second)
 		s.pause(5 * time.Second)
 		s.blocked = 0
-		s.victim.Overflowed(s.now)
 		for began := s.now; s.now-began < 10*time.Second; {
 			if s.step(); s.victim.cutOff() {
 				t.Fatalf("siege %d: %s", seed, s.describe())

@@ -29,6 +29,9 @@ const (
 	recentTicks = 12
 	// A proof lapses when the node has not run for longestStall. Waits of up to shortStall are usual on a full host.
 	shortStall, longestStall = 4 * time.Second, 8 * time.Second
+	// A stall keeps lost challenges from being repeated, and lets a flood crowd answers out. That silences whole steps, where a
+	// split leaves a share of each. So a node that stops just after one, on a count of under stalledShare, says that it is catching up.
+	stalledShare = 1.0 / 3
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )
@@ -93,14 +96,6 @@ func (g *Gate) lapsed(now time.Duration) bool {
 	return now-g.awake > longestStall || now-g.advanced > recentTime
 }
 
-// Overflowed says that the socket has dropped packets, which may have been answers. Their tries count all the same.
-// But if a stall has filled it, and they stop the node, that says that it is catching up.
-func (g *Gate) Overflowed(now time.Duration) {
-	if now-g.advanced > shortStall {
-		g.stalled = now + (slowPatience+lateTicks)*tick
-	}
-}
-
 // Afresh is Restart for a new memory. The dead of the last one delayed answers as a full link does, so a choke is forgotten too.
 func (g *Gate) Afresh(now time.Duration) {
 	g.Restart(now)
@@ -117,11 +112,14 @@ func (g *Gate) Advance(now time.Duration, population float64, slow bool, stock S
 		g.Restart(now)
 		g.Size.rest(elapsed)
 	}
+	if elapsed > shortStall {
+		g.stalled = now + (slowPatience+lateTicks)*tick
+	}
 	m, wasOpen := &g.Meter, g.Open()
 	m.observe(now, population, slow)
 	g.listen()
 	m.learnt = int64(stock.From / tick)
-	if g.judge(); wasOpen && !g.Open() && now < g.stalled {
+	if g.judge(); wasOpen && !g.Open() && now < g.stalled && m.short < stalledShare*g.Size.known() {
 		g.Restart(now)
 		g.joining = now + joinTime/2
 	}

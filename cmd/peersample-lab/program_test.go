@@ -6,9 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strconv"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -70,7 +68,8 @@ fault = [
   {kind = "kill", count = 1, pick = "seeds", at = "10s", for = "1s", disk = "empty"},
 ]`)
 			args := append(append([]string{"run", "s.toml"}, flags...), "--", self, asVoter, "{api}", "{state}")
-			_, output := labCommand(t, dir, args...).start().wait()
+			l := labCommand(t, dir, args...).start()
+			_, output := l.wait()
 			s := summaryIn(t, filepath.Join(dir, defaultOut))
 			wantVerifiedSamples(t, s, output)
 			if !strings.HasSuffix(s.Replay, asVoter+" '{api}' '{state}'") || strings.Contains(output, "  agreement") || strings.Contains(output, "program failed") {
@@ -84,9 +83,11 @@ fault = [
 			if honest == 0 || lies == 0 || honest+lies != strings.Count(logs, "vote ") {
 				t.Errorf("want the program's votes and the attackers', and no others:\n%s", logs)
 			}
+			// A busy machine soon gives a number out again, so a program is known by its arguments, which name this run.
+			own := fmt.Sprintf("%s\x00unix:/proc/%d/", asVoter, l.Process.Pid)
 			for _, match := range regexp.MustCompile(`pid (\d+)`).FindAllStringSubmatch(logs, -1) {
-				if pid, _ := strconv.Atoi(match[1]); syscall.Kill(pid, 0) == nil {
-					t.Errorf("program %d has outlived the run", pid)
+				if strings.Contains(readAll("/proc/"+match[1]+"/cmdline"), own) {
+					t.Errorf("program %s has outlived the run", match[1])
 				}
 			}
 		})

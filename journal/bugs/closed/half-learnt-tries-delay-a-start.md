@@ -22,6 +22,8 @@ Hope leaves out the tries that no proof may include, once there are enough later
 | 160, if they count more | 31.5 s | 40.5 s | 55 s | None of 1,000 |
 | **160, whatever they count** | 31 s | 40 s | 54 s | None of 2,000 |
 
+After the other changes of 0.9.3, 3 of 2,000 were late again, by up to 21 s. Such a node knows only 97% of the live prefixes when its lists end, which is 2% over its line, and 160 tries can lie two standard errors under that. So for a minute after its lists, hope ends only at three. Then none of 4,000 was late, and the slowest took 57 s.
+
 ## Cost
 
 A node just under its line may hope in vain a little more often in the minute after it has read lists. That was not measured. The report of a simulated launch, cut and heal of 10,000 nodes is the same in every figure.

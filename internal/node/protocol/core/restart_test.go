@@ -146,11 +146,15 @@ func TestNoDiskIsWorseThanAnEmptyOne(t *testing.T) {
 			s.boot(Config{Saved: Snapshot{Hosts: saved}})
 			return s.passUntil(true, time.Minute)
 		}
-		for seed := range uint64(2) {
+		// In a small network one proof in 100 is unlucky with a disk's dead.
+		small := prefixes < 1000
+		late := allowMisses(t, choose(small, 1, 0))
+		for seed := range choose[uint64](small, 8, 2) {
 			empty := start(seed, nil)
 			for name, saved := range newSiege(t, prefixes, seed).badDisks() {
-				if took := start(seed, saved); took > empty+3*time.Second {
-					t.Errorf("siege %d, %s: it serves after %v, and after %v with an empty disk", seed, name, took, empty)
+				took := start(seed, saved)
+				if late.want(took <= empty+3*time.Second, "siege %d, %s: it serves after %v, and after %v with an empty disk", seed, name, took, empty); took > empty+10*time.Second {
+					t.Errorf("siege %d, %s: it takes %v", seed, name, took)
 				}
 			}
 		}

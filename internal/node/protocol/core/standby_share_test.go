@@ -81,7 +81,7 @@ func TestTriesOfAHalfLearntMemoryDelayNoStartInALoss(t *testing.T) {
 func TestNewcomerThatIsToldOfALossPassesOverNobody(t *testing.T) {
 	t.Parallel()
 	var first, later share
-	for seed := range uint64(10) {
+	for seed := range uint64(20) {
 		s := joinInALoss(t, seed)
 		s.passUntil(true, time.Minute)
 		s.each = nil

@@ -153,8 +153,10 @@ streams:
 				return err
 			}
 			caughtUp := time.Duration(event.Number-1)*h.interval > request.Behind
+			ahead := request.Ahead + request.Early(event.Number)
 			event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
-			due := time.Now().Add(event.DueAt.Sub(h.date()))
+			round := h.dated(event, ahead)
+			due := round.due
 			if wary := h.wary(); wary != (allowed > 0) && caughtUp && event.Refusal == nil && time.Until(due) <= request.Ahead {
 				if allowed = 0; wary {
 					allowed = mostHeld(request, h.interval)
@@ -167,7 +169,7 @@ streams:
 			if event.Refusal == nil && early != nil {
 				early(event.Round)
 			}
-			if h.add(event, allowed); event.Refusal == nil && asked != nil {
+			if h.add(round, allowed); event.Refusal == nil && asked != nil {
 				awaitTurn := h.turns.Take()
 				h.workers.Go(func() {
 					awaitTurn()
@@ -215,19 +217,29 @@ func (h *held) expiring() bool {
 	return oldest.Expired(h.date().Add(fresh.Margin)) || oldest.Expired(oldest.came.Add(h.passed()-oldest.passed+fresh.Margin))
 }
 
-func (h *held) add(event Event, allowed int) {
+// dated notes the times of an event that has just come, at most so long before it is due.
+func (h *held) dated(event Event, ahead time.Duration) heldRound {
+	passed, came := h.passed(), h.date()
+	// The date may have been set back since the source has read it.
+	if soonest := event.DueAt.Add(-ahead); came.Before(soonest) && !event.DrawnAt.IsZero() {
+		came = soonest
+	}
+	due := time.Now().Add(event.DueAt.Sub(came))
+	// That goes by no peer's age, or attackers could choose which rounds are used.
+	lastCall := due.Add(min(h.dropped.Patience, event.DrawnAt.Add(core.Lasts-fresh.Margin).Sub(event.DueAt)))
+	return heldRound{Event: event, due: due, lastCall: lastCall, came: came, passed: passed}
+}
+
+func (h *held) add(round heldRound, allowed int) {
 	h.change(func() {
 		// The source hears of the drops up to here before it draws the next.
 		defer func() { h.spare = allowed }()
-		if event.Refusal != nil {
-			h.refuse(event)
+		if round.Refusal != nil {
+			h.refuse(round.Event)
 			return
 		}
-		passed, came := h.passed(), h.date()
-		due := time.Now().Add(event.DueAt.Sub(came))
-		// That goes by no peer's age, or attackers could choose which rounds are used.
-		lastCall := due.Add(min(h.dropped.Patience, event.DrawnAt.Add(core.Lasts-fresh.Margin).Sub(event.DueAt)))
-		h.rounds = append(h.rounds, heldRound{event, due, lastCall, came, passed, h.spare})
+		round.spare = h.spare
+		h.rounds = append(h.rounds, round)
 		h.dropWhile(func() bool { return h.err != nil || len(h.rounds) > maxHeld })
 		h.dropMissed(time.Now())
 	})

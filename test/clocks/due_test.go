@@ -1,6 +1,9 @@
 package clocks
 
 import (
+	"context"
+	"fmt"
+	"iter"
 	"testing"
 	"time"
 
@@ -86,5 +89,47 @@ func TestADateThatIsSetBackAfterAFreezeRevivesNoRoundOfWhenDue(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// setsBack has the date set back just after one of its rounds is drawn.
+type setsBack struct {
+	*peersample.Node
+	number uint64
+	step   func()
+}
+
+func (s setsBack) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range s.Node.Stream(ctx, request) {
+			if event.Number == s.number {
+				s.step()
+			}
+			if !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func TestADateThatIsSetBackAsARoundComesPostponesNoRoundOfWhenDue(t *testing.T) {
+	for _, interval := range []time.Duration{peersample.DefaultInterval, 10 * time.Second} {
+		for _, ahead := range []time.Duration{0, peersample.MaxAhead} {
+			t.Run(fmt.Sprint("every ", interval, ", ", ahead, " ahead"), func(t *testing.T) {
+				harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+					source := setsBack{p.Node, 3, func() { p.Date.Store(new(func() time.Time { return time.Now().Add(-6 * time.Second) })) }}
+					request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: interval, Ahead: ahead}
+					number, due := uint64(1), time.Now().Add(ahead)
+					for event, err := range peersample.WhenDue(t.Context(), source, request, nil) {
+						if err != nil || event.Refusal != nil || event.Number != number || time.Since(due).Abs() > time.Millisecond {
+							t.Fatalf("round %d comes %v after round %d was due: %v, %v", event.Number, time.Since(due), number, err, event.Refusal)
+						}
+						if number, due = number+1, due.Add(interval); number > 6 {
+							return
+						}
+					}
+				})
+			})
+		}
 	}
 }

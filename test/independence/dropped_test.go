@@ -113,6 +113,10 @@ func TestAReaderOfWhenDueThatStallsMeetsNoSeatEarly(t *testing.T) {
 		}
 		// The node draws for the rounds that are held only after the second stall.
 		wantRested(t, p, used, 80)
+		marked := slices.DeleteFunc(used[:80], func(r peersample.Round) bool { return r.TooSoon == 0 })
+		if t.Logf("%d are marked until then", len(marked)); len(marked) > 48 {
+			t.Fail()
+		}
 	})
 }
 

@@ -32,6 +32,8 @@ A directory without the file admits any term, since an answerer must outlast an 
 | End all answerers at a restart | Their loops exit on `reply_stands` |
 | Put it in `memory` | That is up to a megabyte, and 0.9.2 could not read it |
 
+A reader found that the first version stopped a voter on a full disk: after any clear each reply failed, though the disk already said that no term lasts. A reply now writes only if the disk may say otherwise.
+
 ## Tests
 
 `TestATakerLastsUntilAConfirmedReplyAndNoLonger` plays 2,000 histories with restarts and a disk that breaks. Beside it are `TestOnlyARemoteTakerCostsAVoterWrites`, `TestOnlyAReplyEndsAnAnswererWhateverRestartsFollow`, `TestANewClientCarriesOnFromAnAnswererThatHasLostItsDaemon`, the store's term_test.go and typescript/test/answers.test.ts.

@@ -14,7 +14,10 @@ const ConfirmTime = 4 * time.Second
 // ErrNotSaved is wrapped by the error for a change that was not made, since the disk did not take it.
 var ErrNotSaved = errors.New("nothing has changed, since the node cannot save its state")
 
-var errUndoUnsynced = errors.New("but a power cut before the disk recovers may yet bring the change")
+var (
+	errNotUndone    = errors.New("a restart may yet bring the change, since it cannot be taken off the disk")
+	errUndoUnsynced = errors.New("but a power cut before the disk recovers may yet bring the change")
+)
 
 // ConfirmFiles saves the files that plan returns, and then calls apply. After an error
 // from either, or from the disk, the files on the disk are as they were.
@@ -111,7 +114,7 @@ func (sv *Saver) confirm(ctx context.Context, s slot, plan func() (*change, erro
 			sv.twice = false // so the next save writes them
 		}
 		sv.SaveSoon()
-		return fmt.Errorf("%w; a restart may yet bring the change, since it cannot be taken off the disk: %w", err, stuck)
+		return fmt.Errorf("%w; %w: %w", err, errNotUndone, stuck)
 	}
 	// The way back is safe from a power cut only once it is synced too. A disk that has just failed at that is not waited for.
 	if undone := syncDir(); unsynced == nil {

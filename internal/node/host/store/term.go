@@ -2,6 +2,8 @@ package store
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/tessellate/peersample/internal/node/host/term"
 )
@@ -19,7 +21,11 @@ const (
 // Terms returns the book that the last run has left. Call it once, after Recall.
 func (sv *Saver) Terms() *term.Book {
 	return term.NewBook(sv.lastTerm, func(ctx context.Context, was, is term.Term, apply func() error) error {
-		return sv.confirm(ctx, sv.term, func() (*change, error) { return &change{termParts(was), termParts(is)}, nil }, apply)
+		err := sv.confirm(ctx, sv.term, func() (*change, error) { return &change{termParts(was), termParts(is)}, nil }, apply)
+		if errors.Is(err, errNotUndone) || errors.Is(err, errUndoUnsynced) {
+			return fmt.Errorf("%w: %w", term.ErrUnsure, err)
+		}
+		return err
 	})
 }
 

@@ -4,7 +4,10 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/tessellate/peersample/internal/node/host/term"
 )
@@ -45,4 +48,20 @@ func TestATermThatCannotBeReadStopsAStart(t *testing.T) {
 		t.Error("it was taken for absent")
 	}
 	check(t, sv.Close())
+}
+
+func TestAReplyAfterAClearThatWasNotSavedFailsOnlyIfTheDiskMayHaveThat(t *testing.T) {
+	for d, fails := range map[sluggishDisk]bool{{writes: time.Minute}: false, {syncs: time.Minute}: true} {
+		synctest.Test(t, func(t *testing.T) {
+			sv := saverOn(t, d, new(atomic.Value))
+			sv.lastTerm = term.None
+			book, nothing := sv.Terms(), func() error { return nil }
+			check(t, book.Clear(term.Remote(t.Context()), nothing))
+			if err := book.Reply(t.Context(), nothing); (err != nil) != fails {
+				t.Errorf("%+v: %v", d, err)
+			}
+			time.Sleep(time.Hour)
+			check(t, sv.Close())
+		})
+	}
 }

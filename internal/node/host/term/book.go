@@ -3,6 +3,7 @@ package term
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 )
@@ -21,15 +22,18 @@ const (
 // Save replaces what the disk says and then calls apply, or does neither.
 type Save func(ctx context.Context, was, is Term, apply func() error) error
 
+// ErrUnsure is wrapped by an error of Save after which the disk may say either.
+var ErrUnsure = errors.New("the saved term is in doubt")
+
 // Book has a node's present term, and keeps it across restarts. It writes only when a remote taker follows a reply,
 // and when a reply may end one. So a voter that only sets replies writes once in the life of its directory.
 // It is safe for concurrent use.
 type Book struct {
 	save Save
-	// turn is held across a write. It guards saved, and gaveUp, which says that Unknown could not be replaced.
-	turn   chan struct{}
-	saved  Term
-	gaveUp bool
+	// turn is held across a write. It guards saved, which the disk says unless unsure, and gaveUp, which says that Unknown could not be replaced.
+	turn           chan struct{}
+	saved          Term
+	unsure, gaveUp bool
 
 	// mu guards what follows, and is never held across a write.
 	mu      sync.Mutex
@@ -55,7 +59,7 @@ func (b *Book) Reply(ctx context.Context, set func() error) error {
 		held := b.held
 		b.mu.Unlock()
 		switch {
-		case held:
+		case held && (b.saved != None || b.unsure):
 			return b.write(ctx, None, set)
 		case b.saved == Unknown && !b.gaveUp:
 			// No taker is known, so a broken disk must not stop the voter. It is tried once, whatever the caller's patience.
@@ -83,7 +87,7 @@ func (b *Book) Clear(ctx context.Context, end func() error) error {
 			lasting = Any
 		}
 		b.mu.Unlock()
-		if b.saved != lasting {
+		if b.saved != lasting || b.unsure {
 			_ = b.write(ctx, lasting, func() error { return nil })
 		}
 		return nil
@@ -105,6 +109,7 @@ func (b *Book) write(ctx context.Context, t Term, apply func() error) error {
 	if err == nil {
 		b.saved = t
 	}
+	b.unsure = err != nil && (b.unsure || errors.Is(err, ErrUnsure))
 	return err
 }
 

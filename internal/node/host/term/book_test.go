@@ -12,6 +12,8 @@ type node struct {
 	*Book
 	disk   Term
 	broken bool
+	// sticks has a write that fails stay on the disk.
+	sticks bool
 	writes int
 }
 
@@ -23,7 +25,10 @@ func startOn(disk Term) *node {
 
 func (n *node) restart() {
 	n.Book = NewBook(n.disk, func(_ context.Context, _, is Term, apply func() error) error {
-		if n.writes++; n.broken {
+		if n.writes++; n.broken && n.sticks {
+			n.disk = is
+			return ErrUnsure
+		} else if n.broken {
 			return errors.New("the disk is full")
 		}
 		n.disk = is
@@ -109,6 +114,19 @@ func TestOnlyARemoteTakerCostsAVoterWrites(t *testing.T) {
 		}
 		if want := map[bool]int{false: 1, true: runs}[broken]; n.writes != want {
 			t.Errorf("%d writes, for %d", n.writes, want)
+		}
+	}
+}
+
+func TestABrokenDiskStopsAReplyOnlyIfItMayStillAdmitATaker(t *testing.T) {
+	for _, sticks := range []bool{false, true} {
+		n := startOn(None)
+		n.broken, n.sticks = true, sticks
+		own := n.clear(Remote(t.Context()))
+		n.sticks = false
+		err := n.reply()
+		if n.restart(); (err != nil) != sticks || err == nil && n.Admit(&own) {
+			t.Errorf("if the clear's write sticks is %v, the reply gives %v", sticks, err)
 		}
 	}
 }

@@ -11,3 +11,10 @@
 | Test | Change | Why |
 |---|---|---|
 | `TestSomeOf12000RefuseForOver45SecondsAfterASplitEndsAt76Percent` | It seeks its failure among 200 seeds, for 40 | One node in 40 shows it, so a third of all changes to the protocol would have hidden it |
+
+## A second reading
+
+- The renewal's test sets up the new trigger, and asserts the same.
+- The crowd's test had moved to seeds 2 to 6, and would have passed without a fresh start, in which case the rest never leaves. It now has the old seeds, and demands that start.
+- The test of doubted draws has the old case and limit. Twenty seeds would miss the old rate one time in 20, so it was run once on 70, and all passed.
+- The search among 200 seeds only keeps an open bug in view. It guards no promise, and would not show that the bug had become commoner.

@@ -4,3 +4,7 @@
 |---|---|---|
 | `TestNodeThatKeepsTakingBackItsTriesCannotSayThatItIsCutOff` | It showed an open bug. Its case now must say `cut_off`, on 12 seeds, as `TestNodeWhoseChallengesKeepLeavingLateSaysThatItIsCutOff` | [What is left](../bugs/open/starved-node-says-catching-up.md) has a test of its own |
 | `stall`, in those and `TestNodeThatKeepsTakingBackItsTriesNoticesASplitInTime` | It stalls after the next step that runs the timers | [A step may now only wait for replies](../slow-hosts.md#the-rules). It sends no challenges that could leave late |
+
+## A second reading
+
+Both are as strict. The former expected failure keeps its cut and its 20 s, and now asserts the right word. `stall` waits for a step that sends challenges, which is the case that these tests are about.

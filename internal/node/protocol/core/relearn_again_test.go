@@ -72,12 +72,15 @@ func TestACrowdThatLeavesSoonAfterACutStopsNoNodeForAMinute(t *testing.T) {
 func TestACrowdWhoseRestLeavesDuringAFreshStartStopsNoNodeForAMinute(t *testing.T) {
 	t.Parallel()
 	onSeeds(t, "", 5, func(t *testing.T, seed uint64) {
-		s := amongACrowd(t, 8000, seed+1)
+		s := amongACrowd(t, 8000, seed)
 		s.prefixes = 4000
 		s.wantNoLongRefusal(func(time.Duration) {
 			if s.victim.past.rejoined > s.now && s.victim.memory.Len() > 2000 {
 				s.prefixes = 1000
 			}
 		})
+		if s.prefixes != 1000 {
+			t.Error("there was no fresh start, so the rest never left")
+		}
 	})
 }

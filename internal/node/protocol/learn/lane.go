@@ -105,10 +105,10 @@ func (l *Learner) chooseKeeper(sector, nth int) prefix.Host {
 	return keeper
 }
 
-// meetKeeper pulls one that has answered its ping, unless it says that it is too soon.
+// meetKeeper pulls one that has answered its ping, unless it says that it is too soon. Without sectors only a liar would.
 func (l *Learner) meetKeeper(s *sector, nth int, keeper exchange.Contact, says wire.Flags) {
 	switch in, now := s.lane(nth), l.x.Now(); {
-	case says&wire.Growing == 0 || !l.mayHold() || s.saved:
+	case says&wire.Growing == 0 || len(l.sectors) == 1 || !l.mayHold() || s.saved:
 		l.pullKeeper(s, nth, keeper)
 	case !l.isShort(s):
 		in.held, in.busy = true, now+heldTime

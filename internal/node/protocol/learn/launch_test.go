@@ -199,3 +199,21 @@ func TestAKeeperWhoseSectorGrowsIsWaitedForAndNotReplaced(t *testing.T) {
 		t.Errorf("liars hide %.1f%% of the network", 100*share)
 	}
 }
+
+// No honest node keeps a sector there, so only liars would be waited for.
+func TestANetworkWithoutSectorsWaitsForNoKeeper(t *testing.T) {
+	wait := func(lie wire.Flags) (took time.Duration) {
+		r := newRig(t)
+		r.needs.Prefixes, r.says = 400, func(prefix.Host) wire.Flags { return lie }
+		r.amid(500, 0)
+		for r.pass(step); r.Awaited().Lists; r.pass(step) {
+			took += step
+		}
+		return took
+	}
+	for _, lie := range []wire.Flags{wire.Growing, wire.Growing | wire.Small} {
+		if took, usual := wait(lie), wait(0); took != usual {
+			t.Errorf("when peers say %#x it waits for %v, and otherwise for %v", lie, took, usual)
+		}
+	}
+}

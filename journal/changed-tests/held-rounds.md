@@ -8,3 +8,5 @@
 | `TestTheStockLeavesTimeToDial` | Its stock gets a reader's record | The timetable now reads that. Its checks are the same |
 
 **A second reader** compared each with its diff. The first is of a replaced rule, and its successor is stricter about unmarked rounds. It no longer checks that no drop is reported twice, which would cost only draws. The third and fourth are as strict. **The second is weaker:** no limit is left on the marks of its first 80 rounds, so all of them could be marked. The first bounds that only by time, to 20 s.
+
+After that reading the second got a limit of 48 for those rounds. On 16 seeds, 31 to 44 were marked.

@@ -14,7 +14,7 @@ The other 3 s are for rounds that are dealt ahead. About 25 tries do in a whole 
 
 When the run is too old the node says `catching_up`, but keeps its proof and its seats. It serves again as soon as it has a new run, for which it makes soundings from 7 s on.
 
-**No try is taken back for a stall any more.** That deleted `reach/void.go` and `view/late.go`, and with them the burst of 300 redraws that made a starved node's next step late too. A stall only chooses the word, and [now only for a count of under a third](slow-hosts.md#the-rules): if its silent tries stop the node, that says `catching_up` for 10 s, and makes a new proof.
+**No try is taken back for a stall any more.** That deleted `reach/void.go` and `view/late.go`, and with them the burst of 300 redraws that made a starved node's next step late too. A stall only chooses the word, and [now only for a count of under 40%](slow-hosts.md#the-rules): if its silent tries stop the node, that says `catching_up` for 10 s, and makes a new proof.
 
 ## What was tried
 

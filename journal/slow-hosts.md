@@ -36,7 +36,7 @@ Soundings, repeats of lists and fresh memories were no large part here.
 5. **Demand does not rise** on a full host within a tenure of a step of 3 s. Rounds say what has come too soon.
 6. A sampler that comes late for its held packets sends them all, as a voter did.
 
-With the fourth, a stall costs answers only if they needed a repeat, or if it fills the socket. Both silence whole steps. So a node that stops after a stall says `catching_up` only if it has counted under a third of the network, and otherwise `cut_off`.
+With the fourth, a stall costs answers only if they needed a repeat, or if it fills the socket. Both silence whole steps. So a node that stops after a stall says `catching_up` only if it has counted under 40% of the network, and otherwise `cut_off`. With a third, 1 of 384 modelled stalls was taken for a cut. With 45%, 4 of 720 splits in halves got the word late. With 40% neither happened.
 
 ## What each gains
 

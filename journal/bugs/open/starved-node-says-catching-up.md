@@ -6,7 +6,7 @@ Any step of over 4 s used to cause it. [Such steps now keep their answers](../..
 
 Three cases are left:
 
-- A cut that leaves under a third looks like what a stall does. After a step of over 4 s, the node says `catching_up` for 10 s more.
+- A cut that leaves under 40% looks like what a stall does. After a step of over 4 s, the node says `catching_up` for 10 s more.
 - A node that stands still for over 8 s must prove its count afresh, and forgets its tries. If that happens again and again, it never has enough.
 - The word changes only at a step. With steps of 10 s, the node's tries grow too old before it has judged the later ones.
 

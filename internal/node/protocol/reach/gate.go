@@ -31,7 +31,7 @@ const (
 	shortStall, longestStall = 4 * time.Second, 8 * time.Second
 	// A stall keeps lost challenges from being repeated, and lets a flood crowd answers out. That silences whole steps, where a
 	// split leaves a share of each. So a node that stops just after one, on a count of under stalledShare, says that it is catching up.
-	stalledShare = 1.0 / 3
+	stalledShare = 0.4
 	// joinTime is how long a node that falls short may be merely catching up.
 	joinTime = 20 * time.Second
 )

@@ -45,7 +45,7 @@ Six daemons of 0.9.2 and six with both rules ran side by side among 12,000 stand
 | 0.9.2, with ten capped providers | 258; 271 | 302; 321 | 11.0; 11.9 |
 | Now | 167; 174 | 166; 169 | 6.0; 6.4 |
 
-In the lab, 100 daemons had the real map and `tessellate`'s attackers and split. A heal took 63 ms and 7,200 packets with 0.9.2, and 42 ms and 3,400 with 5e62c17b, which has other changes too. Nine tenths served after 13.4 and 9.2 s. Attackers got 9.7% of the samples in both. That is one run each.
+In the lab, 100 daemons had the real map and `tessellate`'s attackers and split. A heal took 63 ms and 7,200 packets with 0.9.2, and 42 ms and 3,400 with 5e62c17b, which has other changes too. Nine tenths served after 13.4 and 9.2 s. Attackers got 9.7% of the samples in both. That is one run each. A second pair had no map, and ran in the other order: 63 ms and 6,300 packets, against 43 and 3,300. Attackers held 10.1%, and got 10.2 and 10.3%. The cores were busy during that run of 0.9.2. So few prefixes make a renewal small, and these two pairs do not tell our rules from the other changes.
 
 ## What is left
 

@@ -51,10 +51,10 @@ The same study proposed one rule for draws, renewals and fresh starts: a halted 
 
 Instead each of the three now needs evidence that it can help: [hosts that are shown to be hidden, or silence that could explain the halt](cheap-heals.md).
 
-## A census's advice was 5% low by chance
+## A census's advice can be 5% low by chance
 
 `TestAHaltedNodeAdvisesARightFloorOrNoneWheneverACrowdLeaves` failed in 2 of its 450 runs on 30 seeds. Nothing was hidden there. A halted node makes ten draws a second, so after 3 minutes its count is within 4%, and it then advises though a firm count needs 3%. Over 40 fresh seeds of those two cases, the first count that it advised by was 100.6 and 99.4% of the truth, with standard deviations of 2.2 and 1.6. The test's 5% is 2.3 to 3 of those.
 
-**A suggestion is now never under what a firm count's interval would allow:** it goes by 97% of the interval's top, if that is more than the count. That raises such a floor by about 1%, and puts the test's limit 2.9 deviations away or more. The test is unchanged, and can still fail by chance.
+**A suggestion is now never under what a firm count's interval would allow:** it goes by 97% of the interval's top, if that is more than the count. That raises such a floor by about 1%, and puts the test's limit 2.9 deviations away or more. The test is unchanged, and **it still fails by chance: in 3 of 450 runs afterwards,** whose draws were others. Their counts were 5.9 to 6.5% low, which is about three deviations. One or two such were to be expected. So the gain is reckoned, and too small to show in that many runs.
 
-To advise from the very top would raise every such floor by 4%, which a network takes from the loss that it can bear.
+To advise from the very top would raise every such floor by 4%, which a network takes from the loss that it can bear. To wait for a firm count would keep a halted network's operator waiting for over 5 minutes, for 3. Neither was tried.

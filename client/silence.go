@@ -108,6 +108,9 @@ func (w *watch) blame(err error) error {
 func (w *watch) end() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.silent && !w.ended {
+		w.client.closeIdle() // the call may have begun a dial just as it was given up
+	}
 	w.ended = true
 	w.restart(false, 0)
 	w.cancel()

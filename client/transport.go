@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -48,19 +49,20 @@ func (c *Client) connect() {
 
 // newAPI returns the generated client, for the methods that have no pipe.
 func (c *Client) newAPI() api.SamplerServiceClient {
-	c.transport = &http.Transport{
+	c.transport.Store(&http.Transport{
 		DialContext:        func(ctx context.Context, _, _ string) (net.Conn, error) { return c.dial(ctx) },
 		DisableCompression: true,
 		MaxConnsPerHost:    maxConnections,
 		IdleConnTimeout:    time.Minute,
-	}
-	return api.NewSamplerServiceClient(repeatable{c.transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
+	})
+	return api.NewSamplerServiceClient(repeatable{&c.transport}, baseURL, connect.WithCodec(apiconv.Proto{}),
 		connect.WithReadMaxBytes(maxReplyBytes), connect.WithAcceptCompression("gzip", nil, nil))
 }
 
 // closeIdle follows a silence. Each kept connection would take as long to show that it is dead.
 func (c *Client) closeIdle() {
-	c.transport.CloseIdleConnections()
+	// A dial that is under way outlasts its call, and net/http would give that connection to a later one.
+	c.transport.Swap(c.transport.Load().Clone()).CloseIdleConnections()
 	for _, p := range c.allPipes {
 		for end := p.take(); end != nil; end = p.take() {
 			end.hangUp()
@@ -141,7 +143,9 @@ func failedDial(err error) error {
 
 // repeatable lets net/http send a call again if its kept connection turns out to
 // be closed, as after a restart of the daemon. Every method is safe to repeat.
-type repeatable struct{ *http.Transport }
+type repeatable struct {
+	transport *atomic.Pointer[http.Transport]
+}
 
 // countedTries is the key that marks the context of a call which only persist may repeat.
 type countedTries struct{}
@@ -150,5 +154,5 @@ func (r repeatable) Do(request *http.Request) (*http.Response, error) {
 	if request.Context().Value(countedTries{}) == nil {
 		request.Header["Idempotency-Key"] = nil // marks the request, and is not sent
 	}
-	return r.RoundTrip(request)
+	return r.transport.Load().RoundTrip(request)
 }

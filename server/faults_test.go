@@ -16,6 +16,7 @@ import (
 
 	"github.com/tessellate/peersample"
 	"github.com/tessellate/peersample/client"
+	"github.com/tessellate/peersample/internal/api/endpoint"
 	"github.com/tessellate/peersample/test/bubble"
 )
 
@@ -243,6 +244,31 @@ func TestEveryCallEndsInEveryFaultAndWorksAfterIt(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The dial succeeds while the link is cut, as one to a tunnel does, and ends only after its call has.
+func TestNoCallGetsAConnectionThatWasDialledInASilence(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		l := newFaultyLink(t, fault{Open: "lost", New: "lost"}, newRig(t).path, -1)
+		c, dial := newClient(t, "unix:"+l.front), endpoint.Dial
+		defer func() { endpoint.Dial = dial }()
+		ends := make(chan time.Duration, 2)
+		ends <- 11 * time.Second
+		ends <- 2 * time.Second
+		endpoint.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			defer func() { time.Sleep(<-ends) }()
+			return dial(ctx, network, address)
+		}
+		close(ends)
+		l.mu.Lock()
+		l.begin()
+		l.mu.Unlock()
+		if errorIn(c.Status(t.Context())) == nil {
+			t.Fatal("it was answered")
+		}
+		l.cure()
+		check(t, errorIn(c.Status(t.Context())))
+	})
 }
 
 // slowSaver takes most of a minute over a change.

@@ -79,8 +79,13 @@ func (l *Learner) askKeeper() bool {
 		l.crawl.credit++
 		return true
 	}
+	// Only in a launch is a keeper waited for twice. A few liars could otherwise hold up a join.
+	waited := s.lanes[nth].held
 	s.lanes[nth] = lane{keeper: keeper, busy: now + l.patience(s, seekTime), fair: !l.isShort(s)}
 	l.pingFor(keeper, exchange.Twice, func(peer *exchange.Contact, says wire.Flags) {
+		if waited && !l.launch.on {
+			says = 0
+		}
 		switch in := s.lane(nth); {
 		case peer != nil && (in.keeper == keeper || l.isShort(s) && !in.pulled):
 			l.meetKeeper(s, nth, *peer, says)

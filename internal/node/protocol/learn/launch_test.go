@@ -217,3 +217,33 @@ func TestANetworkWithoutSectorsWaitsForNoKeeper(t *testing.T) {
 		}
 	}
 }
+
+// Among few sectors, both keepers of one are liars in one join of twenty, and that sector is too much to do without.
+func TestLiarsHoldUpNoJoinAmongFewSectors(t *testing.T) {
+	for _, prefixes := range []int{1200, 2400} {
+		held := 0
+		for seed := range uint64(150) {
+			r := newRig(t)
+			*r.x.Random = *rand.New(rand.NewPCG(seed, uint64(prefixes)))
+			r.needs.Prefixes = 0.8 * float64(prefixes)
+			r.says = func(h prefix.Host) wire.Flags {
+				if h.Lo < host(prefixes/10, 0).Lo {
+					return wire.Growing
+				}
+				return 0
+			}
+			r.amid(prefixes, 0)
+			r.list = func(from prefix.Host) []prefix.Host {
+				all := hosts(0, prefixes, 0)
+				spare := slices.Clone(r.pick(all, 40))
+				return append(spare, slices.DeleteFunc(all, func(h prefix.Host) bool { return r.sectorOf(h) != r.sectorOf(from) })...)
+			}
+			if r.pass(12 * time.Second); r.Awaited().Lists {
+				held++
+			}
+		}
+		if held > 0 {
+			t.Errorf("among %d prefixes, %d joins still wait after 12 s", prefixes, held)
+		}
+	}
+}

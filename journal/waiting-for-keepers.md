@@ -74,6 +74,7 @@ Four things had to be added, each after a measurement.
 - **That the rule for growth could be the same in a join.** We also dropped a join's pulls from its own sector, and halved its gossip. No launch showed any harm, nor did ordinary joins. But a newcomer in a loss of 22% lives on those lists, and its test failed on 13 and 36 rerolls of 16 and 40, for 4 and 9. It looked like chance on one seed. Counting the failures of both builds showed it, and it is 8 of 40 now.
 - **That the copy could tune the pulls from a node's own sector.** Its doubles are never late. Only the whole simulator showed the 8 s.
 - **That a liar can only put off its own list.** A network without sectors has six lanes in all, and no honest host there sets the flag. The lab's attackers never did either, so a second reader had them say Growing and Small in every Cookie. Among 300 nodes, on three seeds, the last of a launch then served after 35 to 37 s, for 25 to 28. Such a network now ignores the flag, and those runs are as without the lie. Attackers who crowd into the sectors of 2,400 nodes made it 41.6 s for 39.1, and a join's median 7.8 for 7.5, in one run.
+- **That one sector is always little enough to do without.** Among 4 and 8 sectors, 6 and 7 joins of 150 in the learner's model drew liars for both lanes of one, and still waited after 12 s. A keeper is now waited for a second time only once a launch has been told, and none does. The copy is unchanged, and a padded first view among 1,600 nodes has 10.16% for 10.17. In a launch liars still keep such nodes for their 30 s: the last of 2,400 served after 37.7 s, for 31.6.
 
 ## What stands in the way
 

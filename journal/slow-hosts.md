@@ -30,7 +30,7 @@ Soundings, repeats of lists and fresh memories were no large part here.
 ## The rules
 
 1. **A node that reads is not paused.** Its proof lasts through a long step for as long as [its tries are recent](recent-evidence.md). One that stands still for 8 s loses it as before.
-2. **A long step draws its whole time's worth** for a proof, at the least rate of 24 a second.
+2. **A long step draws up to 4 s' worth** for a proof, at the least rate of 24 a second. That gives one with steps of up to 6 s.
 3. **A step that has read for 4 s drops the remaining requests unread,** and reads on for its replies. While that goes on, steps do so after 1 s. A launch on a merely full host does not reach 4 s.
 4. **If a step's packets leave over 1 s late, the timers wait 1.5 s** for their replies.
 5. **Demand does not rise** on a full host within a tenure of a step of 3 s. Rounds say what has come too soon.
@@ -69,6 +69,18 @@ On real daemons, side by side. The shares are of 60 to 100 s and 150 to 190 s, w
 In the last two, 1 and 29 old daemons took over 60 s to heal, and 0 and 7 new ones. But more of the new ones count as slow, 24 for 5 in the last run: they served where the old ones refused, at three quarters of their rounds. While the host is merely full, with steps under 4 s, the two do alike.
 
 All served again within 20 s of the load's end, in every run and with either code. **No round came 20 s into the split** in any of eight runs, with steps of up to 48 s. In the four above, a quarter to all of the starved daemons served as it began. So the rule of 17 s has ended the wrong answer of the large run, which had 0.9.1.
+
+### The limit of the second rule
+
+All figures above had a limit of 12 s. We then ran the study's copy of the large run, whose 100 nodes wait in one queue. It has no driver, and so only the second and fifth rules. A steady node needs 0.27 of its core. Cells are the launch's median; how many started; how many healed.
+
+| Share of the core | Before | 12 s | 5 s | **4 s** |
+|---|---|---|---|---|
+| 0.35 | 49 s; 97; 95 | The same | | |
+| 0.20 | 91 s; 93; 77 | 106 s; 92; 92 | 91 s; 92; 91 | 90 s; 92; 90 |
+| 0.15 | 180 s; 78; 43 | **None started** | 197 s; 65; 7 | 177 s; 81; 50 |
+
+The old limit of 60 draws was what made a whole host give way. With none, every node's wait grew past 8 s. With 4 s, a lone node whose steps vary heals later: one of 360 modelled ones took over 90 s.
 
 ## What failed
 

@@ -85,7 +85,7 @@ func TestNodeWithLongStepsStartsServesStopsAndHealsForLittleMoreWork(t *testing.
 			}
 		}
 		b.blocked = 0
-		b.await("a heal", 90*time.Second)
+		b.await("a heal", 2*time.Minute)
 
 		b.mean = 0
 		b.measure()

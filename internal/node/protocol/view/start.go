@@ -31,6 +31,8 @@ const (
 	// On a full host a first view gets leastHaste draws a second. That is hardly more than
 	// the node will make anyway, and still fills a view before its first winners expire.
 	leastHaste = 24
+	// A step makes those of longestDrawn at most. If no daemon of a host gave way, its steps would grow until none had a proof.
+	longestDrawn = 4 * time.Second
 	// A node may begin once it has made firstDraws. The rest are seated before a client of 80 samples a second needs them.
 	firstDraws = standingSlots * 7 / 8
 	// Winners that were drawn over keptTime ago have too little of their seats left to count.
@@ -185,7 +187,7 @@ func (v *View) drawForProof(seconds float64) {
 	}
 	v.tries = min(v.tries+seconds*earned, max(savings, seconds*earned+1)) + sprinted
 	// A long step makes no more than a second's haste. But with fewer than leastHaste a second, the winners would leave before they were a view.
-	v.due += min(seconds*made, max(made, hastyDraws, min(seconds, keptTime.Seconds()/2)*leastHaste)) + sprinted
+	v.due += min(seconds*made, max(made, hastyDraws, min(seconds, longestDrawn.Seconds())*leastHaste)) + sprinted
 	for passed := 0; v.due >= 1 && v.tries >= 1 && passed < standingSlots; passed++ {
 		if isFree(v.next) || full && v.slots[v.next].successor() != nil {
 			v.due--

@@ -20,9 +20,12 @@ const (
 // SetReused says how old an answer the latest tries may have taken for their own.
 func (g *Gate) SetReused(age time.Duration) { g.reused = age }
 
+// deep returns the live prefixes that a deep cut leaves at most.
+func (g *Gate) deep() float64 { return g.Needed() * deepShare / FloorShare }
+
 // renew notes the first tick of the latest run that rules out a deep cut. Open tries can only gain answers, so they count as they are.
 func (g *Gate) renew() {
-	m, deep := &g.Meter, g.Needed()*deepShare/FloorShare
+	m, deep := &g.Meter, g.deep()
 	g.shown = max(g.shown, g.advanced-recentTime-tick)
 	for _, age := range []int64{1, usualAnswer, 2 * usualAnswer, 4 * usualAnswer, m.patience} {
 		for first, run := range m.runs(age) {

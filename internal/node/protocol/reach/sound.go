@@ -74,7 +74,9 @@ func (g *Gate) planSoundings(elapsed time.Duration) {
 	if g.Open() {
 		speedup = g.soundingSpeedup()
 		earns = servingEarns / speedup
-		if urgency, wanted = g.doubt(); g.advanced > g.shown+agingTime {
+		var deep bool
+		// No number of tries rules out a deep cut that has come, and all nodes would make them at once.
+		if urgency, wanted, deep = g.doubt(); g.advanced > g.shown+agingTime && !deep {
 			wanted = math.Inf(1)
 		}
 	} else {
@@ -122,7 +124,8 @@ func (m *Meter) toldAge() int64 {
 
 // doubt returns how urgent soundings are at a node that serves, and how many would make a shortfall
 // of the tries since a change. Unless those are clearly over a mark, it takes them for a sixteenth under it at least.
-func (g *Gate) doubt() (urgency, wanted float64) {
+// Deep says that they look like a deep cut.
+func (g *Gate) doubt() (urgency, wanted float64, deep bool) {
 	m, marks := &g.Meter, []mark{g.line(), g.floor()}
 	if g.Pressed() {
 		marks = marks[:1]
@@ -150,7 +153,7 @@ func (g *Gate) doubt() (urgency, wanted float64) {
 	if run.live() < marks[0].borne {
 		urgency = min(1+2*beyond, mostUrgent)
 	}
-	return max(urgency, 1), min(wanted, mostGrowth*float64(run.tries)) - float64(run.tries+m.latest(0, m.toldAge()).tries)
+	return max(urgency, 1), min(wanted, mostGrowth*float64(run.tries)) - float64(run.tries+m.latest(0, m.toldAge()).tries), run.live() < g.deep()
 }
 
 // Close reports whether a node that refuses may lack only tries for a start under its floor.

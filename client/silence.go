@@ -100,7 +100,6 @@ func (w *watch) blame(err error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err != nil && w.silent && !connect.IsWireError(err) && !errors.Is(err, errStopped) {
-		w.client.closeIdle() // the call may have dialled once more as its context ended
 		return connect.NewError(connect.CodeUnavailable, errSilent)
 	}
 	return err

@@ -63,4 +63,4 @@ Most tests of the core have peers that state no size, so they had never seen a s
 
 - **The stated reach was too low.** Among 150 prefixes with poisoned hosts, 22 of 300 sprints stated 10 to 14 points too little for their first second, since second hosts had yet to answer. The estimate now also counts the tries that are 2 s old, which leaves 5 of 300.
 - **A freeze late in a sprint's proof is noticed only after it.** Peers from before it were dealt for up to 2.75 s. That is the time that [any freeze takes to show](bugs/open/frozen-machine-serves-stale.md), and a sprint's whole proof is no longer.
-- **A forwarded node that can't knock may go unsampled for 2 minutes** among 45 peers that neither knock nor say so, as those of 0.8, if its seed has no introductions left. That is so in a network of 100 s on 6 seeds of 6, and in a young one on 2 of 16. We take the cause to be that a sprint calls every peer before a stranger can come. It is not mended for a network that has a size.
+- **A forwarded node that can't knock may go unsampled for 2 minutes** among 45 peers that neither knock nor say so, as those of 0.8, if its seed has no introductions left. That is so in a network of 100 s on 6 seeds of 6, and in a young one on 2 of 16. We take the cause to be that a sprint calls every peer before a stranger can come. It is [not mended](bugs/open/sprint-leaves-no-stranger.md) for a network that has a size.

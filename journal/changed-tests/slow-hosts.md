@@ -9,4 +9,4 @@
 
 Both are as strict. The former expected failure keeps its cut and its 20 s, and now asserts the right word. `stall` waits for a step that sends challenges, which is the case that these tests are about.
 
-`TestNodeWithLongStepsStartsServesStopsAndHealsForLittleMoreWork` is new with these rules. It first gave a heal 90 s, and now gives it the 2 minutes of a start. **That is weaker,** and the price of [a lower limit on a step's draws](../slow-hosts.md#the-limit-of-the-second-rule). Without the rule, such a node never heals.
+`TestNodeWithLongStepsStartsServesStopsAndHealsForLittleMoreWork` is new with these rules. It first gave a heal 90 s, and now gives it the 2 minutes of a start. **That is weaker,** and the price of [a lower limit on a step's draws](../slow-hosts.md#the-limit-of-the-second-rule). Without the rule, such a node never heals. While it was being written, its least share of rounds dealt also went from 75% to 60%.

@@ -29,7 +29,7 @@ const (
 	pressedBytes        = 1550 << 10
 	leastLost, mostLost = 0.15, 0.3
 	// cutBytes is for the soundings of a node that has lost more, until it stops.
-	cutBytes = 680 << 10
+	cutBytes = 800 << 10
 )
 
 // Footprint estimates the memory that a run of the plan needs, in bytes.

@@ -38,6 +38,6 @@ Both runs had 18 cores to themselves, and fresh seeds.
 
 The run with the map went through the launch, the restarts and the split. In the heal's first 4 s it grew to 95 GiB, the collector ran without rest, and a simulated second took 99 real ones. **The lab had put it at 61 GiB, so its estimate misses the heal's peak,** and it still accepts a run that can't fit. We did not profile that heap. All nodes then prove their reach and [read a renewal's lists](where-the-time-goes.md#before-the-run-a-launch-is-four-times-as-loud) at once, and each list draws a flood, so letters on their way are the first suspect. An interrupted run writes no report, so its first 424 s were not judged either.
 
-**So the largest run under the real map that has a verdict is still that of 8,000 nodes.** The next try should have the whole machine and `--memory 120`.
+So the largest run under the real map with a verdict was still that of 8,000 nodes. [The cause was found later](simulator-memory.md), and 50,000 then kept every promise.
 
 The map about doubles a run's CPU. In a profile of the first steady seconds, 10% was `Quota.Excess`, 8% the lookups in Go maps, which are probably its own, and 8% the map's program. `Excess` adds up every prefix again whenever a capped provider has changed, and a daemon pays that too. Keeping the sum by provider should end it.

@@ -22,9 +22,9 @@ Heap profiles follow a forced collection, with a sample for each 128 KiB. *Live*
 | All, with the view, the filters and the judge | 1,100 | 1,500 | 1,900 |
 
 **The suspect was half right.** Lists and letters were a quarter of the heal's growth. Most of it was that [any split made nodes start afresh](cheap-heals.md) under a map, and keep their old hosts at 24 bytes each. 50,000 times 1,900 KB is 90 GiB, before any slack.
-A split of under 2 minutes no longer does that, and a heal is now within a tenth of a steady node's size.
+A split of under 2 minutes no longer does that, and in a heal a node now grows by a fifth.
 
-**The peak is now 7 s into the cut.** Every node then has its soundings open, which takes 440 to 540 KB more: 35% for the requests, 40% for the soundings and their closures, and the rest for letters and the judge's tables. That is work that the protocol needs, and one daemon does not feel it. The estimate had left it out, with and without a map.
+**The peak is now 7 s into the cut.** Every node then has its soundings open, which takes 440 to 650 KB more: 35% for the requests, 40% for the soundings and their closures, and the rest for letters and the judge's tables. That is work that the protocol needs, and one daemon does not feel it. The estimate had left it out, with and without a map.
 
 ## What changed
 
@@ -41,14 +41,35 @@ The first four left the summary of 1,000 nodes the same, and took its CPU from 1
 
 ## The estimate
 
-It now follows each side of every cut, and adds 680 KiB for a node that has lost over 30% of the prefixes. A node takes 660 KiB and 28 bytes a prefix, and 16 more under a map. Those are about a quarter over the live bytes, for the collector and for half-used spans.
-To check it, each run had the collector at its tightest, and a limit no higher than the estimate. The first row was fitted, and the others were not.
+It now follows each side of every cut, and adds 800 KiB for a node that has lost over 30% of the prefixes. A node takes 660 KiB and 28 bytes a prefix, and 16 more under a map. Those are about a quarter over the live bytes, for the collector and for half-used spans.
+To check it, each run had the collector at its tightest, and a limit no higher than the estimate. The first row and [the full run](#the-full-run) were fitted, and the others were not.
 
 | Run | Estimate, GiB | Peak resident |
 |---|---|---|
-| A split among 3,000 nodes and prefixes, under the map | 4.4 | 4.2 |
-| A split among 6,000, without it | 8.8 | 8.1 |
+| A split among 3,000 nodes and prefixes, under the map | 4.7 | 4.2 |
+| A split among 6,000, without it | 9.5 | 8.1 |
 | `quarter-lost` among 3,000, until 75 s after the loss | 5.1 | 4.7 |
+| A split among 50,000 under the map, 75 s in (seed 270112) | 92.6 | 84.7 |
+
+Not checked: 50,000 nodes without the map, 100,000 nodes, and the terms for routers, IPv6 and fast callers, which are as they were.
+
+## The full run
+
+`sim tessellate --nodes 50000 --seed 270111 --asmap asmap-2025-12-04.dat --memory 110`, at 1b363027, on 24 AMD EPYC cores of its own. It was made once. **Every promise held.**
+
+| | |
+|---|---|
+| Fairness | 9.8% of 2.07 billion samples, for a counted tenth of the prefixes. The worst node had 11.6% |
+| Verified | The oldest handshake was 24.3 s old, and no sample lacked one |
+| Steady | 80 samples a second at the slowest node, and no refusal outside faults |
+| Recovery | The slowest start took 45.8 s. No node starved, and the longest wait was 68 s |
+| Independence | 100.1% of independent draws' prefixes, and 1.02±0.07 times their lucky streaks |
+| Seconds to serve: half, 90%, last | Launch 27.4, 31.7, 38.8. Heal 4.6, 5.5, 26.8. Later join 8.2, 10.7, 32.2 |
+| Time | 25 minutes, and 9.5 core-hours. A steady second took 2 |
+| Live heap, GiB | 48 when steady, **79 in the cut**, and 57 in the heal |
+| Peak resident | **101 GiB.** The collector uses the room that it is given |
+
+The live figures leave out what was allocated during their collections.
 
 ## A run that outgrows its limit
 
@@ -57,5 +78,6 @@ The collector's limit is soft, so a run used to grow until the kernel killed it.
 ## What failed
 
 - **The first new estimate was too low.** It put a cut at 430 KiB a node, from a profile 10 s in. The peak is 3 s earlier, and lasts for two. The new watch ended that run, of 3,000 nodes, at 3.7 GiB.
+- **The second had no slack at the full size.** With 680 KiB it put the full run at 87 GiB, of which 79 were live. A cut cost 650 KB a node there, and 440 in the copy and 490 in the last row above. We did not find why it varies.
 - **Mixed prefixes in a Go map.** Among 1,000 prefixes 4% have several ASes, but at the full size it is about a fifth, and their map took more than all the others. They are now in a slice.
 - **Not built:** smaller requests and soundings. `tessellate` at 100,000 nodes, which [once fitted](twice-the-size.md) in 114 GiB, would need that.

@@ -12,7 +12,7 @@ Under a map, a split made each node shed its memory and keep the old hosts unpac
 
 ## Fix
 
-A short split sheds nothing, and what is shed and the quotas are packed. The estimate follows each side of a cut. A run that passes its limit all the same ends with an error. [The figures](../../simulator-memory.md) are apart.
+A short split sheds nothing, and what is shed and the quotas are packed. The estimate follows each side of a cut. A run that passes its limit all the same ends with an error. That run [now finishes](../../simulator-memory.md#the-full-run), in 101 GiB of the 110 that it was given.
 
 ## Tests
 
@@ -20,4 +20,4 @@ A short split sheds nothing, and what is shed and the quotas are packed. The est
 
 ## Cost
 
-Runs with a large split are put about three quarters higher, so `tessellate` at 100,000 nodes is refused on 128 GiB. Under the map the estimate takes 11 s at 50,000 nodes. The estimate is fitted to one release's tables, and goes stale as they change.
+Runs with a large split are put up to twice as high, so `tessellate` at 100,000 nodes is refused on 128 GiB. Under the map the estimate takes 11 s at 50,000 nodes. The estimate is fitted to one release's tables, and goes stale as they change.

@@ -9,9 +9,19 @@
 | `TestNodeKeepsToItsPacketsAtAnyDepth` | 3 of 12; none of 20 | [A pressed node](../bugs/open/loud-in-a-loss.md) among 2,000 sends 138.6 ± 1.6 a second, and the expected failure ended at 140. At 26.5% lost it is pressed for up to 40% of the time, and one in five sent over 100. Both were so in 0.9.2 | Those cases take the mean of 4 nodes. **The expected failure covers 142** for the time that they serve, at either depth. For the rest the limit is still 100 | 100 draws a second for 96 |
 | `TestChurnMakesANodeThatServesReadNoSector` | 2 of 100; none of 200 | It allowed one pull in 10 minutes, which was the seed's. That is due every 5 to 10 | Two pulls of the seed, and none of anybody else | Gains that never fade |
 | `TestNodeThatHasChokedDealsNoDrawTwice`, `TestNodeThatHasChokedServesWithinAMinuteOnceItHasRoom` | 1 of 4 for the first; none of 16 and 12 | Their set-up demanded that each of 19 nodes see its router within 4 s of refusing. 3 of 200 take 4.5 to 11 s, here and in 0.9.2 | One of 4 and two of 15 may take 15 s more. What they then assert is the same | A choke that always needs the odds against attackers |
-| `TestRoundsAreIndependentHoweverTheyAreAsked`, with a tenth dead | 8 of 16 in 0.9.2, and 7 now; none of 24 | A usual caller costs 32.5 ± 1.1 challenges a second in one minute, for a limit of 33.9. An hour's bursts have 35 ± 15 seats [too soon](../bugs/open/k79-dependent-after-a-jump.md), which say so, for a limit of 40 | The first is counted over 30 minutes, with the same limit. **The second is weaker:** from 41 to 90 is an expected failure. Independence is judged as before | See [the entry](../rerolls.md#the-tests) |
+| `TestRoundsAreIndependentHoweverTheyAreAsked`, with a tenth dead | 8 of 16 in 0.9.2, and 7 now; none of 24 | A usual caller costs 32.5 ± 1.1 challenges a second in one minute, for a limit of 33.9. An hour's bursts have 35 ± 15 seats [too soon](../bugs/open/k79-dependent-after-a-jump.md), which say so, for a limit of 40 | The first is counted over 30 minutes, with the same limit. **The second is weaker:** from 41 to 90 is an expected failure. Independence is judged as before | A least hand of one round less, which makes 387 too soon. It passes without the draws for empty slots |
 
-`TestNewcomerThatIsToldOfALossPassesOverNobody` only shares its set-up with a new test.
+`TestNewcomerThatIsToldOfALossPassesOverNobody` shares its set-up with a new test.
+
+These came after the second reading below:
+
+| Test | Rerolls failed: before; after | What was wrong | The test now | It fails with |
+|---|---|---|---|---|
+| `TestRoundsAreIndependentHoweverTheyAreAsked`, uneven rounds | 1 of 24; none of 8 | One minute costs 30 ± 2.7 challenges a second, here and in 0.9.2, for a limit of 35.1 | The same limit, over 20 minutes | Not tried |
+| `TestNewcomerThatIsToldOfALossPassesOverNobody` | 1 of 140 on its first rounds | Attackers have 12.9 ± 0.5% of those, for a limit of 14.3 | The same limits, with 20 starts for 10 | Not tried |
+| `TestNoDiskIsWorseThanAnEmptyOne`, among 150 | 3 of 64 in 0.9.2, and 1 now; none of 100 | A disk with a third dead can pass its audit, and 1 start in 200 then took over 3 s longer than with none. The worst took 6.75 s longer | 8 seeds for 2, of whose 72 starts one may take up to 10 s longer. The large network is as before | An audit that forgives nine tenths |
+| `TestSecondsOfDroppedNewFlowsCostUnderAMinute` | 3 of 24 in 0.9.2, and 4 now; none of 12 | [The product's](../bugs/open/router-outlasts-loss.md#a-false-alarm): one node in 50 stops once more | **Weaker for a rate under a fifth.** For none of 6, 3 of 24 may, as an expected failure. They must serve within a minute of the loss's end | A first hold of 200 s |
+| `TestHasteBuysAttackersNeitherSamplesNorRounds`, attackers 3 s late | 3 of 40, here and in 0.9.2; none of 24 | They have 12.05 ± 0.3% of their best second, for a limit of 12.5 | The same limits, with 800 restarts for 160 | Not tried |
 
 ## A second reading
 

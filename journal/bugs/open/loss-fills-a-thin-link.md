@@ -13,6 +13,8 @@ A node among 1,000 prefixes loses 16% of them for two minutes, behind a policer.
 | 45 | None | None | |
 | 150 | 1,000 | 11 for over 5 s, of which 2 lost their proof | Up to 43 s |
 
+In 0.9.2 the first case had 9 of 300 too. Over 4,500 seeds the last has 3.8%, and had 3.0% in 0.9.2. That is two standard errors, and one on the last 3,000 alone, so a slight rise is not ruled out.
+
 Such a node serves again within a minute of the loss's end.
 
 ## Causes

@@ -18,7 +18,7 @@ Without the try, a few seconds of dropped flows would again stop a node for the 
 
 ## A false alarm
 
-Seconds of dropped flows can pass for a full router. With 22% lost, 2 of 84 modelled nodes served again while they were still held to their floor, and stopped once more a minute or so later, for about 40 s. `TestSecondsOfDroppedNewFlowsCostUnderAMinute` fails on those seeds.
+Seconds of dropped flows can pass for a full router. With 22% lost, 2 of 84 modelled nodes served again while they were still held to their floor, and stopped once more a minute or so later, for about 40 s. `TestSecondsOfDroppedNewFlowsCostUnderAMinute` allows three such nodes of 24.
 
 So can a link that is down for 4 s in every 20. One such node of about 170 was held, and served 71% of its rounds, where most serve 92%.
 

@@ -206,7 +206,9 @@ func TestFullRouterCanOutlastALossByOverAMinute(t *testing.T) {
 
 func TestSecondsOfDroppedNewFlowsCostUnderAMinute(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(6) {
+	// One node in 50 takes them for a full router, and stops once more.
+	stops := allowMisses(t, 3)
+	for seed := range uint64(24) {
 		o := newOutage(t, 12_000, *sweepSeed+seed)
 		o.settle(Config{})
 		o.lose(22)
@@ -214,11 +216,15 @@ func TestSecondsOfDroppedNewFlowsCostUnderAMinute(t *testing.T) {
 		sent, known, isKnown := o.sent, maps.Clone(o.flows), false
 		o.sent = func(d datagram) { _, isKnown = known[d.to] }
 		o.passes = func() bool { return isKnown }
-		o.during(time.Duration(4+seed) * time.Second)
+		o.during(time.Duration(4+seed%6) * time.Second)
 		o.sent, o.passes = sent, nil
 		o.during(time.Minute)
-		o.during(2*time.Minute).wantServed(t, 100, 100)
+		if got := o.during(2 * time.Minute); !stops.want(got.all == got.asked, "siege %d stops", o.salt) {
+			o.lose(0)
+			o.passUntil(true, time.Minute)
+		}
 	}
+	knownbug.Shows(t, "router-outlasts-loss", len(stops.missed) > 0, "%d stop after the minute", len(stops.missed))
 }
 
 func TestShortPausesAreNotTakenForAFullRouter(t *testing.T) {

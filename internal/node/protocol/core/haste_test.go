@@ -84,18 +84,20 @@ func TestStartsInARunningNetworkTakeSeconds(t *testing.T) {
 // are slower than the early seats, which the floor just allows, or a third are.
 func TestHasteBuysAttackersNeitherSamplesNorRounds(t *testing.T) {
 	t.Parallel()
-	// With so many, a share of the first 10 s has a standard error of 0.1 points, and that of one second 0.27.
-	const restarts, seconds = 160, 10
+	// With 160 restarts, a share of the first 10 s has a standard error of 0.1 points, and that of one second 0.27.
+	const seconds = 10
 	for _, c := range []struct {
 		hostile, slow time.Duration
 		slowOneIn     int
 	}{{0, 1250 * time.Millisecond, 6}, {0, time.Second, 3}, {1500 * time.Millisecond, 0, 1}, {3 * time.Second, 0, 1}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			t.Parallel()
+			// The latest attackers' seats all come in one second, which gives them 12% of it.
+			restarts := choose[uint64](c.hostile == 3*time.Second, 800, 160)
 			var all share
 			var each [seconds]share
 			var variety float64
-			for seed := range uint64(restarts) {
+			for seed := range restarts {
 				s, client := newSiege(t, 600, seed), new(Client)
 				s.runsAlready()
 				s.delayAnswers(func(i int) time.Duration { return c.slow * time.Duration(oneIf(i%c.slowOneIn == 0)) })
@@ -113,7 +115,7 @@ func TestHasteBuysAttackersNeitherSamplesNorRounds(t *testing.T) {
 					}
 					s.step()
 				}
-				variety += h.variety(0, s.live()) / restarts
+				variety += h.variety(0, s.live()) / float64(restarts)
 			}
 			all.wantAtMost(t, 10.6)
 			for _, second := range each {

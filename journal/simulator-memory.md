@@ -49,7 +49,7 @@ To check it, each run had the collector at its tightest, and a limit no higher t
 | A split among 3,000 nodes and prefixes, under the map | 4.7 | 4.2 |
 | A split among 6,000, without it | 9.5 | 8.1 |
 | `quarter-lost` among 3,000, until 75 s after the loss | 5.1 | 4.7 |
-| A split among 50,000 under the map, 75 s in (seed 270112) | 92.6 | 84.7 |
+| A split among 50,000 under the map, 75 s in, until 2 s after its end (seed 270112) | 92.6 | 84.7 |
 
 Not checked: 50,000 nodes without the map, 100,000 nodes, and the terms for routers, IPv6 and fast callers, which are as they were.
 
@@ -78,6 +78,6 @@ The collector's limit is soft, so a run used to grow until the kernel killed it.
 ## What failed
 
 - **The first new estimate was too low.** It put a cut at 430 KiB a node, from a profile 10 s in. The peak is 3 s earlier, and lasts for two. The new watch ended that run, of 3,000 nodes, at 3.7 GiB.
-- **The second had no slack at the full size.** With 680 KiB it put the full run at 87 GiB, of which 79 were live. A cut cost 650 KB a node there, and 440 in the copy and 490 in the last row above. We did not find why it varies.
+- **The second had no slack at the full size.** With 680 KiB it put the full run at 87 GiB, of which 79 were live. A cut cost 650 KB a node there, but 440 in the copy, and 450 in the shorter run of 50,000. We did not find why it varies.
 - **Mixed prefixes in a Go map.** Among 1,000 prefixes 4% have several ASes, but at the full size it is about a fifth, and their map took more than all the others. They are now in a slice.
 - **Not built:** smaller requests and soundings. `tessellate` at 100,000 nodes, which [once fitted](twice-the-size.md) in 114 GiB, would need that.

@@ -56,3 +56,93 @@ This section was written before the run.
 **Do 50,000 daemons now start and heal within their minute on the same 500 cores, and where does their time go?** One machine carries 4,000, which have a third of the sectors and so of the lists. The copy of the run has all the sectors, but reckons its CPU, and its doubles neither believe lies nor fall behind. Neither has the tunnel, the theft, or hosts that differ twofold. The command, the seed and the hosts are those of the first run, which is also the fewest hosts on which it is known to run. It should take 20 minutes, or 160 core-hours.
 
 The musts were set beforehand. A daemon takes at most 180 ms for a launch, 30 for a heal and 2.7 for a steady second. On sound hosts at most 1% of the starts take over 60 s, 67 nodes are slow, and 15 refuse.
+
+## The second run: 0.9.3
+
+**Much got better, and every must was missed.** The run was of 68a54449, and took 21 minutes and 169 core-hours. All 500 hosts reported, and 474 were sound. They were other machines than the first run's. A shell read each host's CPU counters every 5 s, and three hosts also ran a profiler for 45 s.
+
+| | First run | Second run | Must | The copy, just before |
+|---|---|---|---|---|
+| CPU of a launch, ms | 260 | **203** | 180 | 181 |
+| CPU of a heal, ms | 92 | **56** | 30 | 25 |
+| CPU of a steady second, ms | About 3.1 | **3.09,** and 2.92 at the median node | 2.7 | 2.7 |
+| Starts and heals over 60 s, on sound hosts | 9,378 | **3,051, or 2.9%;** 6.5% of the launch's | 1% | None |
+| Slow nodes, on sound hosts | 673 | **579** | 67 | |
+| Refusing nodes, on sound hosts | 154 | **173** | 15 | |
+| Nodes that served over 20 s into the split | 4 | None | None | |
+| Nodes that refused then without saying `cut_off` | Some | **51** | | |
+| Attackers' share of a launch's first 10 s, ± 0.01 | 10.15% | **10.17%** | No more | |
+
+The first run's steady second is the daemons' share of 20 hosts, and the second's is each daemon's own account. Over the whole run daemons took 34.4% of the cores, and now 33.0. The lab's attackers took 8.2% both times, though a steady node got an eighth fewer packets, so these machines may have been slower.
+
+Fair held, with 10.1% of 2.0 billion samples and 11.8% at the worst node. Verified held, and the oldest peer was 27.4 s old. The longest wait to be sampled was 84 s. Leaving out the 0.5% of rounds that said `TooSoon`, no node's 20 rounds were narrower than chance makes them. **Steady and Recovers broke.**
+
+In the simulator a launch's first views are fairer than before. Here they are not: all samples from 50 to 80 s were 10.2% hostile, and 10.1 later. We take it that honest peers on full hosts answer too late for some draws, which attackers never do. That was not traced.
+
+| Seconds to serve | Half | 90% | Last | Long tail | Limit | The first run's half; 90% |
+|---|---|---|---|---|---|---|
+| Launch, from when the floor could be met | 39.9 | 52.9 | Over 350 | Over 297 | About 20 | 45.8; 60.3 |
+| Heal | 12.2 | 18.7 | Over 180 | Over 161 | About 8 | 18.1; 30.8 |
+| Later join | 11.8 | 20.4 | 136 | 116 | 4.5 | 11.7; 25.0 |
+| Restart with a good disk | 4.5 | 7.0 | 34 | 27 | 1.5 | 4.5; 6.9 |
+
+| Up to the 90% | Computing | Kernel, with sending | Waiting for the core | Disk | Asleep, for peers | CPU | Packets in |
+|---|---|---|---|---|---|---|---|
+| Launch | 0.37% | 0.13% | **44%** | 0 | 55% | **203 ms** | **43,300** |
+| Heal | 0.41% | 0.07% | **55%** | 0 | 45% | **56 ms** | 5,300 |
+| Later join | 0.91% | 0.26% | 16% | 0 | 83% | 149 ms | 22,600 |
+| Restart | 1.25% | 0.71% | 12% | 0 | 86% | 92 ms | 3,300 |
+
+| Milliseconds | Typical | Slowest 1% |
+|---|---|---|
+| A call of `Sample` | 0.4 | 12 |
+| Lateness of a streamed round | 1.3 | 13 |
+
+| Percent of a core, on all hosts | Daemons, in user mode | The lab and the tunnel, in user mode | Kernel | Stolen | Busy | Hosts over 95% | The first run's busy |
+|---|---|---|---|---|---|---|---|
+| Launch, 20 to 65 s | 37 | 12 | 34 | 4 | 88 | 123 | 95 |
+| Steady | 29 | 10 | 22 | 2 | 62 | 13 | 63 |
+| The cut's first 15 s | 31 | 11 | 26 | 4 | 71 | 17 | 70 |
+| Halted | 19 | 7 | 22 | 2 | 49 | 3 | 56 |
+| The heal's first 20 s | 41 | 13 | 28 | 4 | 86 | 133 | 97 |
+
+**Why the last were last.** A slower machine. Every host has the same load, so how busy it is from 90 to 370 s tells its speed.
+
+| Busy then | Hosts | Starts and heals over 60 s | Slow nodes | Refusing nodes |
+|---|---|---|---|---|
+| Under 55% | 157 | 29 | 5 | 0 |
+| 55 to 65% | 180 | 168 | 492 | 104 |
+| 65 to 75% | 94 | 973 | 157 | 1 |
+| 75 to 85% | 41 | 794 | 302 | 10 |
+| Over 85% | 28 | 1,648 | 930 | 247 |
+
+The faster two thirds had 0.6 late starts a host, which is within the must. Of the second row's refusing nodes, 83 were on one host that [became full late in the run](bugs/open/full-hosts-miss-the-minute.md). The last three of the launch, of the heal and of the joins were all on the fullest host, and stood in the run queue for over 98% of their time.
+
+## What stands in the way
+
+**The steady load, and no longer the launch's lists.** With every daemon serving, the median host is 60% busy and 69 hosts are over 75%. Half of that is not the daemons'. A launch or a heal must fit in what is left, and on those hosts that is under a quarter of a core.
+
+- **A heal** has a fifth of its former packets, and three fifths of its CPU. A halted daemon still takes about 2 ms a second, so 12 s are 25 ms before it does anything. Its proof is 310 signatures, which are 10 ms. Daemons that serve first then take their 3 ms a second from the rest.
+- **A launch** still gets 43,000 packets. Reading and dropping one costs 1 µs in the lab's connection, and [the replies to the flood can't go](price-of-a-packet.md) without honest callers losing theirs. [One list fewer for each sector](waiting-for-keepers.md#other-designs) would save 25 ms, and give liars room.
+- **A steady second** [has no large piece left](steady-second.md). In a profile of one host, signatures were a fifth of the time of its daemons and attackers, and no other function had 4%.
+- **The machines.** A kernel thread that monitors their memory took 7% of the core in that profile, and the tunnel 6%. We left both alone.
+
+**The copy was wrong about the heal, by half.** Its hosts differ by a fifth, and these twofold. Its prices were fitted to a run in which the flood was half of the work, so they probably put too little on each second that passes. We steered by it all the same, since 4,000 daemons on one machine have too few sectors. There a heal had cost 45 ms for 47, which we took for the price of sending each packet by itself, and should have taken for a warning.
+
+The design's 50 daemons to a core would halve all of this. That has not run, since 1,000 machines were refused.
+
+## Beside 0.9.1, on one machine
+
+These are three alternating runs of eae55c50 and 4d886683: 3,400 daemons in 3,200 prefixes on 32 cores, under `tessellate`'s attack, with a split from 72 to 112 s. The machine was robbed in the first pair.
+
+| | 0.9.1 | 0.9.3 |
+|---|---|---|
+| CPU of a launch, ms | 198; 151; 149 | 139; 132; 135 |
+| Its median start, s | 37.4; 32.6; 32.5 | 37.4; **36.5; 36.8** |
+| Its slowest | 55.4; 46.4; 46.3 | 49.7; 47.7; 48.9 |
+| CPU of a heal, ms | 49; 47; 47 | 47; 45; 45 |
+| Its 99%, s | 21.8; 19.1; 19.2 | 16.9; 16.3; 16.3 |
+| CPU a sample over the run, µs | 188; 142; 141 | 143; 132; 134 |
+| Slow nodes | 628; 1; 6, after the heal | **286; 96; 98,** nearly all [as the split begins](bugs/open/split-draws-a-burst.md) |
+
+That burst came with 0.9.2. In three shorter pairs with a launch of 8 s, which also recorded every round, 0.9.2 had 3,161 to 3,362 slow nodes, and this release 748 to 2,448.

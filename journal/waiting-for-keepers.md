@@ -12,7 +12,7 @@ The least is one list of each sector to get fair keepers, and two from those onc
 
 > A keeper says in its Cookie that its sector is *Growing*, and *Small* if that lacks its share of the floor. A newcomer takes no list from a small one, and one from a growing one if it lacks that sector. It waits for the keepers that it has drawn, until 30 s after its start.
 
-The fact is stated by the one who knows it, in a reply that was sent anyway. The keepers of a running network set no flag, so a join is as it was. A liar can only put off its own list. A keeper that says to wait is not replaced: with a new draw each second, liars hid 14% of the network in the learner's model.
+The fact is stated by the one who knows it, in a reply that was sent anyway. The keepers of a running network set no flag, so a join is as it was. A liar can put off only its own list, [with two exceptions](#wrong-guesses). A keeper that says to wait is not replaced: with a new draw each second, liars hid 14% of the network in the learner's model.
 
 Four things had to be added, each after a measurement.
 

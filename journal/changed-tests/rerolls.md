@@ -31,3 +31,5 @@ The diffs were read against the table. No rate was measured again, and no seed w
 - **Nearly so:** the crowds, where one node in 16 may mark the small one for any length of time, and the chokes, whose set-up is looser while their checks are the same.
 - **Weaker, as the table says:** the thin link, the router near the floor, the packets at 26.5% lost, and the bursts among the dead. In these four the old test was right and the product misses it by chance, so each is an open bug with an expected failure and a wider bound. That mends none of them.
 - The table shows no broken product that the last row's test catches. Nor does it give the thin link's rate in 0.9.2, so it is not shown that this release left that unchanged.
+
+The five later rows had another reader, who also only read the diffs. Three keep their limits and take more samples. A mean that lies just over the limit now fails more surely, and one just under it less often. **The other two are weaker:** the dropped flows, and the small network's disks. The latter's allowance has no open bug, since a start that takes 7 s more keeps every promise.

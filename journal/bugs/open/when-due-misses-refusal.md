@@ -18,6 +18,7 @@ At an interval of over 750 ms, `WhenDue` calls its source's `WaitReady` 650 ms b
 
 - A node under its floor serves, and yet refuses slow callers. `WaitReady` knows no pace.
 - A reader that allows partial rounds, or whose source has no `WaitReady`, is not asked for.
+- A reader whose process stands still at the round's time gets the round, since on waking nothing waits for the call's result. A tester [stopped one for 0.25 s](../../finds/stall-skips-withdrawal.py), and it did so 4 times of 4. Holding the round until the call has returned should mend that, and has not been tried.
 
 | Option | Why not |
 |---|---|

@@ -101,6 +101,8 @@ type heldRound struct {
 	passed time.Duration
 	// spare is how many of the rounds before it may yet be dropped, without its peers coming too soon.
 	spare int
+	// asking says that its source has yet to tell whether it still serves.
+	asking bool
 }
 
 // mostHeld returns how many rounds of a stream can be held at once, from when each comes until it is missed.
@@ -157,6 +159,7 @@ streams:
 			event.Number, event.Elapsed = event.Number+skipped, event.Elapsed+before
 			round := h.dated(event, ahead)
 			due := round.due
+			round.asking = asked != nil
 			if wary := h.wary(); wary != (allowed > 0) && caughtUp && event.Refusal == nil && time.Until(due) <= request.Ahead {
 				if allowed = 0; wary {
 					allowed = mostHeld(request, h.interval)
@@ -369,8 +372,8 @@ func (h *held) take(now time.Time) (event Event, wait time.Duration, err error) 
 	if wait := h.rounds[0].due.Sub(now); wait > 0 {
 		return Event{}, min(wait, DefaultInterval), nil
 	}
-	if h.expiring() {
-		return Event{}, MinInterval, nil // until it is drawn again, or overtaken
+	if h.expiring() || h.rounds[0].asking {
+		return Event{}, MinInterval, nil // until it is drawn again, answered for, or overtaken
 	}
 	if event = h.rounds[0].Event; h.rounds[0].spare < 0 {
 		event.TooSoon = event.Distinct

@@ -14,6 +14,9 @@ import (
 // It asks from askBefore until a round is due, and leaves replyBefore for the answer to take effect.
 const askBefore, replyBefore = 650 * time.Millisecond, 50 * time.Millisecond
 
+// After a stall it still asks for leastAsk, and the round waits for the answer.
+const leastAsk = 250 * time.Millisecond
+
 type waiter interface {
 	WaitReady(ctx context.Context) error
 }
@@ -35,15 +38,16 @@ func (h *held) withdrawIfRefused(ctx context.Context, source waiter, round Event
 	case <-ctx.Done():
 	}
 	awaitTurn()
-	ctx, cancel := context.WithDeadline(ctx, due.Add(-replyBefore))
+	ctx, cancel := context.WithTimeout(ctx, max(time.Until(due)-replyBefore, leastAsk))
 	defer cancel()
-	refusal, refused := errors.AsType[*Refusal](source.WaitReady(ctx))
-	if !refused {
-		return // any other failure is for the stream to find
-	}
+	refusal, refused := errors.AsType[*Refusal](source.WaitReady(ctx)) // any other failure is for the stream to find
 	h.change(func() {
-		if slices.ContainsFunc(h.rounds, func(r heldRound) bool { return r.Number == round.Number }) {
+		switch at := slices.IndexFunc(h.rounds, func(r heldRound) bool { return r.Number == round.Number }); {
+		case at < 0:
+		case refused:
 			h.refuse(Event{Number: round.Number, Elapsed: round.Elapsed + time.Since(came), Round: Round{DueAt: round.DueAt}, Refusal: refusal})
+		default:
+			h.rounds[at].asking = false
 		}
 	})
 }

@@ -196,6 +196,7 @@ The main job first worked end to end at `1accaed68e66`, tagged `first-working`. 
 | [slow-calls.md](slow-calls.md) | Where a call waits on a one-core host, and sightings without suspects |
 | [twice-the-size.md](twice-the-size.md) | 100,000 simulated nodes, and 50,000 at 20 rounds a second |
 | [full-size-on-hosts.md](full-size-on-hosts.md) | Hundreds of real hosts, with exact sightings |
+| [tester-of-0.9.3.md](tester-of-0.9.3.md) | What a tester of the work on speed tried and found, and its leads |
 | [launch-at-full-size.md](launch-at-full-size.md) | Where the time goes among 50,000 daemons on 500 cores, before and after 0.9.3, and what stands in the way |
 | [where-the-time-goes.md](where-the-time-goes.md) | The phases of the main job on 16 and 500 real hosts, beside their limits, and why the last were last |
 | [cost-of-0.9.2.md](cost-of-0.9.2.md) | What the fixes cost beside 0.9.1, in three alternating runs |

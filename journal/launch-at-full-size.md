@@ -146,3 +146,13 @@ These are three alternating runs of eae55c50 and 4d886683: 3,400 daemons in 3,20
 | Slow nodes | 628; 1; 6, after the heal | **286; 96; 98,** nearly all [as the split begins](bugs/open/split-draws-a-burst.md) |
 
 That burst came with 0.9.2. In three shorter pairs with a launch of 8 s, which also recorded every round, 0.9.2 had 3,161 to 3,362 slow nodes, and this release 748 to 2,448.
+
+**A steady daemon costs about what it did in 0.9.1,** unless it is read by `WhenDue`. These are three alternating runs of eae55c50 and e0da2a8a, by [the method of 0.9.2's](cost-of-0.9.2.md), which had cost 7% more. The host's speed drifted by a tenth, and the worst pair was at 1.10 to 1.18.
+
+| CPU for each, µs | 0.9.1 | 0.9.3 | Medians' share |
+|---|---|---|---|
+| Vote, among 12,000 prefixes | 73.5; 64.1; 71.1 | 69.6; 74.0; 82.5 | 1.04 |
+| Sample, under the flood | 31.5; 27.3; 29.0 | 30.0; 28.9; 33.0 | 1.03 |
+| Sample, with no flood | 19.4; 18.3; 17.8 | 18.5; 18.9; 20.6 | 1.03 |
+| Vote, among 24 prefixes | 89.2; 70.8; 74.6 | 79.9; 76.6; 87.9 | 1.07 |
+| Sample among 24, under the flood | 68.0; 56.8; 61.0 | 61.1; 58.1; 66.8 | 1.00 |

@@ -133,3 +133,68 @@ func TestADateThatIsSetBackAsARoundComesPostponesNoRoundOfWhenDue(t *testing.T) 
 		}
 	}
 }
+
+// slowToWake is a node whose WaitReady returns late, as when its process has stood still across a round's time.
+type slowToWake struct {
+	*peersample.Node
+	late time.Duration
+}
+
+func (s slowToWake) WaitReady(ctx context.Context) error {
+	defer time.Sleep(s.late)
+	return s.Node.WaitReady(ctx)
+}
+
+func TestWhenDueHoldsARoundUntilItHasHeardWhetherItsNodeServes(t *testing.T) {
+	for _, late := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond} {
+		for _, refuses := range []bool{false, true} {
+			t.Run(fmt.Sprint(late, refuses), func(t *testing.T) {
+				harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+					if refuses {
+						time.AfterFunc(time.Millisecond, func() { _ = p.SetMinPrefixes(peersample.Floors{All: 2000}) }) // the event shows whether it has worked
+					}
+					request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: 5 * time.Second, Ahead: peersample.MaxAhead}
+					for event, err := range peersample.WhenDue(t.Context(), slowToWake{p.Node, late}, request, nil) {
+						if harness.WantNoError(t, err); event.Number != 1 || (event.Refusal != nil) != refuses {
+							t.Errorf("it yields round %d with %d peers, and the refusal %v", event.Number, len(event.Peers), event.Refusal)
+						}
+						return
+					}
+				})
+			})
+		}
+	}
+}
+
+// slowToRead is a node whose first round is read only when it is due. As a daemon's client does, it asks nothing once a context has ended.
+type slowToRead struct{ *peersample.Node }
+
+func (s slowToRead) Stream(ctx context.Context, request peersample.StreamRequest) iter.Seq2[peersample.Event, error] {
+	return func(yield func(peersample.Event, error) bool) {
+		for event, err := range s.Node.Stream(ctx, request) {
+			if time.Sleep(time.Until(event.DueAt)); !yield(event, err) {
+				return
+			}
+		}
+	}
+}
+
+func (s slowToRead) WaitReady(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return s.Node.WaitReady(ctx)
+}
+
+func TestWhenDueAsksForARoundEvenIfItsTimeToAskHasPassed(t *testing.T) {
+	harness.AmongPuppets(t, 200, func(t *testing.T, p *harness.Puppets) {
+		time.AfterFunc(time.Millisecond, func() { _ = p.SetMinPrefixes(peersample.Floors{All: 2000}) }) // the event shows whether it has worked
+		request := peersample.StreamRequest{Request: peersample.Request{Count: 20}, Interval: 5 * time.Second, Ahead: peersample.MaxAhead}
+		for event, err := range peersample.WhenDue(t.Context(), slowToRead{p.Node}, request, nil) {
+			if harness.WantNoError(t, err); event.Number != 1 || event.Refusal == nil {
+				t.Errorf("it yields round %d with %d peers", event.Number, len(event.Peers))
+			}
+			return
+		}
+	})
+}

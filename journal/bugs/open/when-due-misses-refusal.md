@@ -14,11 +14,13 @@ A refusal comes only in place of a round. Nothing was asked between a round's ar
 
 At an interval of over 750 ms, `WhenDue` calls its source's `WaitReady` 650 ms before each round is due. If the node does not serve from then until the round's time, a refusal takes the round's place. That costs one more call for each such round, and works with daemons of 0.9.2.
 
+A tester then [stopped a reader for 0.25 or 0.9 s](../../finds/stall-skips-withdrawal.py) around a round's time, and it got the round 4 times of 4. On waking, nothing waited for the call's result. Holding the round for that mended only the shorter stop, since the longer had skipped the time to ask. So the call now always has 250 ms, which a round can be late if its daemon is.
+
 ## What is left
 
 - A node under its floor serves, and yet refuses slow callers. `WaitReady` knows no pace.
 - A reader that allows partial rounds, or whose source has no `WaitReady`, is not asked for.
-- A reader whose process stands still at the round's time gets the round, since on waking nothing waits for the call's result. A tester [stopped one for 0.25 s](../../finds/stall-skips-withdrawal.py), and it did so 4 times of 4. Holding the round until the call has returned should mend that, and has not been tried.
+- A reader that stands still from just after it has sent the call until the call's end may not hear the answer.
 
 | Option | Why not |
 |---|---|
@@ -29,4 +31,4 @@ At an interval of over 750 ms, `WhenDue` calls its source's `WaitReady` 650 ms b
 
 ## Tests
 
-`TestWhenDueYieldsNoHeldRoundAfterItsNodeHasBegunToRefuse` and `TestAtAnyIntervalWhenDueYieldsNoRoundLongAfterTheNodeHasBegunToRefuse` fail without the call. `TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuseItsPace` is expected to fail.
+`TestWhenDueYieldsNoHeldRoundAfterItsNodeHasBegunToRefuse` and `TestAtAnyIntervalWhenDueYieldsNoRoundLongAfterTheNodeHasBegunToRefuse` fail without the call. `TestWhenDueHoldsARoundUntilItHasHeardWhetherItsNodeServes` and `TestWhenDueAsksForARoundEvenIfItsTimeToAskHasPassed` guard against the stops. `TestWhenDueYieldsAHeldRoundAfterItsNodeHasBegunToRefuseItsPace` is expected to fail.

@@ -129,7 +129,7 @@ The faster two thirds had 0.6 late starts a host, which is within the must. Of t
 
 **The copy was wrong about the heal, by half.** Its hosts differ by a fifth, and these twofold. Its prices were fitted to a run in which the flood was half of the work, so they probably put too little on each second that passes. We steered by it all the same, since 4,000 daemons on one machine have too few sectors. There a heal had cost 45 ms for 47, which we took for the price of sending each packet by itself, and should have taken for a warning.
 
-The design's 50 daemons to a core would halve all of this. That has not run, since 1,000 machines were refused.
+The design's 50 daemons to a core would halve all of this. That has not run: 1,000 machines were refused for the first run, and the second was to be on its terms.
 
 ## Beside 0.9.1, on one machine
 
@@ -156,3 +156,12 @@ That burst came with 0.9.2. In three shorter pairs with a launch of 8 s, which a
 | Sample, with no flood | 19.4; 18.3; 17.8 | 18.5; 18.9; 20.6 | 1.03 |
 | Vote, among 24 prefixes | 89.2; 70.8; 74.6 | 79.9; 76.6; 87.9 | 1.07 |
 | Sample among 24, under the flood | 68.0; 56.8; 61.0 | 61.1; 58.1; 66.8 | 1.00 |
+
+**A lone start is as quick as it was.** These are the medians of three more such runs, of `starts -seed 271003 -sizes 24,12000 -via client -short -daemons 5`.
+
+| Seconds, and then CPU ms | Prefixes | 0.9.1 | 0.9.3 |
+|---|---|---|---|
+| Join | 24 | 4.12, 4.36, 4.44; 77, 69, 69 | 4.44, 4.44, 4.19; 62, 58, 54 |
+| | 12,000 | 6.43, 6.37, 6.43; 226, 199, 203 | 6.39, 6.41, 6.46; 192, 170, 164 |
+| Restart | 24 | 2.52, 2.61, 2.61; 59, 54, 59 | 2.60, 2.52, 2.60; 50, 53, 53 |
+| | 12,000 | 2.62, 2.61, 2.61; 82, 85, 80 | 2.69, 2.61, 2.61; 71, 81, 78 |
